@@ -13,7 +13,6 @@ during the partition.
 **Cost.** One message a second for each such flow, and at most one for each datagram above 3,500 flows. A switch of
 0.2.0 takes it for a verdict request.
 
-**Still open.** If the switches cannot communicate during either VM's turn, each entry expires in the other's turn.
-Neither switch can tell that from an idle flow, so a fix must keep entries until the other end agrees to their expiry.
+A partition that lasts for both VMs' turns needed [another fix](bug-denied-flow-expires-during-partition.md).
 
 **Test.** `FlowRetentionTest.DeniedFlowStaysBlockedAfterAPartition`.

@@ -6,7 +6,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 
 | | Fault | State |
 | --- | --- | --- |
-| K1 | The simulator delivered a denied UDP packet after its opener had been silent for 200 s. | **[Fixed](bug-switch-denied-udp-flow-passes-while-sending.md).** It was the switch's fault, and the oracle was not relaxed. A variant with a partition is [fixed too](bug-forwarding-denied-udp-flow-passes-after-partition.md). **Open** if the switches cannot communicate during either VM's turn, a known issue. |
+| K1 | The simulator delivered a denied UDP packet after its opener had been silent for 200 s. | **[Fixed](bug-switch-denied-udp-flow-passes-while-sending.md).** It was the switch's fault, and the oracle was not relaxed. A variant with a partition is [fixed too](bug-forwarding-denied-udp-flow-passes-after-partition.md). So is [one that lasts for both VMs' turns](bug-denied-flow-expires-during-partition.md). |
 | K2 | A test once got a revoked packet after a paused switch was restarted. | **[Not real](leads-forwarding.md#not-faults):** its fixture had not waited for every thread to stop. |
 | K3 | With every copy of an entry lost, a denied UDP flow passes and a TCP connection ends. | **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 1 and 4. The known avoidable ways to lose every copy are fixed. |
 | K4 | `delete-connections` succeeded although an unbound port kept its connections. | **[Fixed](bug-review-deletion-misses-unbound-port.md):** it reports the deletion as incomplete. It still cannot delete them. |

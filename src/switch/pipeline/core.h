@@ -13,12 +13,14 @@ struct Core {
       : context(shared.contexts[shard_index]),
         ports(shared.ports),
         routes(shared.routes),
+        outages(shared.outages),
         replicator(shared.replicator),
         tracker(context, max_entries) {}
 
   Context& context;
   PortTable& ports;
   const Routes& routes;
+  const PeerOutages& outages;
   replica::Replicator& replicator;
   Tracker tracker;
   DropLog drops{context, ports};

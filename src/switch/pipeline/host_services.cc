@@ -16,12 +16,14 @@ void HostServices::ProcessInbox(HostInbox& inbox) {
   for (const ReceivedPackets& packets : inbox.received_counts) paths.RecordReceived(packets);
   if (!inbox.received_counts.empty()) peer_leases_.NoteActivePeer(inbox.received_counts.back().peer);
   for (const Endpoint peer : inbox.lease_senders) peer_leases_.RequestFromSender(peer);
+  for (const Endpoint peer : inbox.watched_peers) shared_.outages.WatchPeer(peer);
   for (const auto& [peer, type, body] : inbox.messages) {
     if (!HandleMessage(peer, type, packet::Reader(body))) drops.Record({DropReason::kMalformedTunnel});
   }
   if (std::exchange(inbox.needs_plan, false)) shared_.replicator.planner().RequestPlan();
   inbox.received_counts.clear();
   inbox.lease_senders.clear();
+  inbox.watched_peers.clear();
   inbox.messages.clear();
   context.outbox.Flush();
 }
@@ -108,13 +110,14 @@ void HostServices::Tick() {
   peer_leases_.Tick();
   shared_.replicator.Tick();
   shared_.routes.Tick();
+  shared_.outages.Tick(paths);
   paths.Tick();
 }
 
 Instant HostServices::GetNextDeadline() const {
   if (HasDeferredMessages()) return context.now;
   return std::min({ranking_time_, peer_leases_.GetNextDeadline(), shared_.replicator.GetNextDeadline(),
-                   shared_.routes.GetNextDeadline(), paths.GetNextDeadline()});
+                   shared_.routes.GetNextDeadline(), shared_.outages.GetNextDeadline(), paths.GetNextDeadline()});
 }
 
 }  // namespace epochwall::datapath

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "switch/pipeline/peer_outages.h"
 #include "switch/pipeline/routes.h"
 #include "switch/replica/replicator.h"
 
@@ -33,6 +34,7 @@ struct SharedState {
   std::deque<Context> contexts;  // One for each shard, and then that of the HostServices.
   PortTable ports;
   Routes routes;
+  PeerOutages outages{contexts.back()};
   replica::Replicator replicator;
 
  private:

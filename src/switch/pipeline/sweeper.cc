@@ -1,5 +1,7 @@
 #include "switch/pipeline/sweeper.h"
 
+#include "switch/pipeline/flow_retention.h"
+
 namespace epochwall::datapath {
 namespace {
 
@@ -95,6 +97,8 @@ void Sweeper::SweepSlots() {
 void Sweeper::SweepEntry(conntrack::Partition& partition, Slot slot) {
   const Entry& entry = table_.GetEntry(slot);
   LocalPort* port = core_.ports.Find(partition.header->port);
+  if (port != nullptr && entry.GetType() == EntryType::kConnection && !entry.IsTcp())
+    RetainDeniedFlow(core_.context, core_.tracker, core_.outages, *port, slot);
   if (port == nullptr) {
     if (!partition.IsTable() && entry.GetType() != EntryType::kConnection) table_.Delete(partition, slot);
   } else if (entry.GetType() == EntryType::kTombstone) {

@@ -35,11 +35,14 @@ struct ReceivedPackets {
 
 // A worker's input for the HostServices.
 struct HostInbox {
-  bool IsEmpty() const { return messages.empty() && received_counts.empty() && lease_senders.empty() && !needs_plan; }
+  bool IsEmpty() const {
+    return messages.empty() && received_counts.empty() && lease_senders.empty() && watched_peers.empty() && !needs_plan;
+  }
 
   std::vector<PeerMessage> messages;
   std::vector<ReceivedPackets> received_counts;
   std::vector<Endpoint> lease_senders;  // Their packets failed the delivery gate.
+  std::vector<Endpoint> watched_peers;  // For PeerOutages.
   bool needs_plan = false;              // As in replica::Scheduler.
 };
 

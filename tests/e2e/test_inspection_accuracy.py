@@ -1,5 +1,6 @@
 """trace, dry runs and counters agree with what happens to the packets."""
 
+import time
 from collections.abc import Callable
 
 import pytest
@@ -113,3 +114,19 @@ def test_an_idle_connection_without_its_initiators_entry_is_listed(start_cluster
     assert dry_run["denied_connection_count"] == 2
     connection.wait_until_flowing()
     assert tenant.api.call("GET", "/v1/connections")["count"] == 2
+
+
+def test_a_delivered_datagram_is_no_drop_at_the_quota(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    tenant = Tenant(cluster)
+    flow = Connection(*create_client_and_server(tenant), "udp").open()
+    with cluster.keep_paused("switch-1"):
+        assert tenant.api.call("DELETE", "/v1/connections?all=true")["initiator_count"] == 1
+    wait_until(lambda: not tenant.api.call("GET", "/v1/connections")["unanswered_hosts"], "both switches answer")
+    cluster.wait_until_healthy("switch-0", "switch-1")
+    Connection(flow.client, flow.server, "udp").open()
+    cluster.admin.call("PUT", f"/v2.0/quotas/{tenant.api.project_id}", {"quota": {"connections_per_host": 1}})
+    cluster.admin.wait_until_enforced()
+    flow.assert_delivered(from_client=True)
+    time.sleep(4)  # A datagram without a report is counted within 3.25 s.
+    assert "quota_exceeded" not in tenant.api.call("GET", "/v1/drops")["counts"]

@@ -10,7 +10,6 @@ from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.tunnel import read_tunnel_address
 from support.vm import Tenant
-from support.waiting import wait_until
 
 ETH_P_IP = 0x0800
 OUTER_HEADER_SIZE = 28
@@ -19,25 +18,6 @@ OUTER_HEADER_SIZE = 28
 def open_connection(tenant: Tenant, protocol: str) -> Connection:
     group_id = tenant.create_open_security_group()
     return Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id]), protocol).open()
-
-
-def delete_initiator_entries(tenant: Tenant) -> None:
-    with tenant.cluster.keep_paused("switch-1"):
-        assert tenant.api.call("DELETE", "/v1/connections?all=true")["initiator_count"] == 1
-    wait_until(lambda: not tenant.api.call("GET", "/v1/connections")["unanswered_hosts"], "both switches answer")
-    tenant.cluster.wait_until_healthy("switch-0", "switch-1")
-
-
-@known_issue
-def test_a_delivered_datagram_is_no_drop_at_the_quota(start_cluster: Callable[..., Cluster]) -> None:
-    tenant = Tenant(start_cluster(4))
-    flow = open_connection(tenant, "udp")
-    delete_initiator_entries(tenant)
-    Connection(flow.client, flow.server, "udp").open()
-    tenant.cluster.admin.call("PUT", f"/v2.0/quotas/{tenant.api.project_id}", {"quota": {"connections_per_host": 1}})
-    tenant.cluster.admin.wait_until_enforced()
-    flow.assert_delivered(from_client=True)
-    check_promise("quota_exceeded" not in tenant.api.call("GET", "/v1/drops")["counts"], "it counts as dropped")
 
 
 @known_issue

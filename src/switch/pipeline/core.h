@@ -24,9 +24,10 @@ struct Core {
   replica::Replicator& replicator;
   Tracker tracker;
   DropLog drops{context, ports};
+  PendingDrops pending_drops{context, ports, drops};
   HoldQueue held{context, ports};
   PeerExchange exchange{context, ports, tracker, held};
-  EntryQueries entry_queries{context, ports, routes, tracker, held};
+  EntryQueries entry_queries{context, ports, routes, tracker, held, pending_drops};
 };
 
 // The index buckets of `packets` are on their way. Each pass is a short loop, so its cache misses overlap.

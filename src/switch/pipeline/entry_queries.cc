@@ -5,7 +5,7 @@
 namespace epochwall::datapath {
 namespace {
 
-enum Kind : uint64_t { kOwnerQuery = 1, kOwnerAnswer, kListingQuery, kListingAnswer, kOwnerChange };
+enum Kind : uint64_t { kOwnerQuery = 1, kOwnerAnswer, kListingQuery, kListingAnswer, kOwnerChange, kRefusedOpen };
 // The flags of an owner's answer. Without kHasDistance the entry was restored, and its VM has not used it since.
 constexpr uint64_t kHasConnection = 1;
 constexpr uint64_t kIsInitiator = 2;
@@ -35,6 +35,7 @@ struct EntryQueries::Message {
   uint64_t kind = 0;
   // An owner query: the segment's sequence and acknowledgement numbers. Its answer: Owner::flags and Owner::distance.
   // A listing query: 0 and its index. Its answer: whether the entry is listed, and that index.
+  // A refused open: whether the datagram's sender must count it as dropped, and 0.
   uint64_t first_value = 0;
   uint64_t second_value = 0;
   conntrack::Key key;  // As the receiving port has it.
@@ -161,6 +162,15 @@ void EntryQueries::ReportOwnerChanges() {
   }
 }
 
+void EntryQueries::ReportRefusedOpen(const PacketHeader& header, const IpPacket& ip, bool is_senders_drop) {
+  if (header.Has(PacketHeader::kHasEntry) || !header.Has(PacketHeader::kSourceMayOpen) || !CanOpenFlow(ip)) return;
+  Send(header.sender, {.receiving_port = header.source_port,
+                       .sending_port = header.destination_port,
+                       .kind = kRefusedOpen,
+                       .first_value = is_senders_drop ? 1U : 0U,
+                       .key = conntrack::Key::FromTuple(ip.tuple)});
+}
+
 void EntryQueries::EraseExpired() {
   const Instant now = context_.now;
   for (auto& [port, queries] : owner_queries_)
@@ -185,6 +195,10 @@ bool EntryQueries::HandleMessage(Endpoint peer, packet::Reader body) {
 
 void EntryQueries::Process(Endpoint peer, const Message& message) {
   if (message.kind == kOwnerAnswer) return RecordOwnerAnswer(message);
+  if (message.kind == kRefusedOpen) {
+    return pending_drops_.ResolveDatagram(message.receiving_port, message.sending_port, message.key,
+                                          message.first_value != 0);
+  }
   if (message.kind == kListingAnswer) {
     const auto found = listing_queries_.find(message.nonce);
     const std::shared_ptr<ListingQueries> queries = found != listing_queries_.end() ? found->second.lock() : nullptr;

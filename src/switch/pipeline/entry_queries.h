@@ -6,6 +6,7 @@
 #pragma once
 
 #include "switch/pipeline/hold_queue.h"
+#include "switch/pipeline/pending_drops.h"
 #include "switch/pipeline/routes.h"
 #include "switch/pipeline/tracker.h"
 
@@ -13,8 +14,14 @@ namespace epochwall::datapath {
 
 class EntryQueries {
  public:
-  EntryQueries(Context& context, PortTable& ports, const Routes& routes, Tracker& tracker, HoldQueue& held)
-      : context_(context), ports_(ports), routes_(routes), tracker_(tracker), held_(held) {}
+  EntryQueries(Context& context, PortTable& ports, const Routes& routes, Tracker& tracker, HoldQueue& held,
+               PendingDrops& pending_drops)
+      : context_(context),
+        ports_(ports),
+        routes_(routes),
+        tracker_(tracker),
+        held_(held),
+        pending_drops_(pending_drops) {}
 
   // The port that has the connection of `ip`, from the VM of `port`: `chosen_port`, whose entry is in `slot` or absent,
   // or another owner of the address. 0 if no answer shows one. Absent while `ip` must wait for answers; call again
@@ -24,6 +31,8 @@ class EntryQueries {
   void SendListingQuery(const std::shared_ptr<ListingQueries>& queries, size_t index);
   // Tells the previous owners of datagram flows that they are. The current one may be wiped together with this end.
   void ReportOwnerChanges();
+  // If the sender of `ip` has refused to open an allowed flow for it, tells it whether it must count the drop.
+  void ReportRefusedOpen(const PacketHeader& header, const IpPacket& ip, bool is_senders_drop);
   void EraseExpired();
 
   // These messages have the type kVerdict and a receiving binding of 0, which makes 0.2.0 ignore them.
@@ -72,6 +81,7 @@ class EntryQueries {
   const Routes& routes_;
   Tracker& tracker_;
   HoldQueue& held_;
+  PendingDrops& pending_drops_;
   absl::flat_hash_map<PortId, PortQueries> owner_queries_;
   absl::flat_hash_map<PortId, Instant> silent_owners_;  // When a query to each last timed out.
   absl::flat_hash_map<uint64_t, std::weak_ptr<ListingQueries>> listing_queries_;

@@ -213,6 +213,7 @@ std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlot
   } else if (slot == kNoSlot && packet.header.Has(PacketHeader::kConfirmed) && !packet.ip.is_icmp_error) {
     RecordOwner(packet);
   }
+  core_.entry_queries.ReportRefusedOpen(packet.header, packet.ip, /*is_senders_drop=*/false);
   Deliver(packet, requirement.orientations, {epoch, core_.context.leases.GetDeliveryExpiry(epoch)});
   return std::nullopt;
 }
@@ -316,9 +317,10 @@ void Inbound::SelectListedEnd(const InboundPacket& packet, const FlowSlots& flow
   }
 }
 
-// Neither end has an entry, so the sender has refused to open a flow. It has counted any refusal but a denial.
+// Neither end has an entry, so the sender has refused to open a flow. It counts any refusal but a denial.
 std::optional<Refusal> Inbound::CountRefusedDatagram(const InboundPacket& packet) {
   const PacketHeader& header = packet.header;
+  core_.entry_queries.ReportRefusedOpen(header, packet.ip, /*is_senders_drop=*/true);
   if (header.Has(PacketHeader::kSourceMayOpen)) return std::nullopt;
   Context& context = core_.context;
   const VersionedVerdict verdict =
@@ -432,6 +434,8 @@ void Inbound::Refuse(const InboundPacket& packet, Refusal refusal) {
   const TenantId tenant = core_.ports.GetTenant(packet.port).id;
   const HeldPacket held{HeldPacket::Stage::kInbound, header, HashFlow(packet)};
   if (core_.held.TryHold(header.destination_port, tenant, held, packet.ip.bytes, refusal)) return;
+  if (packet.port != nullptr && packet.port->network == header.network)
+    core_.entry_queries.ReportRefusedOpen(header, packet.ip, /*is_senders_drop=*/false);
   core_.drops.Record(refusal, {packet.port, header.source_port, header.destination_port, &packet.ip.tuple});
 }
 

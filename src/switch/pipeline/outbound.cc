@@ -375,9 +375,15 @@ void Outbound::ProcessOpen(const OutboundPacket& packet, FlowSlots& flow, PortId
   const bool has_verdict = refusal->reason != DropReason::kNoRoute && !is_retransmission;
   refusal->may_be_overtaken = may_be_stray;
   if (TryHold(packet, *refusal)) return;
-  const bool is_sent = may_have_flow && !TrySend(packet, flow, remote_port);
+  if (may_have_flow && verdict.IsAllowed()) {
+    // Before the send, which the other end answers at once if it is in this shard.
+    core_.pending_drops.AddDatagram(port, remote_port, packet.key.key, refusal->reason, verdict.verdict);
+    if (TrySend(packet, flow, remote_port))
+      core_.pending_drops.ResolveDatagram(port.id, remote_port, packet.key.key, /*is_dropped=*/true);
+    return;
+  }
   // Every reply of such a flow is denied as an open, so the other end counts those that it does not deliver.
-  if (is_sent && !verdict.IsAllowed()) return;
+  if (may_have_flow && !TrySend(packet, flow, remote_port)) return;
   if (has_verdict) port.tenant_shard->CountRefusedOpen(context.now, port.id, ip, verdict.verdict);
   Drop(port, ip, *refusal, remote_port);
 }

@@ -19,6 +19,7 @@ void Sweeper::Tick() {
     next_round_ = core_.context.now + kRoundInterval;
     remaining_slot_count_ = table_.GetSlotLimit() / kRoundsPerPass;
     next_compacted_port_ = next_compacted_port_.value_or(PortId{});
+    core_.pending_drops.CountUnanswered();
     AwaitExcessTombstones();
     MarkPortsWithExpiries();
     core_.tracker.awaits_sweep() = true;  // Another shard's packets may be waiting.

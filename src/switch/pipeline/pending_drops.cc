@@ -1,0 +1,59 @@
+#include "switch/pipeline/pending_drops.h"
+
+namespace epochwall::datapath {
+namespace {
+
+constexpr size_t kMaxFlowsPerPort = 1024;
+// The datagram may wait at the other end.
+constexpr Duration kReportTimeout = kMaxWait + kAnswerTimeout;
+
+}  // namespace
+
+void PendingDrops::AddDatagram(const LocalPort& port, PortId remote_port, const conntrack::Key& key, DropReason reason,
+                               const policy::Verdict& verdict) {
+  const FlowId id{remote_port, key};
+  const Flow added{reason, verdict, context_.now + kReportTimeout};
+  auto& flows = flows_[port.id];
+  if (flows.size() == kMaxFlowsPerPort && !flows.contains(id)) return CountDrops(port.id, id, added, 1);
+  Flow& flow = flows.try_emplace(id, added).first->second;
+  flow.reason = reason;
+  ++flow.datagram_count;
+}
+
+void PendingDrops::ResolveDatagram(PortId port, PortId remote_port, const conntrack::Key& key, bool is_dropped) {
+  const auto flows = flows_.find(port);
+  if (flows == flows_.end()) return;
+  const auto found = flows->second.find(FlowId{remote_port, key});
+  if (found == flows->second.end()) return;
+  Flow& flow = found->second;
+  if (is_dropped) CountDrops(port, found->first, flow, 1);
+  flow.deadline = context_.now + kReportTimeout;
+  if (--flow.datagram_count == 0) flows->second.erase(found);
+}
+
+void PendingDrops::CountUnanswered() {
+  for (auto& port_flows : flows_) {
+    absl::erase_if(port_flows.second, [&](const auto& item) {
+      if (context_.now < item.second.deadline) return false;
+      CountDrops(port_flows.first, item.first, item.second, item.second.datagram_count);
+      return true;
+    });
+  }
+  std::erase_if(flows_, [](const auto& item) { return item.second.empty(); });
+}
+
+void PendingDrops::CountDrops(PortId port_id, const FlowId& id, const Flow& flow, size_t count) {
+  const LocalPort* port = ports_.Find(port_id);
+  const IpPacket ip{.tuple = id.second.ToTuple()};
+  if (port != nullptr) port->tenant_shard->CountRefusedOpen(context_.now, port_id, ip, flow.verdict);
+  drops_.Record({flow.reason}, {port, port_id, id.first, &ip.tuple});
+  if (count == 1) return;
+  drops_.RecordSample({.reason = flow.reason,
+                       .tenant = ports_.GetTenant(port).id,
+                       .source_port = port_id,
+                       .destination_port = id.first,
+                       .tuple = ip.tuple,
+                       .packet_count = count - 1});
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,40 @@
+// Datagrams that could not open a flow, and were sent in case the other end retains one. They are drops only if that
+// end has no entry either, or does not answer.
+#pragma once
+
+#include <map>
+
+#include "switch/pipeline/drop_log.h"
+
+namespace epochwall::datapath {
+
+class PendingDrops {
+ public:
+  PendingDrops(const Context& context, PortTable& ports, DropLog& drops)
+      : context_(context), ports_(ports), drops_(drops) {}
+
+  // `verdict` allows the flow. Past the port's limit, the drop is counted at once.
+  void AddDatagram(const LocalPort& port, PortId remote_port, const conntrack::Key& key, DropReason reason,
+                   const policy::Verdict& verdict);
+  // For one of the flow's datagrams.
+  void ResolveDatagram(PortId port, PortId remote_port, const conntrack::Key& key, bool is_dropped);
+  void CountUnanswered();
+
+ private:
+  using FlowId = std::pair<PortId, conntrack::Key>;  // The remote port, and the local port's key.
+  struct Flow {
+    DropReason reason{};
+    policy::Verdict verdict;
+    Instant deadline;
+    size_t datagram_count = 0;
+  };
+
+  void CountDrops(PortId port_id, const FlowId& id, const Flow& flow, size_t count);
+
+  const Context& context_;
+  PortTable& ports_;
+  DropLog& drops_;
+  std::map<PortId, absl::flat_hash_map<FlowId, Flow>> flows_;
+};
+
+}  // namespace epochwall::datapath

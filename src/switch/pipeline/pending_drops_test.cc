@@ -1,0 +1,41 @@
+// Datagrams whose sender can create no entry.
+#include "tests/fixtures/pipeline/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+class PendingDropsTest : public FleetTest {
+ protected:
+  // Only the server retains the flow from kClientPort, and the client's host is at its quota.
+  void SetUp() override {
+    ASSERT_TRUE(Connect() && Connect(kClientPort + 1));
+    fleet.GetDatapath(0).DeleteConnections(fleet.GetTime(), {}, {}, UINT32_MAX, [](const ConnectionView& view) {
+      return view.is_initiator_local && view.tuple.ports.src_port == kClientPort;
+    });
+    proto::Change quota;
+    quota.mutable_put_quota()->set_connections_per_host(1);
+    fleet.Commit(1, {quota});
+  }
+};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(PendingDropsTest, !scenario.is_tcp);
+
+TEST_P(PendingDropsTest, OnlyUndeliveredDatagramsAreDrops) {
+  for (int count = 0; count < 3; ++count) {
+    EXPECT_TRUE(PassesToServer());
+    EXPECT_FALSE(PassesToServer(packet::kTcpAck, kClientPort + 2));
+  }
+  EXPECT_EQ(CountDrops(DropReason::kQuotaExceeded, TenantId{1}), 3);
+  fleet.Run(5s);
+  EXPECT_EQ(CountDrops(DropReason::kQuotaExceeded, TenantId{1}), 3);
+}
+
+TEST_P(PendingDropsTest, UnansweredDatagramsAreDrops) {
+  CutTunnels({1});
+  for (int count = 0; count < 3; ++count) EXPECT_FALSE(PassesToServer(packet::kTcpAck, kClientPort + 2));
+  fleet.Run(5s);
+  EXPECT_EQ(CountDrops(DropReason::kQuotaExceeded, TenantId{1}), 3);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

@@ -114,3 +114,27 @@ def test_a_restored_previous_owner_gets_no_segment_of_its_successor(start_cluste
     server.send(segment)
     assert not previous_owner.is_received(segment, 2), "previous_owner received the segment for current_owner"
     send_until_delivered(server, current_owner, segment)
+
+
+@pytest.mark.parametrize("change", [{"admin_state_up": False}, {"binding:host_id": ""}, {"allowed_address_pairs": []},
+                                    None], ids=["disabled", "unbound", "address_removed", "deleted"])
+def test_a_previous_owner_gets_no_segment_when_its_successor_cannot_receive(
+        tenant: Tenant, change: dict[str, object] | None) -> None:
+    admin = tenant.cluster.admin
+    client, previous_owner, current_owner = create_server_and_owners(tenant)
+    to_owner, to_client = (client.address, VIRTUAL_ADDRESS, 700, 80), (VIRTUAL_ADDRESS, client.address, 80, 700)
+    for owner, sequence in ((previous_owner, 100_000_000), (current_owner, 200_000_000)):
+        send_until_delivered(client, owner, build_tcp(*to_owner, SYN, sequence))
+        send_until_delivered(owner, client, build_tcp(*to_client, SYN | ACK, sequence, sequence + 1))
+        send_until_delivered(client, owner, build_tcp(*to_owner, ACK, sequence + 1, sequence + 1))
+        admin.update_resource("port", previous_owner.id, admin_state_up=owner is current_owner)
+        admin.wait_until_enforced()
+    if change is None:
+        admin.delete_resource("port", current_owner.id)
+    else:
+        admin.update_resource("port", current_owner.id, **change)
+    admin.wait_until_enforced()
+    segment = build_tcp(*to_owner, ACK, sequence + 1, sequence + 1, b"for current_owner")
+    for _ in range(2):  # The first segment ends the entry of a deleted port.
+        client.send(segment)
+        assert not previous_owner.is_received(segment, SILENCE_TIMEOUT), "previous_owner received the segment"

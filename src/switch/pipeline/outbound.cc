@@ -50,6 +50,17 @@ bool MayHaveOtherOwner(const Context& context, const LocalPort& port, const IpPa
   return slot == kNoSlot || GetAcknowledgementDistance(context.table.GetEntry(slot), ip) > kMaxSequenceDistance;
 }
 
+// The TCP connection with the latest handshake on its key. A restored entry's mark may be outdated.
+bool IsLatestTcpConnection(const Entry& entry) {
+  return entry.IsTcp() && !entry.HasMark(Entry::kPreviousOwner) && entry.local_sequence != 0;
+}
+
+// Whether `ip` belongs to a later connection than `entry`. The later one's entry is gone if its port was deleted.
+bool IsForLaterOwner(const Entry& entry, const IpPacket& ip) {
+  return entry.HasMark(Entry::kPreviousOwner) && entry.local_sequence != 0 && HasConnectionNumbers(ip) &&
+         GetAcknowledgementDistance(entry, ip) > kMaxSequenceDistance;
+}
+
 }  // namespace
 
 PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
@@ -77,6 +88,8 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
   PortId chosen = owner != nullptr ? owner->id : PortId{};
   if (ip.IsSyn()) return chosen;
   std::tuple best(owner != nullptr ? kOwner : kNone, Epoch{0}, uint32_t{0}, true);
+  PortId latest_tcp_owner{};
+  bool may_answer_note = false;
   for (const Slot slot : slots) {
     const Entry& entry = context.table.GetEntry(slot);
     const bool can_receive = CanReceive(context, port, entry, ip.tuple.destination);
@@ -84,12 +97,14 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
     if (entry.GetType() == EntryType::kConnection) {
       rank = entry.HasMark(Entry::kPreviousOwner) ? kPreviousConnection : kConnection;
       if (!can_receive) rank = kUnusableConnection;
+      if (IsLatestTcpConnection(entry)) latest_tcp_owner = entry.remote_port;
     } else if (entry.GetType() == EntryType::kReceivedSyn && can_receive) {
       if ((IsEmptyAck(ip) || ip.is_icmp_error) && !entry.HasAny(Entry::kSuperseded)) rank = kNote;
       if (answers_syn(slot)) rank = kAnsweredNote;
     } else if (entry.GetType() == EntryType::kSentSyn && can_receive) {
       rank = ip.tcp_flags == packet::kTcpRst && entry.HasChallenge(ip.tcp_sequence) ? kAnsweredNote : kNone;
     }
+    may_answer_note |= rank == kNote;
     const uint32_t proximity = rank == kPreviousConnection ? UINT32_MAX - GetAcknowledgementDistance(entry, ip) : 0;
     const std::tuple score(rank, std::max(entry.GetVerdictEpoch(), context.GetAppliedEpoch()), proximity,
                            owner != nullptr && entry.remote_port == owner->id);
@@ -97,6 +112,8 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
     best = score;
     chosen = entry.remote_port;
   }
+  // A TCP connection stays with an owner that cannot receive, because any other would answer with a RST.
+  if (latest_tcp_owner != PortId{} && !may_answer_note && std::get<Rank>(best) < kConnection) return latest_tcp_owner;
   return chosen;
 }
 
@@ -320,6 +337,11 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
              GetAcknowledgementDistance(table_.GetEntry(slot), ip) > kMaxSequenceDistance &&
              !port.replicas->AwaitRestore(packet.key.key)) {
     refusal = kRestoreWait;  // Another holder may know of a later owner.
+  } else if (slot != kNoSlot && IsForLaterOwner(table_.GetEntry(slot), ip) &&
+             flow[EntryType::kReceivedSyn] == kNoSlot && flow[EntryType::kSentSyn] == kNoSlot &&
+             port.owner_hints.FindOwner(core_.context.now, ip) != remote_port) {
+    if (SendToOtherOwners(packet, remote_port)) return;
+    refusal = Refusal{DropReason::kNoConnection};
   } else {
     refusal = TrySend(packet, flow, remote_port);
     if (!refusal && slot != kNoSlot) UpdateOwner(packet, slot);

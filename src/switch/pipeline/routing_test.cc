@@ -269,6 +269,32 @@ TEST_P(ReusedTupleTest, FirstSegmentReachesTheCurrentOwnerIfEveryHolderLagged) {
   EXPECT_TRUE(PassesTo(server, 300'000'001) && PassesTo(server, 300'000'001));
 }
 
+TEST_P(ReusedTupleTest, SegmentForADisabledOwnerDoesNotReachThePreviousOwner) {
+  ConnectFrom(server, 100'000'000);
+  ConnectFrom(preferred, 100'001'000);
+  SetPreferredEnabled(false);
+  EXPECT_FALSE(PassesTo(server, 100'001'001));
+  SetPreferredEnabled(true);
+  EXPECT_TRUE(PassesTo(preferred, 100'001'001));
+}
+
+TEST_P(ReusedTupleTest, SegmentForADisabledOwnerDoesNotUseThePreviousOwnersEntry) {
+  ConnectFrom(server, 100'000'000);
+  DeleteConnections({client.host_index});
+  ConnectFrom(preferred, 200'000'000);
+  SetPreferredEnabled(false);
+  EXPECT_FALSE(PassesTo(server, 200'000'001));
+}
+
+TEST_P(ReusedTupleTest, PreviousOwnerReconnectsAfterAChallengeAck) {
+  ConnectFrom(server, 100'000'000);
+  ConnectFrom(preferred, 200'000'000);
+  SetPreferredEnabled(false);
+  ASSERT_TRUE(Passes(server, client, Build(server, client, {kServerPort, kClientPort, packet::kTcpSyn, 300'000'000})));
+  EXPECT_TRUE(PassesTo(server, 200'000'001));
+  ConnectFrom(server, 300'000'000);
+}
+
 EPOCHWALL_FLEET_SUITE(RoutingTest, !scenario.is_same_host);
 
 TEST_P(RoutingTest, OnlyADatagramFlowMovesToANewOwnerWithALongerPrefix) {

@@ -1,0 +1,16 @@
+# A shared address's previous owner reset its successor's connection
+
+**Found by** an independent tester (a model).
+
+**Symptom.** Two owners of an address had used one TCP tuple in turn. Once the second was disabled, unbound or deleted, the client's
+segments reached the first, whose RST ended a connection that could have resumed. A VM must inherit no connection with an address.
+
+**Cause.** `ChooseRemotePort` ranked a connection whose owner cannot receive below every other owner, which is right only for datagrams.
+The previous connection's entry, at either end, then admitted the segment.
+
+**Fix.** The latest TCP connection keeps its segments while its owner cannot receive, except those that may answer another owner's SYN.
+A deleted port's entry is gone, so a previous owner's entry also refuses a segment whose acknowledgement is over 16 MiB from its own.
+
+**Cost.** A few comparisons on the slow path.
+
+**Test.** `ReusedTupleTest`; `test_a_previous_owner_gets_no_segment_when_its_successor_cannot_receive`.

@@ -109,12 +109,17 @@ TEST_F(InputFileTest, AStrayQuoteDoesNotCloseAValueOfAnEarlierRule) {
   const auto read = [&](const std::string& rules) {
     return ReadPolicyFile(WriteInput("\xef\xbb\xbfsecurity_groups:\n  w\u00e9b:\n    rules:\n" + rules));
   };
-  for (const char* const rules : {"    - description: \"a \\\" b\n    - action: deny\n      description: c\"\n",
-                                  "    - {description: 'it''s}\n    - {action: deny}\n    - {description: users'}\n"}) {
+  for (const char* const rules :
+       {"    - description: \"a \\\" b\n    - action: deny\n      description: c\"\n",
+        "    - {description: 'it''s}\n    - {action: deny}\n    - {description: users'}\n",
+        "    - description: \"a\n      action: deny\"\n",
+        "    - description:\n        \"a\n    - action: deny\n      description: c\"\n",
+        "    - description: &text !!str # note\n        \"a\n    - action: deny\n      description: c\"\n"}) {
     EXPECT_THAT([&] { read(rules); }, ThrowsMessage<CommandError>(HasSubstr("has no closing quote")));
   }
   EXPECT_NO_THROW(
       read("    - description: \"a\n\n        b\"\n    - action: deny\n      description:\n        'c\n        d'\n"));
+  EXPECT_NO_THROW(read("    -       &rule\n      description: 'a\n       b'\n"));
 }
 
 TEST_F(InputFileTest, ASectionWithoutAValueIsRefused) {

@@ -65,9 +65,21 @@ void DecodeSurrogatePairs(std::string& text) {
   text = decoded.append(position, text.cend());
 }
 
+// Returns the offset in `text` of the content of the node at `mark`, which is at its anchor or tag if it has one.
+size_t SkipProperties(std::string_view text, const YAML::Mark& mark) {
+  size_t offset = mark.pos;
+  while (offset < text.size() && absl::StrContains("&!#", text[offset]))
+    offset = text.find_first_not_of(" \t\n", text.find_first_of(text[offset] == '#' ? "\n" : " \t\n", offset));
+  return std::min(offset, text.size());
+}
+
+int GetColumn(std::string_view text, size_t offset) {
+  return static_cast<int>(offset - (text.rfind('\n', offset) + 1));
+}
+
 // The parser lets a quoted value continue at any indentation, so a stray quote many rules later could close it.
-// `start` is the offset of a value in `text`.
-bool HasUnderindentedLine(std::string_view text, size_t start) {
+// `start` is the offset of a value in `text`, and `block_column` the column of the enclosing block collection.
+bool HasUnderindentedLine(std::string_view text, size_t start, int block_column) {
   const char quote = start < text.size() ? text[start] : ' ';
   if (quote != '"' && quote != '\'') return false;
   for (size_t offset = start + 1; offset < text.size(); ++offset) {
@@ -78,9 +90,8 @@ bool HasUnderindentedLine(std::string_view text, size_t start) {
     } else if (text[offset] == '\n') {
       const size_t next = text.find_first_not_of(' ', offset + 1);
       if (next == std::string_view::npos || text[next] == '\n') continue;
-      const size_t line_start = text.rfind('\n', start) + 1;
-      const size_t first = text.find_first_not_of(' ', line_start);
-      if (first < start && next - (offset + 1) <= first - line_start) return true;
+      const size_t first = text.find_first_not_of(' ', text.rfind('\n', start) + 1);
+      if (GetColumn(text, next) <= std::max(block_column, first < start ? GetColumn(text, first) : -1)) return true;
     }
   }
   return false;
@@ -97,19 +108,33 @@ class ProgressChecker : public YAML::EventHandler {
   }
   void OnScalar(const YAML::Mark& mark, const std::string&, YAML::anchor_t, const std::string&) override {
     last_scalar_mark_ = mark;
-    if (HasUnderindentedLine(text_, mark.pos)) throw YAML::Exception(mark, YAML::ErrorMsg::DOC_IN_SCALAR);
+    if (HasUnderindentedLine(text_, SkipProperties(text_, mark), block_columns_.back()))
+      throw YAML::Exception(mark, YAML::ErrorMsg::DOC_IN_SCALAR);
   }
   void OnDocumentEnd() override {}
   void OnNull(const YAML::Mark&, YAML::anchor_t) override {}
   void OnAlias(const YAML::Mark&, YAML::anchor_t) override {}
-  void OnSequenceStart(const YAML::Mark&, const std::string&, YAML::anchor_t, YAML::EmitterStyle::value) override {}
-  void OnSequenceEnd() override {}
-  void OnMapStart(const YAML::Mark&, const std::string&, YAML::anchor_t, YAML::EmitterStyle::value) override {}
-  void OnMapEnd() override {}
+  void OnSequenceStart(const YAML::Mark& mark, const std::string&, YAML::anchor_t,
+                       YAML::EmitterStyle::value style) override {
+    BeginCollection(mark, style);
+  }
+  void OnSequenceEnd() override { block_columns_.pop_back(); }
+  void OnMapStart(const YAML::Mark& mark, const std::string&, YAML::anchor_t,
+                  YAML::EmitterStyle::value style) override {
+    BeginCollection(mark, style);
+  }
+  void OnMapEnd() override { block_columns_.pop_back(); }
 
   const YAML::Mark& last_scalar_mark() const { return last_scalar_mark_; }
 
  private:
+  void BeginCollection(const YAML::Mark& mark, YAML::EmitterStyle::value style) {
+    const int column =
+        style == YAML::EmitterStyle::Block ? GetColumn(text_, SkipProperties(text_, mark)) : block_columns_.back();
+    block_columns_.push_back(column);
+  }
+
+  std::vector<int> block_columns_{-1};
   std::string_view text_;  // As the parser's positions count it.
   int document_position_ = -1;
   YAML::Mark last_scalar_mark_;

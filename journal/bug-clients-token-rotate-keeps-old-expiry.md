@@ -6,9 +6,13 @@
 
 **Cause.** The API shortens a token to its issuer's expiry, rightly. The command did not look at the result.
 
-**Fix.** It deletes the new token and fails if that expires before `--expires-in` or, without that option, before another token. Both `create` and `rotate` print the expiry.
+**Fix.** Before its first write, the command fails if another token outlasts the caller's, unless the caller's has 90% of `--expires-in` left. Both `create` and `rotate`
+print the expiry. The finder's script expected exit code 0; another tester (a model) agreed that no promise demands it.
 
-**Cost.** A periodic rotation with `--expires-in` needs another issuer, as it always did to gain time. A project at its limit of 32 tokens has lost the others before a new
-one can be issued, so that rotation completes, and prints the expiry.
+**First attempt.** It compared the new token's expiry with `--expires-in`. That tester found two faults. A project at its limit of 32 tokens had lost the others before the
+new one existed, and was still locked out. And any shortfall was refused, so neither an interrupted rotation nor a periodic one could be repeated with its new token.
 
-**Tests.** `test_an_expiring_token_cannot_rotate_away_a_permanent_one` and `test_a_projects_only_token_is_rotated_only_within_its_lifetime`.
+**Cost.** Two more requests. The margin uses the client's clock.
+
+**Tests.** `test_an_expiring_token_cannot_rotate_away_a_permanent_one`, `test_a_projects_only_token_is_rotated_within_its_lifetime` and
+`test_the_new_token_of_an_interrupted_rotation_repeats_it`.

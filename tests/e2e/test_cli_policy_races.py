@@ -3,6 +3,7 @@
 import ipaddress
 import itertools
 import json
+import os
 import threading
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -122,6 +123,15 @@ def test_a_repeated_migration_waits_for_the_first(private_network: PrivateNetwor
         Cli(cluster).run("port", "migrate", "moved", "host-1")
         result = Cli(cluster).run_json("port", "migrate", "moved", "host-1", "--wait")
     assert result["enforcement"]["fenced_hosts"] == ["host-0"]
+
+
+def test_a_repeated_migration_reads_a_piped_token_once(cluster: Cluster, tenant: Tenant, tmp_path: Path) -> None:
+    vm = tenant.create_vm(0, [tenant.create_open_security_group()])
+    pipe = tmp_path / "token"
+    os.mkfifo(pipe)
+    threading.Thread(target=pipe.write_text, args=[cluster.admin.token], daemon=True).start()
+    assert "Epoch" in cluster.run_command("port", "migrate", vm.id, "host-0", "--wait", "--token-file", pipe,
+                                          timeout=30).stdout
 
 
 def test_steps_that_would_exceed_a_quota_are_refused_before_the_first(cli: Cli, tmp_path: Path) -> None:

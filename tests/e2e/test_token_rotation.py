@@ -30,17 +30,27 @@ def test_rotation_revokes_the_other_tokens_in_one_epoch(cluster: Cluster, token_
         [1, 2, 1] if token_count == 32 else [4, 1])
 
 
+@pytest.mark.parametrize("token_count", [2, 32])
 @pytest.mark.parametrize("options", [[], ["--expires-in", 86400]])
-def test_an_expiring_token_cannot_rotate_away_a_permanent_one(cluster: Cluster, options: list[object]) -> None:
+def test_an_expiring_token_cannot_rotate_away_a_permanent_one(cluster: Cluster, options: list[object],
+                                                              token_count: int) -> None:
     project = cluster.admin.create_project()
+    path = f"/v1/projects/{project.project_id}/tokens"
+    for _ in range(token_count - 2):
+        project.call("POST", path, {})
     cli = Cli(cluster, Cli(cluster, project.token).run("token", "create", "--expires-in", 3600).strip())
     result = cli.run_failing(1, "token", "rotate", *options)
     assert "cannot outlive" in result.stderr and not result.stdout
-    assert len(project.call("GET", f"/v1/projects/{project.project_id}/tokens")["tokens"]) == 2
+    assert len(project.call("GET", path)["tokens"]) == token_count
 
 
-def test_a_projects_only_token_is_rotated_only_within_its_lifetime(cluster: Cluster) -> None:
-    cli = Cli(cluster, cluster.admin.create_project().token)
-    first = cli.run_json("token", "rotate", "--expires-in", 3600)
-    Cli(cluster, first["token"]).run_failing(1, "token", "rotate", "--expires-in", 86400)
-    assert Cli(cluster, first["token"]).run_json("token", "rotate")["expires_at"] == first["expires_at"]
+def test_a_projects_only_token_is_rotated_within_its_lifetime(cluster: Cluster) -> None:
+    first = Cli(cluster, cluster.admin.create_project().token).run_json("token", "rotate", "--expires-in", 3600)
+    second = Cli(cluster, first["token"]).run_json("token", "rotate", "--expires-in", 86400)
+    assert second["expires_at"] == first["expires_at"]
+
+
+def test_the_new_token_of_an_interrupted_rotation_repeats_it(cluster: Cluster) -> None:
+    issued = Cli(cluster, cluster.admin.create_project().token).run("token", "create", "--expires-in", 86400 - 60)
+    rotated = Cli(cluster, issued.strip()).run("token", "rotate", "--expires-in", 86400)
+    assert len(Cli(cluster, rotated.strip()).run_json("token", "list")["tokens"]) == 1

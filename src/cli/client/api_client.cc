@@ -239,6 +239,12 @@ std::string ApiClient::FetchOwnProjectId() {
   return projects.size() == 1 ? GetText(projects.front(), "id") : std::string(api::kOperatorProjectId);
 }
 
+std::string ApiClient::FetchOwnTokenId() {
+  const json::object identity{{"methods", json::array(1, "token")}, {"token", json::object{{"id", token_}}}};
+  const json::object login{{"auth", json::object{{"identity", identity}}}};
+  return json::value_to<std::string>(Send("POST", "/v3/auth/tokens", login).body.at_pointer("/token/audit_ids/0"));
+}
+
 Parameters ApiClient::AddProject(Parameters parameters) {
   if (!options_.project.empty()) parameters.emplace_back("project_id", GetProjectId());
   return parameters;

@@ -64,6 +64,7 @@ class ApiClient {
   // Asks every controller at once, without retries. The responses are in the order of endpoints().
   std::vector<HttpResponse> GetFromEach(const std::string& target, Duration timeout);
   void UseToken(std::string token) { token_ = std::move(token); }
+  void UseProject(const std::string& id) { options_.project = project_id_ = id; }
   const std::vector<Endpoint>& endpoints() const { return endpoints_; }
 
   // Every page. Limited to the project of --project, if it was given.
@@ -76,6 +77,7 @@ class ApiClient {
   // The project of --project, or else the token's own.
   const std::string& GetProjectId();
   std::string FetchOwnProjectId();
+  std::string FetchOwnTokenId();
   // Adds project_id if --project was given.
   Parameters AddProject(Parameters parameters);
 

@@ -114,11 +114,9 @@ void MigratePort(ApiClient& client, const FleetOptions& options) {
   if (GetText(port, "binding:host_id") != options.host_id)
     return SendEdit(client, options, "PUT", path, {{kPorts.singular, fields}});
   // An earlier epoch of the port's project has made the move, and this one does not concern the previous host.
-  ConnectionOptions connection = options.connection;
-  connection.project = GetText(port, "project_id");
-  ApiClient project_client(connection);
+  client.UseProject(GetText(port, "project_id"));
   WriteResult result = client.Send("PUT", path, {{kPorts.singular, fields}});
-  FinishWrite(project_client, options, result.epoch, std::move(result.body.as_object()), WaitForRequestedPolicy);
+  FinishWrite(client, options, result.epoch, std::move(result.body.as_object()), WaitForRequestedPolicy);
 }
 
 Command<FleetOptions> AddEdit(CLI::App& group, const char* name, const char* description,

@@ -70,23 +70,25 @@ int64_t GetExpiry(const json::value& token) {
   return token.at("expires_at").is_null() ? INT64_MAX : api::ReadTime("expires_at", token.at("expires_at"));
 }
 
-// A token expires with its issuer at the latest, so a rotation could lock the project out earlier than was asked for.
-void RefuseShortenedToken(ApiClient& client, const TokenOptions& options, const json::value& token) {
-  int64_t expected_expiry = 0;
-  if (options.lifetime_seconds) {
-    expected_expiry = api::ReadTime("created_at", token.at("created_at")) + *options.lifetime_seconds;
-  } else if (!token.at("expires_at").is_null()) {
-    const json::value body = client.Get(GetTokensPath(client));
-    for (const json::value& other : body.at("tokens").as_array())
-      expected_expiry = std::max(expected_expiry, GetExpiry(other));
+// A token expires with its issuer at the latest, so revoking later ones could lock the project out early.
+void RefuseShortenedAccess(ApiClient& client, const TokenOptions& options) {
+  const std::string own_id = client.FetchOwnTokenId();
+  const json::value body = client.Get(GetTokensPath(client));
+  int64_t own_expiry = INT64_MAX;
+  int64_t required_expiry = 0;
+  for (const json::value& token : body.at("tokens").as_array()) {
+    if (GetText(token, "id") == own_id) own_expiry = GetExpiry(token);
+    required_expiry = std::max(required_expiry, GetExpiry(token));
   }
-  if (GetExpiry(token) >= expected_expiry) return;
-  client.Send("DELETE", JoinPath(GetTokensPath(client), GetText(token, "id")));
-  throw CommandError(
-      ExitCode::kFailure,
-      fmt::format("a new token cannot outlive the caller's, which expires at {}. Rotate with a token that "
-                  "lasts longer, or use `token revoke`",
-                  GetText(token, "expires_at")));
+  if (options.lifetime_seconds) {
+    // The margin lets the new token of an interrupted rotation repeat it.
+    const int64_t min_lifetime = int64_t{*options.lifetime_seconds} * 9 / 10;
+    required_expiry = std::min(required_expiry, WallClock::to_time_t(WallClock::now()) + min_lifetime);
+  }
+  if (own_expiry >= required_expiry) return;
+  throw CommandError(ExitCode::kFailure,
+                     "a new token cannot outlive the caller's, which expires before another token of the project. "
+                     "Rotate with a token that lasts longer, or use `token revoke`");
 }
 
 void ListTokens(ApiClient& client, const CommandOptions& options) {
@@ -107,6 +109,7 @@ void RevokeToken(ApiClient& client, const NameOptions& options) {
 void RotateTokens(ApiClient& client, const TokenOptions& options) {
   const bool revokes_own_token = client.GetProjectId() == client.FetchOwnProjectId();
   const std::string revocation_path = GetTokensPath(client) + "/revoke-others";
+  if (revokes_own_token) RefuseShortenedAccess(client, options);
   json::value token;
   try {
     token = IssueToken(client, options);
@@ -114,7 +117,6 @@ void RotateTokens(ApiClient& client, const TokenOptions& options) {
     if (refusal.status() != 409) throw;
     client.Send("POST", revocation_path, json::object());  // The project is at its limit of tokens.
   }
-  if (!token.is_null()) RefuseShortenedToken(client, options, token);
   try {
     if (token.is_null()) token = IssueToken(client, options);
     PrintToken(options, token);

@@ -10,6 +10,7 @@ Independent testers (models) suspected these, or saw them once.
 | Edits stop for 4 to 7 s after a restore of 80,000 ports and 300,000 rules | Not measured again, and not changed. Controllers and relays must load the new policy before an edit can be checked or committed. The manual now says so. |
 | Stale entries after a restore over a damaged store, or after `--other-cluster` | The same causes as [undone migrations](bug-tools-damaged-store-restore-undoes-migrations.md) and [matching by number](bug-tools-own-restore-keeps-foreign-bindings.md). A port without a live match gets a new binding. |
 | A lagging relay, an empty backup, discarded epochs, the dry run's list | Real; each has its own entry. |
+| Removed hosts return as holders | Real if the relays have restarted too; [fixed](bug-removed-hosts-return-as-holders.md). |
 | A restore revives revoked tokens | Real; see below. |
 
 ## Revoked tokens

@@ -251,6 +251,19 @@ def test_recovery_uses_the_relays_and_tunnel_addresses_of_the_directory(start_cl
     assert (list_hosts(cluster), cluster.admin.call("GET", "/v1/relays")) == (hosts, relays)
 
 
+def test_a_removed_host_is_no_holder_after_a_recovery(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(3)
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("node", "add", "switch")
+    cluster.run_command("node", "remove", "switch-2")
+
+    restore_without_live_bindings(cluster, tmp_path / "backup")
+    cluster.start()
+    assert set(list_hosts(cluster)) == {"host-0", "host-1", "host-3"}
+    wait_until(lambda: " host-1,host-3\n" in cluster.run_command("host", "list").stdout,
+               "host-0 lists only hosts that have a switch")
+
+
 def test_recovery_is_refused_while_the_relays_are_silent(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = start_cluster(1)
     cluster.run_command("backup", tmp_path / "backup")

@@ -52,9 +52,10 @@ void RequireRunningMajority(const ClusterDirectory& directory, json::array& rela
 RegistrationClient::RegistrationClient(const ClusterDirectory& operator_directory, Instant deadline)
     : directory_(operator_directory), deadline_(deadline), tls_(operator_directory.GetOperatorTlsFiles()) {}
 
-// A disaster recovery can bring back a removed host whose address `node add` has since reused. Its ports had all left
-// it before its removal, perhaps for the very host that it blocks.
-void RegistrationClient::UnregisterReplacedHosts() {
+// A disaster recovery can bring back a removed host, which the switches would count as a holder. One with ports is
+// left to CheckForStrandedPorts, unless `node add` has since reused its address: those ports had all left it before its
+// removal, perhaps for the very host that it blocks.
+void RegistrationClient::UnregisterRemovedHosts() {
   std::set<std::string> removed_ids;
   std::set<std::string> addresses;
   const NodeList switches = directory_.GetNodes(kSwitchRole);
@@ -69,11 +70,17 @@ void RegistrationClient::UnregisterReplacedHosts() {
   for (const json::value& host : FetchList("/v1/hosts", "hosts")) {
     const std::string host_id(host.at("host_id").as_string());
     const std::string address(host.at("tunnel_address").as_string());
-    if (!removed_ids.contains(host_id) || !addresses.contains(address) || host.at("reachable").as_bool()) continue;
-    UnbindPorts(host_id);
+    if (!removed_ids.contains(host_id) || host.at("reachable").as_bool()) continue;
+    if (addresses.contains(address)) UnbindPorts(host_id);
+    if (HasBoundPorts(host_id)) continue;
     const HttpResponse response = Send("DELETE", "/v1/hosts/" + host_id);
     if (response.status != 404) CheckSuccess(response, "remove " + host_id);
+    fmt::print(stderr, "Unregistered {}, whose switch was removed.\n", host_id);
   }
+}
+
+bool RegistrationClient::HasBoundPorts(const std::string& host_id) {
+  return !FetchList("/v2.0/ports?fields=id&limit=1&binding:host_id=" + host_id, "ports").empty();
 }
 
 void RegistrationClient::UnbindPorts(const std::string& host_id) {
@@ -90,7 +97,7 @@ void RegistrationClient::UnbindPorts(const std::string& host_id) {
 }
 
 void RegistrationClient::RegisterHosts(const NodeList& switches) {
-  UnregisterReplacedHosts();
+  UnregisterRemovedHosts();
   json::array hosts;
   for (const Node* node : switches) {
     hosts.push_back(
@@ -153,8 +160,7 @@ void RegistrationClient::CheckForStrandedPorts() {
   for (const json::value& host : FetchList("/v1/hosts", "hosts")) {
     const std::string host_id(host.at("host_id").as_string());
     if (listed_hosts.contains(host_id) || host.at("reachable").as_bool()) continue;
-    if (!FetchList("/v2.0/ports?fields=id&limit=1&binding:host_id=" + host_id, "ports").empty())
-      host_ids.push_back(host_id);
+    if (HasBoundPorts(host_id)) host_ids.push_back(host_id);
   }
   if (host_ids.empty()) return;
   throw CommandError(ExitCode::kFailure,

@@ -30,7 +30,8 @@ class RegistrationClient {
   void UnregisterNode(const Node& node);
 
  private:
-  void UnregisterReplacedHosts();
+  void UnregisterRemovedHosts();
+  bool HasBoundPorts(const std::string& host_id);
   void UnbindPorts(const std::string& host_id);
   // Returns the first response whose status is below 500.
   HttpResponse Send(const std::string& method, const std::string& target, const boost::json::value& body = nullptr);

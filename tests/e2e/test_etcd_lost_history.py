@@ -1,6 +1,7 @@
 """etcd continues without some of its disks. Their epochs are not issued again, and the disks never vote again."""
 
 import shutil
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -161,6 +162,25 @@ def test_a_member_that_outlives_its_cluster_ends_and_rejoins(start_cluster: Call
     wait_for_log(cluster, "etcd-2", "has replaced this one")
     cluster.run_command("node", "restart", "etcd-2")
     wait_for_promotion(cluster, "etcd-2")
+
+
+def test_a_member_rejoins_after_its_only_peer_was_wiped_during_the_bootstrap(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(0)
+    cluster.kill_nodes(*MEMBERS, *cluster.get_node_names("controller"))
+    cluster.wipe_nodes(*MEMBERS)
+    create_bootstrap_markers(cluster, *MEMBERS)
+    cluster.start_nodes("etcd-0", "etcd-1")
+    wait_until((get_state_directory(cluster, "etcd-1") / "bootstrap-token").exists, "etcd-1 has the token")
+    time.sleep(1)  # etcd-0 learns that in its next survey. Both wait 3 s for etcd-2.
+    cluster.kill_nodes("etcd-1")
+    cluster.wipe_nodes("etcd-1")
+    wait_for_log(cluster, "etcd-0", "forming a new etcd cluster", 2)
+
+    cluster.start_nodes("etcd-1", "etcd-2")
+    wait_for_log(cluster, "etcd-0", "has replaced this one")
+    cluster.start()
+    assert list_member_ids(cluster, "etcd-0") == list_member_ids(cluster, "etcd-1")
 
 
 def test_a_disk_from_before_an_automatic_recovery_rejoins(start_cluster: Callable[..., Cluster],

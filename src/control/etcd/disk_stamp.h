@@ -12,6 +12,9 @@
 
 namespace epochwall::etcd {
 
+// Of a disk that begins a new cluster.
+inline constexpr uint64_t kInitialStampCounter = 1;
+
 struct DiskStamp {
   uint64_t counter = 0;      // 0 if the file is missing or damaged.
   uint64_t member_id = 0;    // 0 if unknown.
@@ -21,6 +24,7 @@ struct DiskStamp {
   // Kept here too, because etcd cannot be read until it has had a quorum.
   StampCounters published;
 
+  bool HasNeverServed() const { return counter == kInitialStampCounter && member_id == 0; }
   bool operator==(const DiskStamp&) const = default;
 };
 

@@ -17,6 +17,7 @@
 #include "control/etcd/election_tuner.h"
 #include "control/etcd/log_trimmer.h"
 #include "control/etcd/membership.h"
+#include "control/etcd/peer_survey.h"
 #include "control/etcd/restore_lock.h"
 
 namespace epochwall::etcd {
@@ -103,15 +104,21 @@ class Maintenance {
     CallSelf(kPut, MakePublishRequest(config_.name(), counter));
   }
 
+  bool IsRemoved() {
+    DiskStamp stamp = ReadDiskStamp(config_.state_dir());
+    // The stamp gets its member_id from Status, which etcd answers only once it has had a quorum.
+    if (stamp.HasNeverServed()) {
+      TlsContext tls(config_.tls());
+      stamp.member_id = FetchOwnMemberId(loop_, tls, member_);
+    }
+    return std::ranges::any_of(member_.ListOtherIndexes(),
+                               [&](int index) { return MembershipClient(member_, client_).IsRemoved(index, stamp); });
+  }
+
   // A member of an earlier cluster finds no leader, and etcd itself would wait for ever.
   void CheckRemoval(bool has_leader) {
     if (!has_leader && BootClock::now() < next_removal_check_) return;
-    const auto is_removed = [this](int index) {
-      return MembershipClient(member_, client_).IsRemoved(index, ReadDiskStamp(config_.state_dir()));
-    };
-    if (!has_leader && std::ranges::any_of(member_.ListOtherIndexes(), is_removed)) {
-      EndMember("a quorum of the other members has replaced this one");
-    }
+    if (!has_leader && IsRemoved()) EndMember("a quorum of the other members has replaced this one");
     next_removal_check_ = BootClock::now() + kRemovalCheckInterval;
   }
 

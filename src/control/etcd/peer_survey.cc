@@ -103,6 +103,17 @@ void ApplyMembership(const Membership& membership, PeerSurvey& survey) {
   }
 }
 
+std::optional<ListedMember> FetchOwnListing(EventLoop& loop, TlsContext& tls, const Member& member) {
+  const HttpResponse response = FetchResponses(loop, tls, member, {member.index()})[member.index()];
+  boost::system::error_code error;
+  const json::value body = json::parse(response.body, error);
+  if (response.status != 200 || !body.is_array()) return std::nullopt;
+  const Membership membership = ParseMembership(member, body);
+  const auto listed = membership.find(member.index());
+  if (listed == membership.end()) return std::nullopt;
+  return listed->second;
+}
+
 }  // namespace
 
 std::vector<int> PeerSurvey::ListRunningIndexes() const {
@@ -152,15 +163,14 @@ PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, c
   return survey;
 }
 
+uint64_t FetchOwnMemberId(EventLoop& loop, TlsContext& tls, const Member& member) {
+  return FetchOwnListing(loop, tls, member).value_or(ListedMember{}).id;
+}
+
 std::optional<uint64_t> FetchOwnLearnerId(EventLoop& loop, TlsContext& tls, const Member& member) {
-  const HttpResponse response = FetchResponses(loop, tls, member, {member.index()})[member.index()];
-  boost::system::error_code error;
-  const json::value body = json::parse(response.body, error);
-  if (response.status != 200 || !body.is_array()) return std::nullopt;
-  const Membership membership = ParseMembership(member, body);
-  const auto listed = membership.find(member.index());
-  if (listed == membership.end() || listed->second.is_voter) return std::nullopt;
-  return listed->second.id;
+  const std::optional<ListedMember> listed = FetchOwnListing(loop, tls, member);
+  if (!listed || listed->is_voter) return std::nullopt;
+  return listed->id;
 }
 
 }  // namespace epochwall::etcd

@@ -41,6 +41,8 @@ HttpResponse MakeSurveyResponse(const MemberState& state, const ExchangeReport& 
 // `own_state` becomes the entry of `member` itself.
 PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, const MemberState& own_state);
 
+// Returns the ID under which the etcd of `member` lists itself, or 0. Needs no quorum.
+uint64_t FetchOwnMemberId(EventLoop& loop, TlsContext& tls, const Member& member);
 // Returns the ID under which the etcd of `member` lists itself as a learner, if it does. That is its current ID only
 // once it has applied the log up to its own addition.
 std::optional<uint64_t> FetchOwnLearnerId(EventLoop& loop, TlsContext& tls, const Member& member);

@@ -30,7 +30,6 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kRepairDelay = 1s;
 // Much longer than a live learner is unreachable between its two etcd processes.
 constexpr Duration kSilentLearnerTimeout = 5s;
-constexpr uint64_t kInitialStampCounter = 1;
 
 class Startup {
  public:
@@ -143,8 +142,7 @@ class Startup {
     if (exchange.has_timed_out()) spdlog::warn("starting without the stamp counters of every member");
     // etcd exits on a damaged disk, and on one that lacks entries that its leader knows it to have acknowledged.
     // It finds no leader on a disk that began a cluster with another token than the majority's.
-    const bool has_never_served = stamp_.counter == kInitialStampCounter && stamp_.member_id == 0;
-    if ((stamp_.is_start_pending || has_never_served) && exchange.is_any_member_serving()) {
+    if ((stamp_.is_start_pending || stamp_.HasNeverServed()) && exchange.is_any_member_serving()) {
       spdlog::warn("etcd did not serve after its last start: rejoining if the other members have a quorum");
       if (Decision decision = RejoinAsLearner(survey)) return decision;
       if (!member_.HasData()) return std::nullopt;

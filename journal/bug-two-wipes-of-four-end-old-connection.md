@@ -22,6 +22,10 @@ as they already did without the open.
 
 **What remains.** Three copies of an old connection are left, not four. Keeping all four needs a mark in the placement format, which was not attempted.
 A reversal, a deletion, excess tombstones or 5 minutes of silence still delist both holders. For the first three, the only alternative is to wait, because a
-listed replica must not have a deleted entry.
+listed replica must not have a deleted entry. So does a later open on a new port, or after a restart, for which the placeholder does not count.
+`test_an_old_connection_survives_two_wipes_after_a_reversal` is expected to fail.
+
+The first version listed the placeholder anew in those two cases. A simulator patched to four switches showed, in 3 of 3,000 seeds, that the list in between let a
+restore rely on the holder that had missed an open. The committed simulator has five switches, and never lists a placeholder.
 
 **Test.** `test_an_old_connection_survives_two_wipes_after_two_holders_paused`, and the cases of `ReplicaRetentionTest` that call `ShrinkToFourHosts`.

@@ -293,13 +293,13 @@ TEST_P(ReplicaRetentionTest, OldConnectionSurvivesTwoWipesAfterAnOpenWithOneHold
   EXPECT_TRUE(SurvivesWipeOfRunningHosts());
 }
 
-TEST_P(ReplicaRetentionTest, OldConnectionSurvivesTwoWipesAfterARestartBetweenOpensWithOneHolder) {
+TEST_P(ReplicaRetentionTest, PlaceholderIsNotDelistedBeforeTheHolderThatMissedAnOpen) {
   ShrinkToFourHosts();
   ASSERT_TRUE(OpenWithTwoHostsDown());
   fleet.Kill(0);
   fleet.Start(0);
   ASSERT_TRUE(OpenConnection(2));
-  EXPECT_TRUE(SurvivesWipeOfRunningHosts());
+  EXPECT_EQ(ListHolders(0).size(), 1);
 }
 
 TEST_P(ReplicaRetentionTest, MigratedConnectionSurvivesTwoWipesAfterAnOpenWithOneHolder) {

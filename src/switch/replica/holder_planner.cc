@@ -81,7 +81,6 @@ HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPl
   HolderStates states;
   for (const policy::Listing& listing : placement.holders) {
     HolderState& state = states[listing.host];
-    state.since = listing.since;
     state.is_filled = context_.IsCommitted(listing.since);
     std::ranges::copy_if(unallocated_ports_, std::back_inserter(state.dependent_ports), [&](PortId id) {
       return context_.store.FindPlacement(id).value_or(policy::Placement()).host == context_.host;
@@ -96,6 +95,7 @@ HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPl
       state.is_lagging |= stream.IsLagging();
       state.has_failed |= HasFailed(stream);
       state.can_be_retained &= !port.IsPlaceholder(stream) && !(HasFailed(stream) && IsRequired(stream));
+      state.has_missed_opens |= port.HasMissedOpens(stream);
       state.filled_version_sum += stream.filled_version();
       state.is_filled &= stream.IsFilled() || !port.IsRestored();
       if (stream.listing.is_exception && !stream.IsRead()) continue;
@@ -198,11 +198,13 @@ void HolderPlanner::RetainSecondReplica(const HolderStates& listed, std::vector<
       placeholder = host;
     } else if (found->second.can_be_retained &&
                (!retained_holder ||
-                found->second.GetRetentionRank() > listed.at(*retained_holder).GetRetentionRank())) {
+                found->second.filled_version_sum > listed.at(*retained_holder).filled_version_sum)) {
       retained_holder = host;
     }
   }
   if (!retained_holder) return;
+  // With only two listings, a restore abandons either holder once it has read the other.
+  if (holders.size() == 1 && !placeholder && listed.at(*retained_holder).has_missed_opens) return;
   holders.push_back(*retained_holder);
   if (!placeholder) return;
   holders.push_back(*placeholder);

@@ -40,12 +40,9 @@ class HolderPlanner {
  private:
   // A listed host, over all ports.
   struct HolderState {
-    // After a restart the versions of silent holders are 0, and the newer listing may be a placeholder.
-    std::pair<uint64_t, Epoch> GetRetentionRank() const { return {filled_version_sum, ~since}; }
-
-    Epoch since = 0;
     bool has_failed = false;
     bool can_be_retained = true;  // It is no placeholder, and has failed at most for opens.
+    bool has_missed_opens = false;
     uint64_t filled_version_sum = 0;
     bool is_filled = true;
     bool is_lagging = false;

@@ -297,6 +297,7 @@ void ReplicatedPort::Run() {
   std::ranges::sort(filled_versions, std::greater<>());
   if (has_placement_)
     header.replicated_version = std::max(header.replicated_version, filled_versions[GetRequiredAckCount()]);
+  if (GetRequiredAckCount() == 1) single_ack_version_ = header.replicated_version;
   if (has_placement_ && AreAnswersCurrent()) deleted_version_ = std::max(deleted_version_, deleted_version);
   ScheduleRun(deadline);
 }

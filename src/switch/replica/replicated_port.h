@@ -66,6 +66,8 @@ class ReplicatedPort {
   // suffices.
   void SetPlaceholder(HostNumber host);
   bool IsPlaceholder(const Stream& stream) const;
+  // Whether the holder of `stream` may lack a connection that opened with a single acknowledgement.
+  bool HasMissedOpens(const Stream& stream) const { return stream.filled_version() < single_ack_version_; }
   bool HasPendingImport() const { return !imported_records_.empty(); }
   const std::optional<policy::Listing>& own_listing() const { return own_listing_; }
   bool has_placement() const { return has_placement_; }
@@ -102,6 +104,8 @@ class ReplicatedPort {
   std::map<HostNumber, Stream> streams_;  // One for each holder but this switch.
   bool has_placement_ = false;
   HostNumber placeholder_{};
+  // An earlier process may have had a placeholder.
+  uint64_t single_ack_version_ = partition_.header->replicated_version;
   std::optional<policy::Listing> own_listing_;
   bool had_earlier_table_ = false;  // A table that this host has lost may have made the replicas copyable.
   Instant delisting_time_ = Instant::min() + 1ns;  // When a stream was last removed. Later than any missing answer.

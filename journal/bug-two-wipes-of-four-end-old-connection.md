@@ -26,6 +26,8 @@ listed replica must not have a deleted entry. So does a later open on a new port
 `test_an_old_connection_survives_two_wipes_after_a_reversal` is expected to fail.
 
 The first version listed the placeholder anew in those two cases. A simulator patched to four switches showed, in 3 of 3,000 seeds, that the list in between let a
-restore rely on the holder that had missed an open. The committed simulator has five switches, and never lists a placeholder.
+restore rely on the holder that had missed an open. In 2 of 3,000 seeds such a list still exists for 30 ms, because the placeholder fails first. Losing the connection then takes
+a wipe of the host within that time, and a restore that reaches the silent holder but not the working one.
+The committed simulator has five switches, and never lists a placeholder.
 
 **Test.** `test_an_old_connection_survives_two_wipes_after_two_holders_paused`, and the cases of `ReplicaRetentionTest` that call `ShrinkToFourHosts`.

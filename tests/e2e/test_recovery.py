@@ -13,7 +13,7 @@ from support.cluster import Cluster
 from support.connection import Connection
 from support.etcd import wait_for_switches
 from support.network import PrivateNetwork
-from support.packets import ACK, SYN, build_udp
+from support.packets import build_udp
 from support.traffic import BackgroundTask
 from support.vm import Tenant
 from support.vm_pair import REVOCABLE_PORT, VmPair, assert_all_blocked
@@ -244,23 +244,3 @@ def test_holder_that_missed_a_reversal_does_not_win(start_cluster: Callable[...,
     cluster.wait_until_switches_recovered()
     assert_all_blocked([connection])
     Connection(pair.client, pair.server).open()
-
-
-def test_an_old_connection_survives_two_wipes_after_two_holders_paused(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(4)
-    cluster.wait_until_switches_recovered()
-    tenant = Tenant(cluster)
-    group_id = tenant.create_open_security_group()
-    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(0, [group_id])
-    old_connection, new_connection = Connection(client, server).open(), Connection(client, server)
-    cluster.wait_until_replicated()
-    with cluster.keep_paused("switch-2", "switch-3"):
-        new_connection.assert_delivered(True, SYN)
-        server.send(new_connection.build_packet(False, SYN | ACK))  # Waits for the paused holders.
-        time.sleep(3)
-        cluster.kill_nodes("switch-0", "switch-1")
-    cluster.wipe_nodes("switch-0", "switch-1")
-    cluster.start_nodes("switch-0", "switch-1")
-    cluster.wait_until_switches_recovered()
-    is_delivered = any(old_connection.try_send(from_client) for from_client in [True, False] * 10)
-    assert is_delivered, "old_connection ended, although switch-2 and switch-3 were never wiped"

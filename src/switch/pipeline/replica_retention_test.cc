@@ -35,26 +35,6 @@ class ReplicaRetentionTest : public FleetTest {
     return fleet.GetDatapath(holder).GetTable().partitions().at(PortId{client.port});
   }
   size_t CountReplicaEntries(size_t holder) { return GetReplica(holder).usage.entry_count; }
-  void ShrinkToFourHosts() {
-    fleet.Commit(0, {PutHost(4, /*is_draining=*/true)});
-    fleet.Run(3s);
-    fleet.Kill(4);
-  }
-  bool OpenConnection(uint16_t client_port) {
-    return Passes(client, server, Build(client, server, {client_port, kServerPort}), 500ms);
-  }
-  bool OpenWithTwoHostsDown() {
-    for (const size_t index : {2, 3}) fleet.Kill(index);
-    return OpenConnection(1);
-  }
-  // For the connection of SetUp, while hosts 2 and 3 are down.
-  bool SurvivesWipeOfRunningHosts() {
-    fleet.Run(3s);
-    for (const size_t index : {0, 1}) fleet.Wipe(index);
-    for (const size_t index : {0, 1, 2, 3}) fleet.Start(index);
-    fleet.Run(1s);
-    return PassesToClient();
-  }
   // Loses the datagrams between switch 0 and `hosts`.
   void CutFromHost(const std::set<size_t>& hosts) {
     fleet.filter = [hosts](const TunnelSend& send) {
@@ -271,13 +251,17 @@ TEST_P(ReplicaRetentionTest, RestoredPortDoesNotListItsOwnHost) {
 }
 
 TEST_P(ReplicaRetentionTest, OpenSucceedsWithTwoOfFourHostsDown) {
-  ShrinkToFourHosts();
-  EXPECT_TRUE(OpenWithTwoHostsDown());
+  fleet.Commit(0, {PutHost(4, /*is_draining=*/true)});
+  fleet.Run(3s);
+  for (const size_t index : {2, 3, 4}) fleet.Kill(index);
+  EXPECT_TRUE(Passes(client, server, Build(client, server, {1, kServerPort}), 500ms));
 }
 
 TEST_P(ReplicaRetentionTest, ConnectionOpenedWithOneHolderSurvivesAWipeWhileThatHolderIsDown) {
-  ShrinkToFourHosts();
-  ASSERT_TRUE(OpenWithTwoHostsDown());
+  fleet.Commit(0, {PutHost(4, /*is_draining=*/true)});
+  fleet.Run(3s);
+  for (const size_t index : {2, 3, 4}) fleet.Kill(index);
+  ASSERT_TRUE(Passes(client, server, Build(client, server, {1, kServerPort}), 500ms));
   fleet.Wipe(0);
   fleet.Kill(1);
   for (const size_t index : {0, 2, 3}) fleet.Start(index);
@@ -285,53 +269,6 @@ TEST_P(ReplicaRetentionTest, ConnectionOpenedWithOneHolderSurvivesAWipeWhileThat
   fleet.Start(1);
   fleet.Run(1s);
   EXPECT_TRUE(PassesToClient(packet::kTcpAck, 1));
-}
-
-TEST_P(ReplicaRetentionTest, OldConnectionSurvivesTwoWipesAfterAnOpenWithOneHolder) {
-  ShrinkToFourHosts();
-  ASSERT_TRUE(OpenWithTwoHostsDown());
-  EXPECT_TRUE(SurvivesWipeOfRunningHosts());
-}
-
-TEST_P(ReplicaRetentionTest, PlaceholderIsNotDelistedBeforeTheHolderThatMissedAnOpen) {
-  ShrinkToFourHosts();
-  ASSERT_TRUE(OpenWithTwoHostsDown());
-  fleet.Kill(0);
-  fleet.Start(0);
-  ASSERT_TRUE(OpenConnection(2));
-  EXPECT_EQ(ListHolders(0).size(), 1);
-}
-
-TEST_P(ReplicaRetentionTest, MigratedConnectionSurvivesTwoWipesAfterAnOpenWithOneHolder) {
-  ShrinkToFourHosts();
-  for (const size_t index : {1, 0}) BindPorts(index);
-  fleet.Run(3s);
-  ASSERT_TRUE(OpenWithTwoHostsDown());
-  EXPECT_TRUE(SurvivesWipeOfRunningHosts());
-}
-
-TEST_P(ReplicaRetentionTest, FurtherOpensWithOneHolderNeedNoPlacementChange) {
-  ShrinkToFourHosts();
-  ASSERT_TRUE(OpenWithTwoHostsDown());
-  const Epoch epoch = fleet.GetHost(0).store.applied_epoch();
-  for (uint16_t client_port = 2; client_port < 100; ++client_port) {
-    ASSERT_TRUE(Passes(client, server, Build(client, server, {client_port, kServerPort}), 10ms));
-    fleet.Run(50ms);
-  }
-  EXPECT_EQ(fleet.GetHost(0).store.applied_epoch(), epoch);
-  for (const size_t index : {2, 3}) fleet.Start(index);
-  fleet.Run(1s);
-  for (const size_t index : {2, 3}) EXPECT_EQ(CountReplicaEntries(index), CountReplicaEntries(1));
-}
-
-TEST_P(ReplicaRetentionTest, PlaceholderDoesNotCopyFromOtherHolders) {
-  ShrinkToFourHosts();
-  CutFromHost({2, 3});
-  ASSERT_TRUE(OpenConnection(1));
-  const size_t placeholder = GetReplica(2).header->is_complete ? 3 : 2;
-  CutFromHost({placeholder});
-  fleet.Run(5s);
-  EXPECT_FALSE(GetReplica(placeholder).header->is_complete);
 }
 
 TEST_P(ReplicaRetentionTest, DeadHoldersTombstonesDoNotExhaustTheQuota) {

@@ -28,7 +28,6 @@ void HolderPlanner::SetCandidates(std::vector<HostNumber> candidates) {
   needs_plan_ |= !std::exchange(are_candidates_current_, true);
   if (candidates == candidates_) return;
   candidates_ = std::move(candidates);
-  for (auto& [id, port] : ports_) port.SetPlaceholder({});
   std::erase_if(probes_, [&](const auto& item) { return std::ranges::count(candidates_, item.first) == 0; });
   ping_count_ = 0;
   next_ping_ = context_.now;
@@ -45,13 +44,9 @@ void HolderPlanner::HandlePong(HostNumber host) {
   needs_plan_ = true;
 }
 
-// Whether the holder of `stream` must either answer or be delisted.
-bool HolderPlanner::IsRequired(const Stream& stream) const {
-  return !stream.IsRead() || context_.now < stream.required_until || stream.GetSilence() >= kMaxSilence;
-}
-
 bool HolderPlanner::HasFailed(const Stream& stream) const {
-  return stream.HasExhaustedAttempts() && (IsRequired(stream) || context_.now < stream.awaited_until);
+  return stream.HasExhaustedAttempts() &&
+         (!stream.IsRead() || context_.now < stream.awaited_until || stream.GetSilence() >= kMaxSilence);
 }
 
 void HolderPlanner::FindSilentHosts() {
@@ -94,9 +89,6 @@ HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPl
       const Stream& stream = found->second;
       state.is_lagging |= stream.IsLagging();
       state.has_failed |= HasFailed(stream);
-      state.can_be_retained &= !port.IsPlaceholder(stream) && !(HasFailed(stream) && IsRequired(stream));
-      state.has_missed_opens |= port.HasMissedOpens(stream);
-      state.filled_version_sum += stream.filled_version();
       state.is_filled &= stream.IsFilled() || !port.IsRestored();
       if (stream.listing.is_exception && !stream.IsRead()) continue;
       if (IsDispensable(port, stream)) {
@@ -179,36 +171,8 @@ std::vector<HostNumber> HolderPlanner::PlanHolders(const HolderStates& listed, b
   for (const HostNumber host : chosen) {
     if (!listed.contains(host) && holders.size() < policy::kMaxHolderCount) holders.push_back(host);
   }
-  if (are_candidates_current_ && candidates_.size() == kHolderCount && are_ports_restored)
-    RetainSecondReplica(listed, holders);
   std::ranges::sort(holders);
   return holders;
-}
-
-// If `holders` has only one filled holder, adds the failed one with the newest replicas, and a placeholder.
-void HolderPlanner::RetainSecondReplica(const HolderStates& listed, std::vector<HostNumber>& holders) {
-  const auto is_filled = [&](HostNumber host) { return listed.contains(host) && listed.at(host).is_filled; };
-  if (std::ranges::count_if(holders, is_filled) != 1) return;
-  std::optional<HostNumber> retained_holder;
-  std::optional<HostNumber> placeholder;
-  for (const HostNumber host : candidates_) {
-    if (std::ranges::count(holders, host) != 0) continue;
-    const auto found = listed.find(host);
-    if (found == listed.end()) {
-      placeholder = host;
-    } else if (found->second.can_be_retained &&
-               (!retained_holder ||
-                found->second.filled_version_sum > listed.at(*retained_holder).filled_version_sum)) {
-      retained_holder = host;
-    }
-  }
-  if (!retained_holder) return;
-  // With only two listings, a restore abandons either holder once it has read the other.
-  if (holders.size() == 1 && !placeholder && listed.at(*retained_holder).has_missed_opens) return;
-  holders.push_back(*retained_holder);
-  if (!placeholder) return;
-  holders.push_back(*placeholder);
-  for (auto& [id, port] : ports_) port.SetPlaceholder(*placeholder);
 }
 
 void HolderPlanner::PlanDelistings(const ReplicatedPort& port, const HolderStates& listed,

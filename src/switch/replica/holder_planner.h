@@ -4,9 +4,6 @@
 // or a restore waits for it, or for 5 minutes. A port gives up a failed holder's replica only once two others are
 // filled, or one if the cluster has at most four hosts. Until then it keeps that holder as an exception, so that it
 // does not delay the other ports. A port's exceptions are delisted once the host's own holders are filled.
-//
-// With four hosts, an open that waits for two failed holders costs only one of their replicas: that holder is delisted,
-// and then listed anew as a placeholder (ReplicatedPort::SetPlaceholder).
 #pragma once
 
 #include <map>
@@ -41,9 +38,6 @@ class HolderPlanner {
   // A listed host, over all ports.
   struct HolderState {
     bool has_failed = false;
-    bool can_be_retained = true;  // It is no placeholder, and has failed at most for opens.
-    bool has_missed_opens = false;
-    uint64_t filled_version_sum = 0;
     bool is_filled = true;
     bool is_lagging = false;
     bool blocks_restore = false;          // It has failed unread, for a port that can do without it.
@@ -58,12 +52,10 @@ class HolderPlanner {
   };
 
   void PingSilentHosts();
-  bool IsRequired(const Stream& stream) const;
   bool HasFailed(const Stream& stream) const;
   HolderStates SummarizeHolders(const policy::HostPlacement& placement) const;
   std::vector<HostNumber> ChooseHolders(const HolderStates& listed, bool is_first_choice);
   std::vector<HostNumber> PlanHolders(const HolderStates& listed, bool is_first_choice);
-  void RetainSecondReplica(const HolderStates& listed, std::vector<HostNumber>& holders);
   void FindSilentHosts();
   size_t GetMinHolderCount() const;
   bool IsDispensable(const ReplicatedPort& port, const Stream& stream) const;

@@ -41,40 +41,14 @@ bool ReplicatedPort::AwaitReplication(Slot slot) {
     entry.flags |= Entry::kReplicated;
   }
   if (entry.HasAny(Entry::kReplicated)) return true;
-  ExpediteEntry(slot);
-  if (streams_.size() - CountStreams(&Stream::IsSilent) >= GetRequiredAckCount()) return false;
-  for (auto& [host, stream] : streams_) {
-    if (!stream.HasVersion(entry.version)) MarkAwaited(stream);
-  }
+  ExpediteEntry(slot, streams_.size() - CountStreams(&Stream::IsSilent) < GetRequiredAckCount());
   return false;
-}
-
-size_t ReplicatedPort::GetRequiredAckCount() const {
-  if (placeholder_ != HostNumber{} && streams_.size() == 3 &&
-      CountStreams([&](const Stream& stream) { return IsPlaceholder(stream); }) == 1 &&
-      CountStreams([&](const Stream& stream) { return !IsPlaceholder(stream) && stream.IsSilent(); }) > 0)
-    return 1;
-  return std::min<size_t>(streams_.size(), 2);
-}
-
-void ReplicatedPort::SetPlaceholder(HostNumber host) {
-  if (!has_placement_ || host == placeholder_ || streams_.contains(host)) return;
-  placeholder_ = host;
-  AnnounceListings();
-  ScheduleRun(context_.now);
-}
-
-bool ReplicatedPort::IsPlaceholder(const Stream& stream) const {
-  return stream.listing.host == placeholder_ && stream.known_listing < stream.listing.since;
 }
 
 bool ReplicatedPort::AwaitDeletion(Slot slot) {
   if (IsDeletedEverywhere(context_.table.GetEntry(slot))) return true;
-  ExpediteEntry(slot);
+  ExpediteEntry(slot, true);
   const uint64_t version = context_.table.GetEntry(slot).version;
-  for (auto& [host, stream] : streams_) {
-    if (!stream.HasVersion(version)) MarkRequired(stream);
-  }
   if (CountStreams([&](const Stream& stream) { return !stream.HasDeletion(version); }) == 0) AwaitCurrentAnswers();
   return false;
 }
@@ -85,7 +59,7 @@ bool ReplicatedPort::AwaitDeletions(uint64_t version) {
   for (auto& [host, stream] : streams_) {
     if (stream.GetDeletedVersion() >= version) continue;
     is_acknowledged = false;
-    MarkRequired(stream);
+    MarkAwaited(stream);
   }
   if (!is_acknowledged) Flush();
   return is_acknowledged && (version <= deleted_version_ || AwaitCurrentAnswers());
@@ -111,14 +85,14 @@ bool ReplicatedPort::AwaitCurrentAnswers(Duration duration) {
   const bool is_requested = CountStreams(&Stream::AwaitsRequestedAnswer) > 0;
   for (auto& [host, stream] : streams_) {
     if (!is_requested) stream.RequestAnswer();
-    if (!IsAnswerCurrent(stream)) MarkRequired(stream, duration);
+    if (!IsAnswerCurrent(stream)) MarkAwaited(stream, duration);
   }
   if (!is_requested) ScheduleRun(context_.now);
   return false;
 }
 
 void ReplicatedPort::AwaitAllHolders(Duration duration) {
-  for (auto& [host, stream] : streams_) MarkRequired(stream, duration);
+  for (auto& [host, stream] : streams_) MarkAwaited(stream, duration);
 }
 
 void ReplicatedPort::MarkAwaited(Stream& stream, Duration duration) {
@@ -129,15 +103,13 @@ void ReplicatedPort::MarkAwaited(Stream& stream, Duration duration) {
   scheduler_.needs_plan |= stream.IsSilent();
 }
 
-void ReplicatedPort::MarkRequired(Stream& stream, Duration duration) {
-  MarkAwaited(stream, duration);
-  stream.required_until = std::max(stream.required_until, context_.now + duration);
-}
-
-void ReplicatedPort::ExpediteEntry(Slot slot) {
+void ReplicatedPort::ExpediteEntry(Slot slot, bool awaits_every_holder) {
   const Entry& entry = context_.table.GetEntry(slot);
   if (CountStreams([&](const Stream& stream) { return stream.IsLeftToScan(entry.version); }) > 0) {
     context_.table.MarkChanged(partition_, slot);
+  }
+  for (auto& [host, stream] : streams_) {
+    if (awaits_every_holder && !stream.HasVersion(entry.version)) MarkAwaited(stream);
   }
   Flush();
 }
@@ -196,9 +168,7 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
 // A holder may copy only if this host awaits it. Otherwise it would miss deletions.
 void ReplicatedPort::AnnounceListings() {
   Epoch newest_listing = policy::kInitialBinding;
-  for (const auto& [host, stream] : streams_) {
-    if (host != placeholder_) newest_listing = std::max(newest_listing, stream.listing.since);
-  }
+  for (const auto& [host, stream] : streams_) newest_listing = std::max(newest_listing, stream.listing.since);
   for (auto& [host, stream] : streams_) {
     if (newest_listing <= stream.known_listing) continue;
     stream.known_listing = newest_listing;
@@ -221,7 +191,6 @@ bool ReplicatedPort::HandleMessage(Endpoint peer, MessageType type, packet::Read
     const auto old_state = get_state();
     if (type == MessageType::kOpened) HandleContact();
     if (!stream.HandleMessage(type, body)) return false;
-    if (host == placeholder_ && stream.progress_count() > 0) SetPlaceholder({});
     scheduler_.needs_plan |= get_state() != old_state;
     stream.IsRead() != std::get<0>(old_state) ? HandleReadProgress() : FinishRestoreIfRead();
     ScheduleRun(context_.now);
@@ -297,7 +266,6 @@ void ReplicatedPort::Run() {
   std::ranges::sort(filled_versions, std::greater<>());
   if (has_placement_)
     header.replicated_version = std::max(header.replicated_version, filled_versions[GetRequiredAckCount()]);
-  if (GetRequiredAckCount() == 1) single_ack_version_ = header.replicated_version;
   if (has_placement_ && AreAnswersCurrent()) deleted_version_ = std::max(deleted_version_, deleted_version);
   ScheduleRun(deadline);
 }

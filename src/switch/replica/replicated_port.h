@@ -30,7 +30,7 @@ class ReplicatedPort {
   bool IsRestored() const { return partition_.header->is_restored; }
   // Until every holder has answered for `key`, the lack of an entry proves nothing.
   bool AwaitRestore(const conntrack::Key& key);
-  // For two other switches to store the connection in `slot`, or one if a placeholder permits that.
+  // For two other switches to store the connection in `slot`.
   bool AwaitReplication(Slot slot);
   // For every holder to delete the connection whose tombstone is in `slot`.
   bool AwaitDeletion(Slot slot);
@@ -60,14 +60,6 @@ class ReplicatedPort {
   // For HolderPlanner.
   // Another switch has answered. If every holder is silent, this switch may have been cut off, so all are tried again.
   void HandleContact();
-  // `host` is unlisted, and its next listing will be a placeholder; 0 for none. A placeholder's replica stays
-  // incomplete until its stream opens, because no holder is told to let it copy. So with a single other silent holder,
-  // no restore finds the two complete replicas that it needs to abandon the third holder, whose acknowledgement then
-  // suffices.
-  void SetPlaceholder(HostNumber host);
-  bool IsPlaceholder(const Stream& stream) const;
-  // Whether the holder of `stream` may lack a connection that opened with a single acknowledgement.
-  bool HasMissedOpens(const Stream& stream) const { return stream.filled_version() < single_ack_version_; }
   bool HasPendingImport() const { return !imported_records_.empty(); }
   const std::optional<policy::Listing>& own_listing() const { return own_listing_; }
   bool has_placement() const { return has_placement_; }
@@ -82,14 +74,13 @@ class ReplicatedPort {
     return std::ranges::count_if(streams_, [&](const auto& item) { return std::invoke(predicate, item.second); });
   }
   size_t CountCompleteReplicas() const;
-  size_t GetRequiredAckCount() const;
+  size_t GetRequiredAckCount() const { return std::min<size_t>(streams_.size(), 2); }
   // No holder has copied entries since its last answer, or can copy those of a delisted holder.
   bool AreAnswersCurrent() const;
   bool IsAnswerCurrent(const Stream& stream) const;
   bool AwaitCurrentAnswers(Duration duration = 4 * kAwaitInterval);
   void MarkAwaited(Stream& stream, Duration duration = 4 * kAwaitInterval);
-  void MarkRequired(Stream& stream, Duration duration = 4 * kAwaitInterval);
-  void ExpediteEntry(Slot slot);
+  void ExpediteEntry(Slot slot, bool awaits_every_holder);
   void AnnounceListings();
   void HandleReadProgress();
   void FinishRestoreIfRead();
@@ -103,9 +94,6 @@ class ReplicatedPort {
   LookupQueue lookups_;
   std::map<HostNumber, Stream> streams_;  // One for each holder but this switch.
   bool has_placement_ = false;
-  HostNumber placeholder_{};
-  // An earlier process may have had a placeholder.
-  uint64_t single_ack_version_ = partition_.header->replicated_version;
   std::optional<policy::Listing> own_listing_;
   bool had_earlier_table_ = false;  // A table that this host has lost may have made the replicas copyable.
   Instant delisting_time_ = Instant::min() + 1ns;  // When a stream was last removed. Later than any missing answer.

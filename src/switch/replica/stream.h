@@ -94,7 +94,6 @@ class Stream {
   policy::Listing listing;
   Epoch known_listing = policy::kInitialBinding;  // The newest listing for which the port has a stream.
   Instant awaited_until = Instant::min();         // A packet waits for this holder.
-  Instant required_until = Instant::min();        // The same, and no other holder's answer can end the wait.
   Instant awaited_since;                          // Without interruption.
   Instant blocking_until = Instant::min();        // It has been silent throughout a long wait shortly before this.
   bool is_departing = false;                      // A placement that is not known to be committed ends this listing.

@@ -2,10 +2,13 @@
 
 #include <fmt/format.h>
 
+#include <boost/locale/encoding_utf.hpp>
 #include <filesystem>
 #include <set>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/str_replace.h"
+#include "cli/client/api_client.h"
 #include "cli/client/input_file.h"
 
 namespace epochwall::client {
@@ -97,10 +100,23 @@ class PolicyReader {
   size_t address_count_ = 0;
 };
 
-// The emitter would write a CR unquoted, and it would be read as a line end.
+// Stands for "\U" until the emitter has finished, which cannot be given an escape sequence.
+const std::string& GetEscapeMarker() {
+  static const std::string marker = GenerateUuid();
+  return marker;
+}
+
+// The emitter would replace a noncharacter by U+FFFD, and write a CR unquoted, which would be read as a line end.
 void EmitText(const std::string& text, YAML::Emitter& output) {
-  if (text.find('\r') != std::string::npos) output << YAML::DoubleQuoted;
-  output << text;
+  using boost::locale::conv::utf_to_utf;
+  std::string escaped;
+  for (const char32_t code : utf_to_utf<char32_t>(text)) {
+    const bool is_noncharacter = (code & 0xfffe) == 0xfffe || (code >= 0xfdd0 && code <= 0xfdef);
+    escaped += is_noncharacter ? fmt::format("{}{:08x}", GetEscapeMarker(), uint32_t{code})
+                               : utf_to_utf<char>(std::u32string(1, code));
+  }
+  if (escaped != text || text.find('\r') != std::string::npos) output << YAML::DoubleQuoted;
+  output << escaped;
 }
 
 void EmitRules(const SecurityGroupSpec& group, YAML::Emitter& output) {
@@ -158,7 +174,7 @@ std::string FormatPolicyFile(const PolicyDocument& document) {
     output << YAML::EndMap;
   }
   output << YAML::EndMap;
-  return std::string(output.c_str()) + "\n";
+  return absl::StrReplaceAll(output.c_str(), {{GetEscapeMarker(), "\\U"}}) + "\n";
 }
 
 }  // namespace epochwall::client

@@ -159,6 +159,18 @@ TEST_F(InputFileTest, ACarriageReturnSurvivesFormatting) {
   EXPECT_EQ(group.description, "text\r");
 }
 
+TEST_F(InputFileTest, UnusualCharactersSurviveFormatting) {
+  for (const std::string character :
+       {"\n", "\t", "\x7f", "\u0085", "\u00a0", "\ufdd0", "\ufeff", "\uffff", "\U0010fffe"}) {
+    for (const std::string& text : {character, "a: " + character, "a" + character + "b"}) {
+      const PolicyDocument document{.security_groups = {{.name = text, .description = text}}};
+      const SecurityGroupSpec group = ReadPolicyFile(WriteInput(FormatPolicyFile(document))).security_groups.at(0);
+      EXPECT_EQ(group.name, text);
+      EXPECT_EQ(group.description, text);
+    }
+  }
+}
+
 TEST_F(InputFileTest, FormattedFileReadsBackTheSame) {
   const PolicyDocument document = ReadPolicyFile(WriteInput(
       "\xef\xbb\xbf# comment\r\naddress_groups:\r\n  'null': {addresses: ['::/0', 10.0.0.1]}\r\nsecurity_groups:\r\n"

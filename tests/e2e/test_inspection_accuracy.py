@@ -1,5 +1,6 @@
 """trace, dry runs and counters agree with what happens to the packets."""
 
+import contextlib
 import time
 from collections.abc import Callable
 
@@ -8,6 +9,8 @@ import pytest
 from support.api import get_path
 from support.cluster import Cluster
 from support.connection import Connection
+from support.known_issues import check_promise, known_issue
+from support.network import PrivateNetwork
 from support.packets import ACK, RST
 from support.vm import Tenant, Vm
 from support.waiting import wait_until
@@ -116,7 +119,9 @@ def test_an_idle_connection_without_its_initiators_entry_is_listed(start_cluster
     assert tenant.api.call("GET", "/v1/connections")["count"] == 2
 
 
-def test_a_delivered_datagram_is_no_drop_at_the_quota(start_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("is_report_lost", [False, pytest.param(True, marks=known_issue)])
+def test_a_delivered_datagram_is_no_drop_at_the_quota(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], is_report_lost: bool) -> None:
     cluster = start_cluster(4)
     tenant = Tenant(cluster)
     flow = Connection(*create_client_and_server(tenant), "udp").open()
@@ -127,6 +132,8 @@ def test_a_delivered_datagram_is_no_drop_at_the_quota(start_cluster: Callable[..
     Connection(flow.client, flow.server, "udp").open()
     cluster.admin.call("PUT", f"/v2.0/quotas/{tenant.api.project_id}", {"quota": {"connections_per_host": 1}})
     cluster.admin.wait_until_enforced()
-    flow.assert_delivered(from_client=True)
-    time.sleep(4)  # A datagram without a report is counted within 3.25 s.
-    assert "quota_exceeded" not in tenant.api.call("GET", "/v1/drops")["counts"]
+    partition = private_network.partition(cluster, ["switch-1"], ["switch-0"], one_way=True)
+    with partition if is_report_lost else contextlib.nullcontext():
+        flow.assert_delivered(from_client=True)
+        time.sleep(4)  # A datagram without a report is counted within 3.25 s.
+    check_promise("quota_exceeded" not in tenant.api.call("GET", "/v1/drops")["counts"], "a drop is counted")

@@ -6,6 +6,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.packets import ACK, SYN, build_tcp, build_udp
 from support.vm import SILENCE_TIMEOUT, Tenant, Vm, send_until_delivered
@@ -116,14 +117,18 @@ def test_a_restored_previous_owner_gets_no_segment_of_its_successor(start_cluste
     send_until_delivered(server, current_owner, segment)
 
 
-@pytest.mark.parametrize("change", [{"admin_state_up": False}, {"binding:host_id": ""}, {"allowed_address_pairs": []},
-                                    None], ids=["disabled", "unbound", "address_removed", "deleted"])
+@pytest.mark.parametrize("change, sequence_distance", [
+    pytest.param({"admin_state_up": False}, 100_000_000, id="disabled"),
+    pytest.param({"binding:host_id": ""}, 100_000_000, id="unbound"),
+    pytest.param({"allowed_address_pairs": []}, 100_000_000, id="address_removed"),
+    pytest.param(None, 100_000_000, id="deleted"),
+    pytest.param(None, 10_000_000, id="deleted_with_near_numbers", marks=known_issue)])
 def test_a_previous_owner_gets_no_segment_when_its_successor_cannot_receive(
-        tenant: Tenant, change: dict[str, object] | None) -> None:
+        tenant: Tenant, change: dict[str, object] | None, sequence_distance: int) -> None:
     admin = tenant.cluster.admin
     client, previous_owner, current_owner = create_server_and_owners(tenant)
     to_owner, to_client = (client.address, VIRTUAL_ADDRESS, 700, 80), (VIRTUAL_ADDRESS, client.address, 80, 700)
-    for owner, sequence in ((previous_owner, 100_000_000), (current_owner, 200_000_000)):
+    for owner, sequence in ((previous_owner, 100_000_000), (current_owner, 100_000_000 + sequence_distance)):
         send_until_delivered(client, owner, build_tcp(*to_owner, SYN, sequence))
         send_until_delivered(owner, client, build_tcp(*to_client, SYN | ACK, sequence, sequence + 1))
         send_until_delivered(client, owner, build_tcp(*to_owner, ACK, sequence + 1, sequence + 1))
@@ -137,4 +142,4 @@ def test_a_previous_owner_gets_no_segment_when_its_successor_cannot_receive(
     segment = build_tcp(*to_owner, ACK, sequence + 1, sequence + 1, b"for current_owner")
     for _ in range(2):  # The first segment ends the entry of a deleted port.
         client.send(segment)
-        assert not previous_owner.is_received(segment, SILENCE_TIMEOUT), "previous_owner received the segment"
+        check_promise(not previous_owner.is_received(segment, SILENCE_TIMEOUT), "previous_owner received the segment")

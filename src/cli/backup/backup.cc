@@ -157,7 +157,10 @@ RestoredCatalog StoreArchiver::Restore(const proto::Backup& backup, const Restor
   RestoredCatalog restored =
       BuildRestoredCatalog(backup, live, std::max(GetGeneration(used_epoch) + 1, options.min_generation),
                            options.keeps_connections, options.keeps_tokens);
-  if (fence) ReplaceHead(WriteCheckpoint(restored.catalog, *fence), std::move(head_bytes), *fence);
+  // Without a head, nothing shows that every controller has been upgraded.
+  const uint32_t format_version =
+      head.format_version() != 0 ? head.format_version() : sequencer::kCompatibleStoreFormatVersion;
+  if (fence) ReplaceHead(WriteCheckpoint(restored.catalog, *fence), format_version, std::move(head_bytes), *fence);
   if (fence && !head.active_controller().empty()) WaitForTakeover(restored.catalog.GetHeadEpoch());
   return restored;
 }
@@ -251,11 +254,11 @@ sequencer::StoreWrite StoreArchiver::MakeHeadWrite(const proto::Checkpoint& chec
 }
 
 // A controller before version 0.3.0 ignores the fence. Its heartbeats only cost an attempt each.
-void StoreArchiver::ReplaceHead(const proto::Checkpoint& checkpoint, std::string expected_head,
+void StoreArchiver::ReplaceHead(const proto::Checkpoint& checkpoint, uint32_t format_version, std::string expected_head,
                                 const ControllerFence& fence) {
   constexpr int kMaxAttemptCount = 50;
   const Epoch fenced_epoch = ParseStoredHead(expected_head).epoch();
-  sequencer::StoreWrite write = MakeHeadWrite(checkpoint, ParseStoredHead(expected_head).format_version());
+  sequencer::StoreWrite write = MakeHeadWrite(checkpoint, format_version);
   write.restore_lock_revision = fence.GetLockRevision();
   write.expected_head = std::move(expected_head);
   for (int attempt = 0; attempt < kMaxAttemptCount; ++attempt) {

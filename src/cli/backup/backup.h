@@ -49,7 +49,8 @@ class StoreArchiver {
   LiveCluster InspectCluster(const proto::StoreHead& head, const api::Catalog* catalog, RelaySurvey& survey);
   proto::Checkpoint WriteCheckpoint(const api::Catalog& catalog, ControllerFence& fence);
   sequencer::StoreWrite MakeHeadWrite(const proto::Checkpoint& checkpoint, uint32_t format_version) const;
-  void ReplaceHead(const proto::Checkpoint& checkpoint, std::string expected_head, const ControllerFence& fence);
+  void ReplaceHead(const proto::Checkpoint& checkpoint, uint32_t format_version, std::string expected_head,
+                   const ControllerFence& fence);
   void WaitForTakeover(Epoch restored_epoch);
   std::string FetchHead() { return WriteAndWait({}).head; }
   sequencer::StoreWriteResult WriteAndWait(const sequencer::StoreWrite& write);

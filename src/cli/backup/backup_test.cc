@@ -27,6 +27,7 @@ class LoopStore final : public sequencer::LogStore {
   void Read(const sequencer::KeyRange& range, ReadCallback callback) override {
     loop_.Post([=, this] { callback(BootClock::now(), contents_.ReadRange(range)); });
   }
+  std::string ReadHead() { return contents_.ReadRange(sequencer::kLogEntries.GetRange(0, 1)).head; }
 
   std::function<void()> before_next_put;
   sequencer::StoreWriteResult::Status head_write_status = sequencer::StoreWriteResult::Status::kOrdered;
@@ -76,6 +77,13 @@ TEST(BackupTest, Version1IsRestoredUnderRisingGenerations) {
   const proto::Backup next_backup = archiver.CreateBackup();
   EXPECT_EQ(next_backup.epoch(), Epoch{9} << kGenerationShift);
   EXPECT_THAT(EncodeBackup(next_backup), ::testing::HasSubstr("saved"));
+}
+
+TEST(BackupTest, RestoreIntoAnEmptyStoreWritesTheCompatibleVersion) {
+  EventLoop loop;
+  LoopStore store(loop);
+  MakeArchiver(loop, store).Restore(DecodeBackup(ReadFile(kVersion1File)), {});
+  EXPECT_EQ(sequencer::Head::Parse(store.ReadHead(), "cluster").fields.format_version(), 2);
 }
 
 TEST(BackupTest, BoundPortsOfVersion1GetPlacements) {

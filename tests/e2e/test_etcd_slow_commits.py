@@ -4,6 +4,7 @@ import asyncio
 import threading
 from collections.abc import Callable, Iterator
 from contextlib import suppress
+from pathlib import Path
 
 import pytest
 
@@ -76,6 +77,18 @@ def test_edits_are_acknowledged_while_every_commit_takes_a_second(proxy: Delayin
     epoch = cluster.admin.create_resource("network")["epoch"]
     proxy.delay_seconds = 1.1
     assert cluster.admin.create_resource("network")["epoch"] > epoch
+
+
+def test_restore_succeeds_while_every_commit_takes_a_second(proxy: DelayingProxy, start_cluster: Callable[..., Cluster],
+                                                            tmp_path: Path) -> None:
+    cluster = start_cluster(1)
+    insert_proxy(cluster, proxy)
+    cluster.run_command("backup", tmp_path / "backup")
+    network = cluster.admin.create_resource("network")
+    proxy.delay_seconds = 1.1
+    cluster.run_command("restore", tmp_path / "backup")
+    proxy.delay_seconds = 0
+    assert cluster.admin.request("GET", f"/v2.0/networks/{network['id']}").status == 404
 
 
 def test_slow_commits_are_not_repeated(proxy: DelayingProxy, start_cluster: Callable[..., Cluster]) -> None:

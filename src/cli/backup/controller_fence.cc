@@ -56,7 +56,7 @@ class LockClient {
 
   void AbortRestore(uint64_t owner) {
     CallUntilSuccess([&] {
-      const std::optional<rpc::KeyValue> lock = etcd::FetchKey(client_, member_index_, etcd::kRestoreLockKey);
+      const std::optional<rpc::KeyValue> lock = etcd::FetchKey(client_, member_index_, etcd::kRestoreLockKey, timeout_);
       return lock && (!HasOwner(*lock, owner) || etcd::AbortRestore(client_, member_index_, *lock));
     });
   }
@@ -67,7 +67,7 @@ class LockClient {
   rpc::KeyValue FetchKey(const std::string& key) {
     rpc::KeyValue entry;
     CallUntilSuccess([&] {
-      const std::optional<rpc::KeyValue> result = etcd::FetchKey(client_, member_index_, key);
+      const std::optional<rpc::KeyValue> result = etcd::FetchKey(client_, member_index_, key, timeout_);
       if (result) entry = *result;
       return result.has_value();
     });
@@ -75,19 +75,22 @@ class LockClient {
   }
 
   void RunTransaction(const rpc::TxnRequest& request) {
-    constexpr Duration kCallTimeout = 1s;
     CallUntilSuccess([&] {
       std::optional<etcd::CallStatus> status;
-      client_.Call(member_index_, etcd::kTxn, request, kCallTimeout,
+      client_.Call(member_index_, etcd::kTxn, request, timeout_,
                    [&](const etcd::CallStatus& result, const rpc::TxnResponse&) { status = result; });
-      while (!status) loop_.RunUntil([&] { return status.has_value(); }, kCallTimeout);
+      while (!status) loop_.RunUntil([&] { return status.has_value(); }, timeout_);
       if (status->IsOutOfSpace()) ThrowOutOfSpace();
       return status->IsOk();
     });
   }
 
+  // A short timeout leaves a stalled member soon. It doubles when it elapses, because every member's disk may be slow.
   void CallUntilSuccess(const std::function<bool()>& call) {
-    for (const Instant deadline = BootClock::now() + kStoreTimeout; !call(); loop_.RunFor(kRetryInterval)) {
+    for (const Instant deadline = BootClock::now() + kStoreTimeout;; loop_.RunFor(kRetryInterval)) {
+      const Instant expiry_threshold = BootClock::now() + timeout_ - kRetryInterval;
+      if (call()) return;
+      if (BootClock::now() >= expiry_threshold) timeout_ = std::min(2 * timeout_, etcd::kRestoreLockTimeout);
       if (BootClock::now() >= deadline) ThrowStoreUnavailable();
       member_index_ = (member_index_ + 1) % client_.members().size();
     }
@@ -96,6 +99,7 @@ class LockClient {
   EventLoop loop_;
   etcd::Client client_;
   int member_index_ = 0;
+  Duration timeout_ = 1s;
   etcd::RestoreLockWatchdog watchdog_;
 };
 

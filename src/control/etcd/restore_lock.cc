@@ -15,6 +15,15 @@ bool IsOutOfSpace(Client& client, int member_index) {
          });
 }
 
+// Reads the member's own copy, which needs no quorum.
+bool MayHaveLock(Client& client, int member_index) {
+  rpc::RangeRequest request;
+  request.set_key(kRestoreLockKey);
+  request.set_serializable(true);
+  const auto response = client.CallAndWait(member_index, kRange, request, kReadTimeout);
+  return !response || !response->kvs().empty();
+}
+
 // Returns the deleted value. The comparison keeps a delayed request from deleting the lock of a later restore.
 std::optional<std::string> DeleteLock(Client& client, int member_index, const rpc::KeyValue& lock) {
   rpc::TxnRequest transaction;
@@ -53,10 +62,10 @@ rpc::Compare MakeUnchangedCompare(const rpc::KeyValue& entry) {
   return compare;
 }
 
-std::optional<rpc::KeyValue> FetchKey(Client& client, int member_index, const std::string& key) {
+std::optional<rpc::KeyValue> FetchKey(Client& client, int member_index, const std::string& key, Duration timeout) {
   rpc::RangeRequest request;
   request.set_key(key);
-  auto response = client.CallAndWait(member_index, kRange, request, kReadTimeout);
+  auto response = client.CallAndWait(member_index, kRange, request, timeout);
   if (!response) return std::nullopt;
   if (response->kvs().empty()) response->add_kvs()->set_key(key);
   return response->kvs(0);
@@ -78,7 +87,11 @@ bool AbortRestore(Client& client, int member_index, const rpc::KeyValue& lock) {
 }
 
 void RestoreLockWatchdog::CheckLock(Client& client, int member_index) {
-  const rpc::KeyValue lock = FetchKey(client, member_index, kRestoreLockKey).value_or(rpc::KeyValue());
+  // Slow disks need the long timeout. Without a lock, it must not delay the caller's other work.
+  rpc::KeyValue lock;
+  if (MayHaveLock(client, member_index)) {
+    lock = FetchKey(client, member_index, kRestoreLockKey, kRestoreLockTimeout).value_or(rpc::KeyValue());
+  }
   const int64_t mod_revision = lock.mod_revision();
   if (std::exchange(mod_revision_, mod_revision) != mod_revision) {
     deadline_ = BootClock::now() + kRestoreLockTimeout;

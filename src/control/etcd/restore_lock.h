@@ -19,7 +19,7 @@ rpc::Compare MakeRestoreLockCompare(int64_t create_revision);
 // Holds while the key has the value of `entry`, or is missing like it.
 rpc::Compare MakeUnchangedCompare(const rpc::KeyValue& entry);
 // Returns nothing if the member has no quorum. A missing key has the create_revision 0.
-std::optional<rpc::KeyValue> FetchKey(Client& client, int member_index, const std::string& key);
+std::optional<rpc::KeyValue> FetchKey(Client& client, int member_index, const std::string& key, Duration timeout);
 // Deletes `lock` and its RestoreLock.written_keys, also if etcd is out of space. Returns false if a call fails, or if
 // the key no longer has the value of `lock`.
 bool AbortRestore(Client& client, int member_index, const rpc::KeyValue& lock);

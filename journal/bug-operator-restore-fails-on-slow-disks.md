@@ -1,0 +1,13 @@
+# `restore` failed on slow disks
+
+**Found by** an independent tester (a model).
+
+**Symptom.** With syncs of 600 ms on every member, `restore` reported that etcd does not answer, while edits and `backup` succeeded.
+
+**Cause.** The lock's calls had a fixed timeout of 1 s. The watchdog read the lock likewise, and began its 5 s again after each failed read.
+
+**Fix.** The command doubles the timeout whenever it elapses, up to 5 s. The watchdog waits 5 s if its member's own copy has a lock.
+
+**Cost.** One more local read a second while a lock exists.
+
+**Test.** `test_restore_succeeds_while_every_commit_takes_a_second`.

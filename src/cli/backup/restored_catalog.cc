@@ -63,10 +63,12 @@ class CatalogBuilder {
   }
 
   // The import's epoch must exceed those of the imported resources, or they would count as edited here.
+  bool AdvancesImportEpoch() const { return record_.last_import().epoch() <= backup_.epoch(); }
+
   void RecordImport() {
     Recovery& last_import = *record_.mutable_last_import();
     if (!RepeatsImport()) last_import.Clear();
-    if (last_import.epoch() <= backup_.epoch()) last_import.set_epoch(epoch_);
+    if (AdvancesImportEpoch()) last_import.set_epoch(epoch_);
     last_import.set_source_epoch(std::max(last_import.source_epoch(), backup_.epoch()));
     record_.set_imported_cluster_id(backup_.cluster_id());
   }
@@ -145,6 +147,7 @@ class CatalogBuilder {
     result_.notes.push_back(DescribeFleetSource(is_backup_newer));
     if (import_epoch) {
       fleet_.DiscardOutdatedBindings();
+      if (AdvancesImportEpoch()) fleet_.AdvanceEditEpochs();
       result_.notes.emplace_back(
           "An earlier restore used an older backup of that cluster, so this one's port bindings "
           "apply, except for those that have changed here since.");
@@ -191,11 +194,11 @@ class CatalogBuilder {
   }
 
   void MergeTokens(bool keeps_tokens) {
-    RestoredTokens tokens(IsForeign(), keeps_tokens);
+    RestoredTokens tokens(backup_.epoch(), IsForeign(), keeps_tokens);
     Recovery& recovery = *record_.mutable_token_recovery();
     if (live_.HasCatalogAsNewAs(backup_)) {
       const bool is_backup_newer = IsBackupNewerThan(recovery);
-      tokens.ReadLiveTokens(*live_.catalog, is_backup_newer ? recovery.epoch() : FindOutdatedImportEpoch());
+      tokens.ReadLiveTokens(*live_.catalog, is_backup_newer ? std::optional(recovery.epoch()) : std::nullopt);
       if (is_backup_newer) recovery.set_source_epoch(backup_.epoch());
     }
     if (live_.later_projects) {

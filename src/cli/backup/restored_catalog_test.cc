@@ -45,6 +45,9 @@ struct TestCluster {
     return catalog.FindResource(api::Caller{api::kOperatorTenant}, proto::Resource::kPort, api::MakeTestId(2)).value();
   }
   bool IsValidToken(const std::string& secret) { return Send(secret, "GET /v1/projects").status == 200; }
+  std::string CreateToken(const std::string& owner_id) {
+    return api::ReadResponseText(Call(fmt::format("POST /v1/projects/{}/tokens {{}}", owner_id)), "/token/token");
+  }
   // Returns the new secret.
   std::string RotateToken() {
     const HttpResponse response = Call(fmt::format("POST /v1/projects/{}/tokens {{}}", project_id));
@@ -369,6 +372,63 @@ TEST(RestoredCatalogTest, NewerBackupOfAnotherClusterCorrectsWhatWasNotEditedHer
       EXPECT_EQ(cluster.IsValidToken(local_token), edits_here);
       EXPECT_EQ(cluster.GetPortHost(), fmt::format("host-{}", edits_here ? 2 : host_index));
     }
+  }
+}
+
+TEST(RestoredCatalogTest, FailbackKeepsTheRevocationsAndTokensOfBothClusters) {
+  for (const int rotation_count : {1, 2}) {
+    TestCluster cluster("own");
+    TestCluster other("other");
+    other.keeps_tokens = true;
+    other.Restore(cluster.CreateBackup());
+    other.project_id = cluster.project_id;
+    other.token_id = cluster.token_id;
+    std::string remote_token;
+    for (int index = 0; index < rotation_count; ++index) remote_token = other.RotateToken();
+    cluster.time += 1h;
+    const std::string local_token = cluster.CreateToken(cluster.project_id);
+    cluster.generation = other.generation;
+    for (const bool keeps_tokens : {false, true}) {
+      cluster.keeps_tokens = keeps_tokens;
+      EXPECT_THAT(cluster.Restore(other.CreateBackup()), Contains(HasSubstr(cluster.project_id)));
+      EXPECT_FALSE(cluster.IsValidToken(cluster.token));
+      EXPECT_EQ(cluster.IsValidToken(remote_token), keeps_tokens);
+      EXPECT_EQ(cluster.IsValidToken(local_token), keeps_tokens);
+    }
+  }
+}
+
+TEST(RestoredCatalogTest, FailbackSuspendsTheTokensOfAProjectThatItRemoves) {
+  TestCluster cluster("own");
+  TestCluster other("other");
+  const proto::Backup backup = cluster.CreateBackup();
+  const proto::Backup other_backup = other.CreateBackup();
+  other.Restore(backup);
+  other.Call(fmt::format("POST /v1/projects/{}/tokens/revoke-others {{}}", cluster.project_id));
+  other.Restore(other_backup);
+  cluster.generation = other.generation;
+  cluster.Restore(other.CreateBackup());
+  cluster.Restore(backup);
+  EXPECT_FALSE(cluster.IsValidToken(cluster.token));
+}
+
+TEST(RestoredCatalogTest, LocalEditsSurviveImportsFromALaterGeneration) {
+  TestCluster cluster("own");
+  TestCluster other("other");
+  cluster.keeps_tokens = true;
+  cluster.Restore(other.CreateBackup());
+  cluster.MigratePort(2);
+  const std::string local_token = cluster.CreateToken(other.project_id);
+  cluster.Call(fmt::format("DELETE /v1/projects/{}/tokens/{}", other.project_id, other.token_id));
+  for (int index = 0; index < 3; ++index) {
+    other.Restore(other.CreateBackup());
+    other.time = cluster.time;
+    const std::string remote_token = other.CreateToken(other.project_id);
+    cluster.Restore(other.CreateBackup());
+    EXPECT_EQ(cluster.GetPortHost(), "host-2");
+    EXPECT_TRUE(cluster.IsValidToken(local_token));
+    EXPECT_TRUE(cluster.IsValidToken(remote_token));
+    EXPECT_FALSE(cluster.IsValidToken(other.token));
   }
 }
 

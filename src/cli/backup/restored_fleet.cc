@@ -89,6 +89,10 @@ void RestoredFleet::DiscardOutdatedState() {
   }
 }
 
+void RestoredFleet::AdvanceEditEpochs() {
+  for (auto& [number, edit] : live_edits_) edit = {epoch_ + 1, edit.migration_epoch == 0 ? 0 : epoch_ + 1};
+}
+
 void RestoredFleet::MergeResources(uint64_t min_unused_number) {
   if (live_.epoch != 0) ReplaceHosts();
   MatchPorts(min_unused_number);

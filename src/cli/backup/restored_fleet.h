@@ -26,6 +26,8 @@ class RestoredFleet {
   // Optional: that backup was older than this one, so only those edits are newer than this one.
   void DiscardOutdatedState();
   void DiscardOutdatedBindings();  // The same, but the live hosts stay.
+  // Optional: a later restore then takes those edits for newer than this restore.
+  void AdvanceEditEpochs();
   // This cluster may have given any number below `min_unused_number` to a port that is not in the backup.
   void MergeResources(uint64_t min_unused_number);
   void LoadResources(api::Catalog& catalog) const;

@@ -21,6 +21,48 @@ bool HasTokens(const Resource& project) {
   return !project.project_settings().tokens().empty() || !project.project_settings().suspended_tokens().empty();
 }
 
+// Whether `project` lacks `token` after a later revocation. Versions before 0.3.0 record neither of these epochs.
+bool HasRevoked(const Resource& project, const api::Token& token) {
+  return !HasToken(project, token.id()) && token.created_at() <= project.updated_at() &&
+         token.creation_epoch() <= project.project_settings().revocation_epoch();
+}
+
+// Returns `project` with only the valid tokens that were created after `epoch`.
+Resource SelectTokensAfter(Epoch epoch, Resource project) {
+  auto& tokens = *project.mutable_project_settings()->mutable_tokens();
+  const auto is_older = [&](const api::Token& token) { return token.creation_epoch() <= epoch; };
+  tokens.erase(std::remove_if(tokens.begin(), tokens.end(), is_older), tokens.end());
+  return project;
+}
+
+// Either cluster's version of a project may descend from the other's, or neither. So this is symmetric.
+// Returns whether it has deleted a token.
+bool MergeForeignTokens(const Resource& live, Resource& project) {
+  proto::ProjectResource merged;
+  bool has_deleted_token = false;
+  const auto add_tokens = [&](const auto& tokens, const Resource& other, bool skips_shared, auto& output) {
+    for (const api::Token& token : tokens) {
+      if (HasRevoked(other, token)) {
+        has_deleted_token = true;
+      } else if (!skips_shared || !HasToken(other, token.id())) {
+        *output.Add() = token;
+      }
+    }
+  };
+  proto::ProjectResource& settings = *project.mutable_project_settings();
+  add_tokens(settings.tokens(), live, false, *merged.mutable_tokens());
+  add_tokens(settings.suspended_tokens(), live, false, *merged.mutable_suspended_tokens());
+  add_tokens(live.project_settings().tokens(), project, true, *merged.mutable_tokens());
+  add_tokens(live.project_settings().suspended_tokens(), project, true, *merged.mutable_suspended_tokens());
+  settings.mutable_tokens()->Swap(merged.mutable_tokens());
+  settings.mutable_suspended_tokens()->Swap(merged.mutable_suspended_tokens());
+  if (GetEditEpoch(live) > GetEditEpoch(project)) project.set_kept_edit_epoch(GetEditEpoch(live));
+  settings.set_revocation_epoch(std::max(live.project_settings().revocation_epoch(), settings.revocation_epoch()));
+  // A later merge compares it with the tokens' creation times.
+  project.set_updated_at(std::max(live.updated_at(), project.updated_at()));
+  return has_deleted_token;
+}
+
 }  // namespace
 
 void RestoredTokens::ReadLiveTokens(const api::Catalog& catalog, std::optional<Epoch> recovery_epoch) {
@@ -59,8 +101,14 @@ void RestoredTokens::UpdateProject(Resource& project) {
   const bool had_tokens = HasTokens(project);
   Resource current;
   if (const auto live = live_projects_.extract(project.id())) {
-    AdoptLiveTokens(live.mapped(), project);
-    current = live.mapped();
+    if (is_foreign_backup_) {
+      // A restore's epoch exceeds its backup's, so in every cluster a revocation's epoch exceeds the creation's.
+      current = SelectTokensAfter(GetEditEpoch(project), live.mapped());
+      if (MergeForeignTokens(live.mapped(), project)) ids_with_deleted_tokens_.push_back(project.id());
+    } else {
+      current = live.mapped();
+      AdoptLiveTokens(live.mapped(), project);
+    }
   } else if (live_epoch_ == 0) {
     current = project;  // ReadLaterProjects has every edit since the backup, or was not called.
   } else if (!is_foreign_backup_ && !recovery_epoch_ && project.number() < next_live_number_) {
@@ -123,13 +171,17 @@ bool RestoredTokens::SuspendTokens(const Resource& current, Resource& project) c
 void RestoredTokens::SaveRemovedProjects(api::Catalog& catalog) {
   uint64_t index = 0;
   for (auto& [id, project] : live_projects_) {
-    SuspendTokens(Resource(project), project);
+    // The other cluster may have imported the project, at its last restore or before, and revoked its tokens.
+    const Epoch import_epoch = is_foreign_backup_ ? GetGeneration(backup_epoch_) << kGenerationShift : 0;
+    SuspendTokens(import_epoch == 0 ? Resource(project) : SelectTokensAfter(import_epoch, project), project);
     catalog.LoadRow(api::MakeKey(RowType::kRemovedProject, index++), project.SerializeAsString());
   }
 }
 
 void RestoredTokens::AddNotes(Notes& notes) const {
   AddListNote(notes, "Projects that return without their tokens", ids_without_tokens_);
+  AddListNote(notes, "Projects that lose the tokens that one cluster lacks after a later revocation",
+              ids_with_deleted_tokens_);
   AddListNote(notes,
               keeps_tokens_
                   ? "Projects whose revoked tokens may be valid again; run `epochwall token rotate` for them"

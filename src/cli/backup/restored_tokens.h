@@ -12,8 +12,8 @@ namespace epochwall::backup {
 class RestoredTokens {
  public:
   // With `keeps_tokens`, no token is or stays suspended.
-  RestoredTokens(bool is_foreign_backup, bool keeps_tokens)
-      : is_foreign_backup_(is_foreign_backup), keeps_tokens_(keeps_tokens) {}
+  RestoredTokens(Epoch backup_epoch, bool is_foreign_backup, bool keeps_tokens)
+      : backup_epoch_(backup_epoch), is_foreign_backup_(is_foreign_backup), keeps_tokens_(keeps_tokens) {}
 
   // Also finds the last tokens of deleted projects, and of those that an earlier restore removed.
   // With `recovery_epoch`, `catalog` descends from an older backup that was restored as that epoch.
@@ -32,6 +32,7 @@ class RestoredTokens {
   // Suspends the tokens that `current` lacks. Returns whether `project` then has any that may have been revoked.
   bool SuspendTokens(const proto::Resource& current, proto::Resource& project) const;
 
+  Epoch backup_epoch_;
   bool is_foreign_backup_;
   bool keeps_tokens_;
   std::map<std::string, proto::Resource> live_projects_;  // By ID.
@@ -41,6 +42,7 @@ class RestoredTokens {
   bool knows_every_edit_ = false;
   // Of projects.
   std::vector<std::string> ids_without_tokens_;
+  std::vector<std::string> ids_with_deleted_tokens_;
   std::vector<std::string> ids_with_unverified_tokens_;
 };
 

@@ -11,8 +11,7 @@ packet was sent, and drops a redirected packet for an earlier one as `overtaken`
 previous hosts and the peers have applied the binding.
 
 **Cost.** Such a packet is lost instead of late; a migration could already lose a few. Meanwhile each delivery to the port
-updates a hash table of up to 1 MB. A cut-off sender that restarts forgets the announced route, and loses packets until it is
-told again, within 640 ms.
+updates a hash table of up to 1 MB. The fix caused [a regression](bug-core-restarted-sender-dropped-as-overtaken.md).
 
 **Limits.** The record does not survive a restart of the new host, and starts afresh at 57,344 flows. The previous host still
 delivers to its own device until it learns of the migration or its lease ends.

@@ -87,6 +87,20 @@ TEST_P(RedirectOrderTest, OnlyAPacketThatItsOwnConnectionHasOvertakenIsDropped) 
   EXPECT_EQ(CountDrops(DropReason::kOvertaken), 1);
 }
 
+TEST_P(RedirectOrderTest, CutOffSenderKeepsAnAnnouncedRouteAcrossARestart) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(1s);
+  fleet.SetRelay(client.host_index, false);
+  Migrate(server, 2);
+  fleet.Run(8s);
+  ASSERT_TRUE(PassesToServer());
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kAnnouncement; });
+  Restart(client.host_index);
+  SendPackets(100);
+  ExpectAllInOrder();
+  EXPECT_EQ(CountDrops(DropReason::kOvertaken), 0);
+}
+
 class HeadOfLineTest : public OrderingTest {};
 
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(HeadOfLineTest, scenario.is_tcp && !scenario.is_same_host && !scenario.is_ipv6);

@@ -6,15 +6,13 @@ namespace {
 constexpr size_t kPagesPerSlice = 16;
 constexpr size_t kMaxScansPerTick = 8;
 constexpr Duration kScanInterval = 20ms;
-// A peer that lags is told again and again, because it forgets the route if it restarts.
+// A peer that lags is told again and again, because it acknowledges only a binding that it has applied.
 constexpr Duration kFirstRetryInterval = 20ms;
 constexpr int kMaxRetryDoublings = 5;
 
 }  // namespace
 
-void Routes::EraseAppliedRoutes() {
-  absl::erase_if(learned_, [&](const auto& item) { return item.second.binding <= context_.GetAppliedEpoch(); });
-}
+void Routes::EraseAppliedRoutes() { learned_.EraseRoutes(context_.GetAppliedEpoch()); }
 
 void Routes::StartAnnouncement(const LocalPort& port) {
   if (port.partition->header->is_announced) return;
@@ -97,7 +95,7 @@ bool Routes::HandleMessage(Endpoint peer, MessageType type, packet::Reader body)
   } else if (binding <= context_.GetAppliedEpoch()) {
     context_.outbox.Add(peer, MessageWriter(MessageType::kAnnouncementAck, {port_number, binding, host}));
   } else {
-    learned_.insert_or_assign(port, Resolve(port, {binding, peer}));
+    learned_.PutRoute(port, {binding, peer});
   }
   return true;
 }

@@ -6,26 +6,17 @@
 #include <map>
 #include <optional>
 
+#include "switch/pipeline/learned_routes.h"
 #include "switch/pipeline/ports.h"
 
 namespace epochwall::datapath {
 
-struct Route {
-  Epoch binding = 0;
-  Endpoint peer;
-};
-
 class Routes {
  public:
-  Routes(Context& context, PortTable& ports) : context_(context), ports_(ports) {}
+  Routes(Context& context, PortTable& ports) : context_(context), ports_(ports), learned_(context.pages) {}
 
   // `known`, or an announced route that is newer.
-  Route Resolve(PortId port, Route known) const {
-    if (learned_.empty()) [[likely]]
-      return known;
-    const auto found = learned_.find(port);
-    return found != learned_.end() && found->second.binding > known.binding ? found->second : known;
-  }
+  Route Resolve(PortId port, Route known) const { return learned_.ResolveRoute(port, known); }
   void EraseAppliedRoutes();
 
   // Announces to the port's previous hosts and to every entry's peer, until each has applied the binding.
@@ -58,7 +49,7 @@ class Routes {
 
   Context& context_;
   PortTable& ports_;
-  absl::flat_hash_map<PortId, Route> learned_;
+  LearnedRoutes learned_;
   std::map<PortId, Announcement> announcements_;
   Instant deadline_ = Instant::max();
 };

@@ -11,3 +11,6 @@
 **Cost.** One more local read a second while a lock exists.
 
 **Test.** `test_restore_succeeds_while_every_commit_takes_a_second`.
+
+**Still open.** With syncs of 1 s, 4 of 4 restores and 1 of 2 backups failed after the fix, and some edits got 503. The failing call was not traced; commits probably exceed
+the 5 s that any one call may take. `test_restore_succeeds_while_every_sync_takes_a_second` is marked as intermittent; it passed in its only run.

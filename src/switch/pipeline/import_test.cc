@@ -47,6 +47,17 @@ TEST_P(ImportTest, PortLeavesForAnUpgradedHostBeforeItsOwnStops) {
   ExpectOpener(client);
 }
 
+TEST_P(ImportTest, RestoreDoesNotWaitForHoldersThatAreNotUpgraded) {
+  fleet.max_committed_epoch = 0;  // The first holders are listed before the port's placement is known to be committed.
+  fleet.Start(0);
+  fleet.Run(100ms);
+  ASSERT_FALSE(ListHolders(0).empty());
+  fleet.max_committed_epoch = lease::kInfiniteEpoch;
+  fleet.Run(3s);
+  EXPECT_FALSE(fleet.GetDatapath(0).GetStatus().is_restoring);
+  EXPECT_FALSE(fleet.GetDatapath(0).GetStatus().has_blocking_holder);
+}
+
 TEST_P(ImportTest, PortLeavesAndReturnsWhileItsSwitchIsStopped) {
   for (const size_t host_index : {2, 0}) Migrate(client, host_index);
   StartWithFile(0, client, first_epoch_, first_epoch_);

@@ -145,7 +145,6 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
     return listing == placement.holders.end() || listing->since != item.second.listing.since;
   });
   if (delisted_count > 0) delisting_time_ = context_.now;
-  had_earlier_table_ = GetFirstBinding(placement) <= context_.pages.progress().start_epoch;
   const auto own_listing = std::ranges::find(placement.holders, context_.host, &policy::Listing::host);
   own_listing_ = own_listing != placement.holders.end() ? std::optional(*own_listing) : std::nullopt;
   for (const policy::Listing& listing : placement.holders) {
@@ -158,6 +157,9 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
                              listing, had_other_writer && !IsRestored());
     position->second.listing = listing;
   }
+  // An earlier table cannot have allowed copies by holders that were listed after it.
+  had_earlier_table_ =
+      GetFirstBinding(placement) <= context_.pages.progress().start_epoch && CountStreams(&Stream::needs_read) > 0;
   has_placement_ = is_committed;
   if (is_committed) AnnounceListings();
   scheduler_.needs_plan = true;

@@ -1,5 +1,6 @@
 """The upgrade from version 0.2.0: its etcd store, backups, cluster directory, policy caches and connection tables."""
 
+import time
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -7,7 +8,7 @@ from typing import Any
 import pytest
 
 from support.cluster import Cluster
-from support.connection import Connection
+from support.connection import Connection, open_replicated_connection
 from support.programs import BUILD_DIRECTORY
 from support.traffic import Traffic, edit_continuously
 from support.vm import Tenant
@@ -127,3 +128,20 @@ def test_an_earlier_switch_restores_its_table_instead_of_reading_it(start_cluste
         pair.revoke()
     assert "discarded" in cluster.read_log("switch-0")
     assert cluster.read_log("switch-0").count("ms after the request") == 1, "only the upgrade is a handover"
+
+
+def test_holders_refill_each_other_soon_after_the_upgrade(cluster: Cluster) -> None:
+    connection = open_replicated_connection(Tenant(cluster), 0)
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.run_command("node", "restart")
+    time.sleep(3)  # Less than the 10 s between an idle port's probes.
+    cluster.wait_until_replicated()
+    cluster.kill_nodes("switch-0")
+    for name in cluster.get_node_names("switch")[1:]:
+        cluster.restart_nodes(name, wipe=True)
+        cluster.wait_until_healthy(name)
+    cluster.wipe_nodes("switch-0")
+    cluster.start_nodes("switch-0")
+    cluster.wait_until_replicated()
+    assert connection.try_send(from_client=False, timeout=2)
+    assert connection.try_send(from_client=True, timeout=2)

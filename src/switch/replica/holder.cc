@@ -40,13 +40,15 @@ void Holder::PutReplica(Partition& partition, const policy::Placement& placement
   const conntrack::PartitionHeader& header = *partition.header;
   Replica& replica = replicas_[header.port];
   if (replica.binding != placement.binding || replica.listing != header.listing) {
+    // The previous process may have run version 0.2.0, and only a push makes a replica copyable.
+    const bool needs_push = replica.partition == nullptr && !header.is_copyable;
     replica = {&partition, placement.host, placement.binding, header.listing};
     RecordFillProgress(replica, placement.host != HostNumber{} ? kHostProgressTimeout : kFillProgressTimeout);
     refills_.erase(header.port);
     unfilled_ports_.erase(header.port);
     // A host that has read this replica while it was empty must learn of the copy.
     const bool is_copy = header.is_copyable && header.source_writer == 0;
-    if ((!header.is_complete || is_copy) && placement.host != HostNumber{}) {
+    if ((!header.is_complete || is_copy || needs_push) && placement.host != HostNumber{}) {
       unfilled_ports_.insert(header.port);
       next_fill_request_ = context_.now;
       fill_request_interval_ = kMinFillRequestInterval;

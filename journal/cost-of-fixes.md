@@ -1,8 +1,8 @@
 # What the fixes of 0.3.0 cost
 
-Version 0.2.0 (`39eb41c`) and the fixed code ran alternately, 0.2.0 first, three times each and without a warm-up. Each of the two
+Version 0.2.0 (`39eb41c`) and the fixed code ran alternately, 0.2.0 first, three times each and without a warm-up. Each of the three
 series had a new virtual machine of 32 AMD EPYC vCPUs that ran nothing else. Values in a cell are in the order of the runs.
-Later fixes, some of them in the packet path, were not measured.
+A series compares all fixes up to its commit together with 0.2.0, not each one. Fixes after `08a0905` were not measured.
 
 ```sh
 make programs EXTRA_TARGETS=datapath-load
@@ -14,9 +14,10 @@ sudo bench/datapath/run.py --suites tcp --systems epochwall --workers 8 --repeti
 
 ## Results
 
-- **16 TCP streams through TUN ports have half their former rate** between 8 pairs of VMs, and about 35% less between one pair. One stream is unchanged.
-- The peak of small packets with 8 workers is about 12% lower. The search for a peak has steps of about 4%.
-- `baseline` and one worker show no clear change, but the fixed code had only one undisturbed run of them.
+- **16 TCP streams through TUN ports have half their former rate** between 8 pairs of VMs, and 35 to 47% less between one pair.
+- One stream was unchanged in the second series, and 18% slower in the third.
+- The peak of small packets with 8 workers was 12% lower in the second series, but not lower in the third. The search for a peak has steps of about 4%.
+- `baseline` and one worker show no clear change, except that the switches take 2 to 3% more memory.
 
 ## First series, at `710c041`
 
@@ -61,6 +62,31 @@ This repeated only `tcp` and `small` with 8 workers, to check the fall in the TC
 | the same without offloads | 12.2, 14.7, 12.7 | 10.9, 10.7, 11.3 |
 | 8 pairs with offloads: CPU seconds of the sending / receiving switch | 19 / 23, 18 / 24, 18 / 23 | 13 / 18, 9 / 14, 12 / 16 |
 | the receiving switch's page faults | 1,456, 1,343, 1,070 | 461, 559, 339 |
+
+## Third series, at `08a0905`
+
+Every run passed `baseline`, with no broken promise, lost packet or retried edit. The hypervisor withheld a varying share of the CPU time from both versions.
+
+| Measure | 0.2.0 | `08a0905` |
+| --- | --- | --- |
+| seconds that the vCPUs waited for the hypervisor, in about 100 s | 126, 65, 9 | 84, 18, 120 |
+| `baseline`: stolen CPU time, % | 8.4, 4.9, 0.6 | 6.0, 1.2, 9.3 |
+| enforcement on 100+ hosts, p50 / p99 / max ms | 22.7 / 66 / 71, 21.7 / 41 / 56, 17.2 / 34 / 42 | 22.8 / 45 / 67, 18.5 / 31 / 33, 17.5 / 40 / 41 |
+| revoking / restoring the group, ms | 34 / 51, 22 / 15, 22 / 17 | 23 / 27, 27 / 27, 27 / 19 |
+| acknowledgement, p50 / p99 / max ms | 12.5 / 45 / 74, 11.5 / 34 / 49, 8.2 / 27 / 41 | 11.4 / 38 / 68, 8.6 / 31 / 47, 8.1 / 30 / 46 |
+| forwarding, p50 / p99 / max ms | 2.6 / 6.1 / 21, 2.6 / 6.1 / 21, 2.6 / 5.1 / 18 | 2.6 / 5.6 / 25, 2.6 / 5.1 / 24, 2.6 / 5.6 / 21 |
+| control-plane cores | 1.85, 1.96, 1.95 | 1.93, 1.99, 1.64 |
+| switches' cores | 10.20, 10.37, 9.86 | 10.29, 10.01, 8.50 |
+| switches' memory, MiB | 3,947, 3,946, 3,936 | 4,066, 4,035, 4,035 |
+| `small`, one worker: peak Mpps | 3.31, 3.96, 3.47 | 3.28, 3.20, 3.33 |
+| its p99 latency, ms | 52, 52, 88 | 46, 80, 23 |
+| `small`, 8 workers: peak Mpps | 11.7, 13.2, 12.7 | 13.3, 12.2, 13.9 |
+| its p99 latency, ms | 13, 19, 8.9 | 15, 31, 26 |
+| its lost packets; a peak may lose 0.1% | 0, 0, 0 | 0, 8,837, 0 |
+| `tcp`, Gbit/s: one stream | 6.8, 7.5, 7.2 | 5.9, 6.6, 5.5 |
+| 16 streams, one pair | 15.3, 19.0, 18.2 | 9.6, 9.4, 10.5 |
+| 16 streams, 8 pairs | 16.7, 23.2, 28.9 | 9.2, 10.9, 13.2 |
+| the same without offloads | 9.0, 11.2, 18.1 | 9.2, 10.6, 11.9 |
 
 ## The cause of the lower TCP rate
 

@@ -22,9 +22,6 @@ class WorkerProcessor final : public PacketProcessor {
   Instant GetDeliveryExpiry(Epoch effective_epoch) const override {
     return core_->datapath().GetDeliveryExpiry(effective_epoch, worker_index_);
   }
-  datapath::Readmission Readmit(const datapath::Admission& admission, bool requires_entry) override {
-    return core_->datapath().Readmit(BootClock::now(), admission, requires_entry);
-  }
   void RecordSentPackets(std::span<const datapath::SentPackets> counts) override {
     core_->RecordSentPackets(counts, worker_index_);
   }

@@ -92,7 +92,6 @@ std::unique_ptr<LaneScheduler> PacketIo::MakeLaneScheduler() {
 }
 
 void PacketIo::StartThreads() {
-  tun_ports_.slow_writers().SetProcessor(processors_.front());
   for (size_t index = threads_.size() + 1; index < workers_.size(); ++index) {
     threads_.emplace_back([this, index] {
       pthread_setname_np(pthread_self(), fmt::format("worker-{}", index).c_str());
@@ -103,7 +102,6 @@ void PacketIo::StartThreads() {
 }
 
 void PacketIo::StopThreads() {
-  tun_ports_.slow_writers().SetProcessor(nullptr);
   for (size_t index = 0; index < threads_.size(); ++index) thread_loops_[index].Stop();
   threads_.clear();
 }
@@ -170,7 +168,6 @@ DeviceState PacketIo::GetDeviceState(PortId port, Endpoint udp_address) {
 }
 
 uint64_t PacketIo::StartDeliveryBarrier() {
-  tun_ports_.slow_writers().RecordDeletion(last_barrier_ + 1);
   return StartTenantBarrier([](TenantId) { return true; });
 }
 
@@ -199,9 +196,7 @@ void PacketIo::Drain() {
   }
   Flush();
   first_worker_->Drain();
-  tun_ports_.slow_writers().SetProcessor(processors_.front());
   tun_ports_.slow_writers().WaitUntilEmpty();
-  tun_ports_.slow_writers().SetProcessor(nullptr);
   loop_.Post([this] { StartThreads(); });
 }
 

@@ -15,7 +15,7 @@ using testing::ElementsAre;
 constexpr TenantId kTenant{1};
 
 // A blocking socket stands in for the device. Writing kLargeSize bytes lasts until the test reads them.
-class SlowTunWritersTest : public testing::Test, public PacketProcessor {
+class SlowTunWritersTest : public testing::Test {
  protected:
   static constexpr size_t kLargeSize = 1 << 16;
 
@@ -28,27 +28,14 @@ class SlowTunWritersTest : public testing::Test, public PacketProcessor {
     std::vector<FileDescriptor> queues;
     queues.emplace_back(descriptors[1]);
     device_ = std::make_shared<AttachedDevice>(PortId{1}, std::move(queues));
-    writers_.SetProcessor(this);
     writers_.StartWriter(kTenant, 1s);
-  }
-  ~SlowTunWritersTest() override { writers_.SetProcessor(nullptr); }
-
-  void ProcessVmFrames(Instant /*now*/, std::span<const datapath::Datagram> /*frames*/) override {}
-  void ProcessTunnelDatagrams(Instant /*now*/, std::span<const datapath::Datagram> /*datagrams*/) override {}
-  void FinishPass() override {}
-  datapath::Readmission Readmit(const datapath::Admission& /*admission*/, bool requires_entry) override {
-    requires_entry_ = requires_entry;
-    return readmission_;
   }
 
   bool Enqueue(TenantId tenant, size_t size, Instant lease_expiry = Instant::max()) {
     return writers_.TryEnqueue(tenant, [&] {
       ++enqueued_count_;
-      return SlowTunWriters::Message{.device = device_,
-                                     .bytes = packet::Bytes(size),
-                                     .lease_expiry = lease_expiry,
-                                     .passed_barrier = 4,
-                                     .admissions = {{}}};
+      return SlowTunWriters::Message{
+          .device = device_, .bytes = packet::Bytes(size), .lease_expiry = lease_expiry, .passed_barrier = 4};
     });
   }
   void StartBarrier(uint64_t barrier, TenantId affected_tenant = kTenant) {
@@ -70,8 +57,6 @@ class SlowTunWritersTest : public testing::Test, public PacketProcessor {
   }
   bool HasUnreadBytes() { return WaitUntilReadable(vm_socket_, BootClock::now()); }
 
-  datapath::Readmission readmission_{.refusal = datapath::DropReason::kConnectionBlocked};
-  bool requires_entry_ = false;
   size_t enqueued_count_ = 0;
   FileDescriptor vm_socket_;
   std::shared_ptr<AttachedDevice> device_;
@@ -93,7 +78,6 @@ TEST_F(SlowTunWritersTest, UnfinishedMessageDelaysOnlyLaterBarriersAndNoOtherTen
 TEST_F(SlowTunWritersTest, MessageIsNotWrittenAfterItsLease) {
   BlockWriter();
   Enqueue(kTenant, 1, BootClock::now());
-  readmission_ = {.expiry = BootClock::now()};
   EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, testing::Ne(SendResult::kSent)));
   EXPECT_FALSE(HasUnreadBytes());
 }
@@ -124,51 +108,19 @@ TEST_F(SlowTunWritersTest, OldMessageIsWrittenIfNoBarrierWaitsForIt) {
   EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, SendResult::kSent));
 }
 
-TEST_F(SlowTunWritersTest, MessageThatIsDeniedAfterABarrierIsDropped) {
+TEST_F(SlowTunWritersTest, OldMessageIsDroppedIfABarrierWaitsForIt) {
   BlockWriter();
   Enqueue(kTenant, 1);
   StartBarrier(5);
+  std::this_thread::sleep_for(300ms);
   EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, std::nullopt));
-  EXPECT_FALSE(HasUnreadBytes());
-  EXPECT_FALSE(requires_entry_);
-}
-
-TEST_F(SlowTunWritersTest, ReadmittedMessageOutlastsItsLeaseAndABarrier) {
-  BlockWriter();
-  Enqueue(kTenant, 1, BootClock::now());
-  writers_.RecordDeletion(5);
-  StartBarrier(5);
-  readmission_ = {.expiry = Instant::max()};
-  EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, SendResult::kSent));
-  EXPECT_TRUE(requires_entry_);
-}
-
-TEST_F(SlowTunWritersTest, MessageWaitsForItsVerdictAndDelaysNoBarrier) {
-  writers_.SetProcessor(nullptr);
-  StartBarrier(5);
-  Enqueue(kTenant, 1);
-  EXPECT_FALSE(WaitUntilReadable(vm_socket_, BootClock::now() + 50ms));
-  EXPECT_TRUE(writers_.HasPassedBarrier(5));
-  readmission_ = {.expiry = Instant::max()};
-  writers_.SetProcessor(this);
-  EXPECT_TRUE(WaitUntilReadable(vm_socket_, BootClock::now() + 30s));
-}
-
-TEST_F(SlowTunWritersTest, OtherDeviceIsServedBeforeAFullQueue) {
-  BlockWriter();
-  for (int count = 0; count < 40000; ++count) Enqueue(kTenant, 1, BootClock::now());
-  const size_t dropped_count = writers_.TakeFinishedMessages().size();
-  const auto slow_device = std::exchange(device_, std::make_shared<AttachedDevice>(PortId{2}));
-  device_->is_detached = true;
-  Enqueue(kTenant, 1);
-  EXPECT_EQ(UnblockWriter(dropped_count).at(1), SendResult::kNoDevice);
 }
 
 TEST_F(SlowTunWritersTest, FullQueueDropsAtOnce) {
   BlockWriter();
-  for (int count = 1; count < 40000; ++count) Enqueue(kTenant, 1, BootClock::now());
+  for (int count = 0; count < 40000; ++count) Enqueue(kTenant, 1, BootClock::now());
   EXPECT_EQ(writers_.TakeFinishedMessages().size(), 40000 - 32768);
-  EXPECT_EQ(UnblockWriter(40000 - 32768).size(), 32768);
+  EXPECT_EQ(UnblockWriter(40000 - 32768).size(), 1 + 32768);
 }
 
 TEST_F(SlowTunWritersTest, WriterStopsOnceTheWritesAreFast) {

@@ -75,13 +75,6 @@ Instant Datapath::GetDeliveryExpiry(Epoch effective_epoch, size_t worker_index) 
   return dispatcher_->host.context.leases.GetDeliveryExpiry(effective_epoch);
 }
 
-Readmission Datapath::Readmit(Instant now, const Admission& admission, bool requires_entry) const {
-  const auto shared_lock = dispatcher_->lock.LockFromOtherThread();
-  Core& core = dispatcher_->GetShard(admission.port).core;
-  const std::lock_guard shard_lock(core.context.mutex);
-  return datapath::Readmit(core, now, admission, requires_entry);
-}
-
 Instant Datapath::TakeWorkerDeadline(size_t worker_index) {
   return std::exchange(dispatcher_->workers[worker_index].deadline, Instant::max());
 }

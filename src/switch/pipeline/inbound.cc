@@ -143,9 +143,8 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
     return false;
   core_.tracker.RecordPacket(*packet.port, slot, Sender::kRemote, packet.ip);
   // A newer stamp allows this packet too. On a cut-off host, the lease for `epoch` may expire before the frame is sent.
-  Deliver(packet, GetOrientation(entry),
-          header.stamp > epoch ? lease::Lease{header.stamp, context.leases.GetDeliveryExpiry(header.stamp)}
-                               : lease::Lease{epoch, expiry});
+  Deliver(packet, header.stamp > epoch ? lease::Lease{header.stamp, context.leases.GetDeliveryExpiry(header.stamp)}
+                                       : lease::Lease{epoch, expiry});
   return true;
 }
 
@@ -214,7 +213,7 @@ std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlot
     RecordOwner(packet);
   }
   core_.entry_queries.ReportRefusedOpen(packet.header, packet.ip, /*is_senders_drop=*/false);
-  Deliver(packet, requirement.orientations, {epoch, core_.context.leases.GetDeliveryExpiry(epoch)});
+  Deliver(packet, {epoch, core_.context.leases.GetDeliveryExpiry(epoch)});
   return std::nullopt;
 }
 
@@ -407,24 +406,16 @@ std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowS
 }
 
 // Every packet that reaches a VM from another VM passes here, under the lease that opened the delivery gate.
-[[gnu::always_inline]] inline void Inbound::Deliver(const InboundPacket& packet, Orientations orientations,
-                                                    lease::Lease lease) {
-  const LocalPort& port = *packet.port;
-  if (port.redirect_order) [[unlikely]]
-    port.redirect_order->RecordDelivery(packet.header, HashFlow(packet));
-  std::optional<Admission> admission;
-  if (port.udp_address == Endpoint{})
-    admission = {port.id, port.binding, packet.header.source_port, packet.key.key, orientations, lease.epoch};
-  WriteFrame(*packet.port, packet.ip.bytes, packet.key.hash, lease, admission ? &*admission : nullptr);
+[[gnu::always_inline]] inline void Inbound::Deliver(const InboundPacket& packet, lease::Lease lease) {
+  if (packet.port->redirect_order) [[unlikely]]
+    packet.port->redirect_order->RecordDelivery(packet.header, HashFlow(packet));
+  WriteFrame(*packet.port, packet.ip.bytes, packet.key.hash, lease);
 }
 
-void Inbound::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
-                         const Admission* admission) {
+void Inbound::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease) {
   const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();
-  Output& output = core_.context.worker->output;
-  packet::Writer writer(admission != nullptr
-                            ? output.ReserveTun(port.tenant->id, size, flow_hash, lease, *admission)
-                            : output.ReserveVm(port.tenant->id, port.udp_address, size, flow_hash, lease));
+  packet::Writer writer(
+      core_.context.worker->output.ReserveVm(port.tenant->id, port.udp_address, size, flow_hash, lease));
   writer.Write<uint64_t>(ToNumber(port.id));
   writer.WriteBytes(ip_packet);
 }

@@ -29,6 +29,8 @@ enum class EntryType : uint8_t {
 // Everything that forwarding reads and writes: one cache line.
 struct Entry {
   static constexpr int kTypeShift = 14;
+  // In place of a datagram's time, which is odd. It is not 0, which release 0.2.0 leaves in all of its non-TCP entries.
+  static constexpr uint32_t kRestoredTime = 4;
   enum Flag : uint16_t {
     kLive = 1 << 0,
     kInitiator = 1 << 1,   // The orientation: the local port opened the connection.
@@ -71,6 +73,9 @@ struct Entry {
   uint8_t GetProtocol() const { return static_cast<uint8_t>(kind); }
   bool IsTcp() const { return GetProtocol() == IPPROTO_TCP; }
   bool IsInitiator() const { return HasAny(kInitiator); }
+  // Whether the entry came from a replica, and no packet has set `local_sequence` since.
+  bool IsUnusedCopy() const { return local_sequence == (IsTcp() ? 0 : kRestoredTime); }
+  void MarkUnusedCopy() { local_sequence = IsTcp() ? 0 : kRestoredTime; }
   bool IsListed() const { return IsInitiator() != HasMark(kInvertsListing); }
   EntryType GetType() const { return static_cast<EntryType>(kind >> kTypeShift); }
   void SetType(EntryType type) { kind = (kind & Key::kKindMask) | static_cast<unsigned>(type) << kTypeShift; }

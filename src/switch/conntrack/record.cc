@@ -22,7 +22,8 @@ Entry MakeEntry(const Record& record, uint32_t clock) {
           .last_seen = clock,
           .remote_port = record.remote_port,
           .version = kInitialVersion,
-          .sequence_or_id = record.id};
+          .sequence_or_id = record.id,
+          .local_sequence = record.key.IsTcp() ? 0 : Entry::kRestoredTime};
 }
 
 void MergeState(Table& table, Partition& partition, Slot slot, const Record& record) {
@@ -116,7 +117,7 @@ void ResetProtocolState(Entry& entry) {
   entry.flags = (entry.flags & ~kCloseFlags) | Entry::kEstablished | (is_closed ? kCopiedClose : 0);
   // The sequence numbers may be those of an earlier connection, whose late RST would match them.
   if (entry.GetType() == EntryType::kConnection) entry.flags &= ~Entry::kRemoteSequenceVerified;
-  entry.local_sequence = 0;
+  entry.MarkUnusedCopy();
 }
 
 bool StoreRecord(Table& table, Partition& replica, const Record& record) {

@@ -245,7 +245,8 @@ void EntryQueries::AnswerOwnerQuery(const LocalPort& port, Slot slot, const Mess
   if (slot == kNoSlot) return;
   const Entry& entry = context_.table.GetEntry(slot);
   if (!entry.HasAny(Entry::kConfirmed)) return;  // None of its datagrams may have arrived.
-  const bool has_distance = entry.local_sequence != 0 && entry.GetVerdictEpoch() >= port.binding;
+  const bool has_distance =
+      entry.local_sequence != 0 && !entry.IsUnusedCopy() && entry.GetVerdictEpoch() >= port.binding;
   answer.first_value = kHasConnection | (entry.IsInitiator() ? kIsInitiator : 0) | (has_distance ? kHasDistance : 0);
   if (entry.IsTcp()) {
     answer.second_value =

@@ -43,7 +43,7 @@ bool CanReceive(const Context& context, const LocalPort& port, const Entry& entr
 // Whether the entries in `flow`, those of the chosen port, leave open which owner of the address `ip` is for.
 bool MayHaveOtherOwner(const Context& context, const LocalPort& port, const IpPacket& ip, const FlowSlots& flow) {
   const Slot slot = flow[EntryType::kConnection];
-  if (ip.is_icmp_error || (slot != kNoSlot && context.table.GetEntry(slot).local_sequence != 0)) return false;
+  if (ip.is_icmp_error || (slot != kNoSlot && !context.table.GetEntry(slot).IsUnusedCopy())) return false;
   if (ip.tuple.protocol != IPPROTO_TCP) return slot != kNoSlot || port.owner_hints.MayLackFlows(context.now);
   if (!HasConnectionNumbers(ip) || flow[EntryType::kSentSyn] != kNoSlot || flow[EntryType::kReceivedSyn] != kNoSlot)
     return false;
@@ -277,7 +277,7 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
   const Slot slot = core_.tracker.FindCurrent(port, packet.key);
   if (slot == kNoSlot) return ProcessSlowPath(packet);
   const Entry& entry = table_.GetEntry(slot);
-  if (!entry.IsAllowed() || entry.HasAny(Entry::kSharesKey) || entry.peer_address == 0 || entry.local_sequence == 0 ||
+  if (!entry.IsAllowed() || entry.HasAny(Entry::kSharesKey) || entry.peer_address == 0 || entry.IsUnusedCopy() ||
       MayConcernNote(packet.ip)) [[unlikely]] {
     return ProcessSlowPath(packet);
   }

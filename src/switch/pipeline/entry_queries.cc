@@ -58,6 +58,17 @@ std::optional<PortId> EntryQueries::FindOwner(const LocalPort& port, const IpPac
   return std::ranges::find(owners, owner) != owners.end() ? owner : PortId{};
 }
 
+std::optional<bool> EntryQueries::MayRetainFlow(const LocalPort& port, const IpPacket& ip, PortId owner) {
+  const conntrack::Key key = conntrack::Key::FromTuple(ip.tuple);
+  OwnerQuery* const query = StartOwnerQuery(port.id, key, {&owner, 1});
+  if (query == nullptr || !PollOwnerQuery(port, ip, *query)) return std::nullopt;
+  const bool may_retain = std::ranges::none_of(query->owners, [&](const Owner& each) {
+    return each.port == owner && each.answer_time && (each.flags & kHasConnection) == 0;
+  });
+  owner_queries_.at(port.id).by_key.erase(key);
+  return may_retain;
+}
+
 EntryQueries::OwnerQuery* EntryQueries::StartOwnerQuery(PortId port, const conntrack::Key& key,
                                                         std::span<const PortId> owners) {
   const Instant now = context_.now;

@@ -27,6 +27,8 @@ class EntryQueries {
   // or another owner of the address. 0 if no answer shows one. Absent while `ip` must wait for answers; call again
   // after kOwnerWait's retry interval.
   std::optional<PortId> FindOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port, Slot slot);
+  // False if the switch of `owner` answers that it has no entry for the flow of `ip`. Absent as for FindOwner.
+  std::optional<bool> MayRetainFlow(const LocalPort& port, const IpPacket& ip, PortId owner);
   // Asks about `queries->connections[index]`, whose responder is a port of this shard.
   void SendListingQuery(const std::shared_ptr<ListingQueries>& queries, size_t index);
   // Tells the previous owners of datagram flows that they are. The current one may be wiped together with this end.

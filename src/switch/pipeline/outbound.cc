@@ -356,9 +356,35 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   Refuse(packet, *refusal, remote_port);
 }
 
+// Chooses `remote_port` again if only a hint selected it, and that owner's entry has since been deleted.
+std::optional<Refusal> Outbound::VerifyHint(const OutboundPacket& packet, const conntrack::SlotList& slots,
+                                            PortId& remote_port) {
+  LocalPort& port = *packet.port;
+  const Instant now = core_.context.now;
+  if (remote_port == PortId{} || port.owner_hints.FindOwner(now, packet.ip) != remote_port ||
+      !port.owner_hints.NeedsVerification(now, packet.key.key) ||
+      table_.SelectFlow(slots, remote_port)[EntryType::kConnection] != kNoSlot) {
+    return std::nullopt;
+  }
+  const std::optional<bool> may_retain = core_.entry_queries.MayRetainFlow(port, packet.ip, remote_port);
+  if (!may_retain.has_value()) {
+    Refusal refusal = kOwnerWait;
+    refusal.may_be_denied = true;
+    return refusal;
+  }
+  if (*may_retain) {
+    port.owner_hints.RecordVerification(now, packet.key.key);
+  } else {
+    port.owner_hints.EraseHint(packet.key.key);
+    remote_port = ChooseRemotePort(core_.context, port, packet.ip, slots);
+  }
+  return std::nullopt;
+}
+
 // Corrects `remote_port` if this end has lost or restored its entry, and another owner of the address has the tuple.
 std::optional<Refusal> Outbound::VerifyOwner(const OutboundPacket& packet, const conntrack::SlotList& slots,
                                              PortId& remote_port) {
+  if (auto refusal = VerifyHint(packet, slots, remote_port)) return refusal;
   LocalPort& port = *packet.port;
   const IpPacket& ip = packet.ip;
   const FlowSlots flow = table_.SelectFlow(slots, remote_port);

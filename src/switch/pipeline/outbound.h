@@ -49,6 +49,8 @@ class Outbound {
   void ProcessFragment(LocalPort& port, IpPacket& ip);
   void Process(const OutboundPacket& packet);
   void ProcessSlowPath(const OutboundPacket& packet);
+  std::optional<Refusal> VerifyHint(const OutboundPacket& packet, const conntrack::SlotList& slots,
+                                    PortId& remote_port);
   std::optional<Refusal> VerifyOwner(const OutboundPacket& packet, const conntrack::SlotList& slots,
                                      PortId& remote_port);
   void ProcessOpen(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port, bool may_be_stray);

@@ -15,7 +15,7 @@ class OwnerHints {
   // For TCP, `sequence` is a current sequence number of `owner`.
   void RecordOwner(Instant now, const conntrack::Key& key, PortId owner, uint32_t sequence) {
     if (hints_.size() == kMaxHintCount) hints_.clear();
-    hints_[key] = {owner, sequence, now + kHintLifetime};
+    hints_[key] = {owner, sequence, now + kHintLifetime, now};
     if (!key.IsTcp()) RecordEntryLoss(now);
   }
   // The port may lack entries or hints for flows that their other ends retain.
@@ -37,9 +37,16 @@ class OwnerHints {
         ip.tcp_acknowledgement - found->second.sequence + kMaxWindowSize > 2 * kMaxWindowSize;
     return is_other_connection ? PortId{} : found->second.owner;
   }
+  // A datagram has no numbers that show a new connection, so its hint holds only while the owner retains the entry.
+  bool NeedsVerification(Instant now, const conntrack::Key& key) const {
+    const auto found = key.IsTcp() ? hints_.end() : hints_.find(key);
+    return found != hints_.end() && now >= found->second.verification_time + kVerificationInterval;
+  }
+  void RecordVerification(Instant now, const conntrack::Key& key) { hints_.at(key).verification_time = now; }
 
  private:
-  static constexpr size_t kMaxHintCount = 7168;  // Fills a table of 8,192 slots, about 0.5 MB.
+  static constexpr Duration kVerificationInterval = 250ms;
+  static constexpr size_t kMaxHintCount = 7168;  // Fills a table of 8,192 slots, about 0.6 MB.
   static constexpr uint32_t kMaxWindowSize = 1 << 20;
   static constexpr Duration kHintLifetime = std::chrono::seconds(conntrack::kRepliedTimeoutSeconds);
 
@@ -47,6 +54,7 @@ class OwnerHints {
     PortId owner{};
     uint32_t sequence = 0;
     Instant expiry;
+    Instant verification_time;
   };
 
   absl::flat_hash_map<conntrack::Key, Hint> hints_;

@@ -142,6 +142,11 @@ bool ParseIcmpError(ByteSpan quote, IpPacket& packet) {
   packet.tuple = quoted.tuple.Reverse();
   packet.is_icmp_error = true;
   if (quoted.tuple.IsIcmp()) packet.quoted_type_and_code = Load<uint16_t>(&quote[offset]);
+  if (quoted.tuple.protocol == IPPROTO_TCP) {
+    // Like the tuple, the numbers are those of a reply. They select among the owners of a shared address.
+    packet.tcp_acknowledgement = Load<uint32_t>(&quote[offset + 4]);
+    if (quote.size() >= offset + 12) packet.tcp_sequence = Load<uint32_t>(&quote[offset + 8]);
+  }
   return true;
 }
 

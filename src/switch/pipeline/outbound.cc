@@ -43,11 +43,13 @@ bool CanReceive(const Context& context, const LocalPort& port, const Entry& entr
 // Whether the entries in `flow`, those of the chosen port, leave open which owner of the address `ip` is for.
 bool MayHaveOtherOwner(const Context& context, const LocalPort& port, const IpPacket& ip, const FlowSlots& flow) {
   const Slot slot = flow[EntryType::kConnection];
-  if (ip.is_icmp_error || (slot != kNoSlot && !context.table.GetEntry(slot).IsUnusedCopy())) return false;
+  if (slot != kNoSlot && !context.table.GetEntry(slot).IsUnusedCopy()) return false;
   if (ip.tuple.protocol != IPPROTO_TCP) return slot != kNoSlot || port.owner_hints.MayLackFlows(context.now);
-  if (!HasConnectionNumbers(ip) || flow[EntryType::kSentSyn] != kNoSlot || flow[EntryType::kReceivedSyn] != kNoSlot)
-    return false;
-  return slot == kNoSlot || GetAcknowledgementDistance(context.table.GetEntry(slot), ip) > kMaxSequenceDistance;
+  if (!HasConnectionNumbers(ip) && !ip.is_icmp_error) return false;
+  if (flow[EntryType::kSentSyn] != kNoSlot || flow[EntryType::kReceivedSyn] != kNoSlot) return false;
+  if (slot == kNoSlot) return true;
+  const uint32_t expected_sequence = context.table.GetEntry(slot).sequence_or_id;
+  return GetSequenceDistance(ip.tcp_acknowledgement, expected_sequence) > kMaxSequenceDistance;
 }
 
 // The TCP connection with the latest handshake on its key. A restored entry's mark may be outdated.

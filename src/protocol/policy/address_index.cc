@@ -36,12 +36,13 @@ const Port* AddressIndex::Find(NetworkId network, const IpAddress& address) cons
   return nullptr;
 }
 
-std::vector<PortId> AddressIndex::ListOtherOwners(NetworkId network, const IpAddress& address, PortId excluded) const {
+std::vector<PortId> AddressIndex::ListOtherOwners(NetworkId network, const IpAddress& address, PortId excluded,
+                                                  size_t max_count) const {
   std::vector<PortId> ids;
   const auto add_owners = [&](uint8_t length) {
     const uint64_t hash = HashPrefix(network, IpPrefix::FromAddress(address, length));
     owners_.VisitFrom({hash, nullptr}, [&](const Owner& owner) {
-      if (owner.hash != hash || ids.size() == kMaxListedOwnerCount) return false;
+      if (owner.hash != hash || ids.size() == max_count) return false;
       const Port& port = *owner.port;
       if (port.id != excluded && IsActive(port) && port.network == network && GetMatchLength(port, address) == length) {
         ids.push_back(port.id);

@@ -23,8 +23,9 @@ class AddressIndex {
   static constexpr size_t kMaxListedOwnerCount = 16;
 
   const Port* Find(NetworkId network, const IpAddress& address) const;
-  // Up to kMaxListedOwnerCount bound and enabled owners other than `excluded`, by descending prefix length.
-  std::vector<PortId> ListOtherOwners(NetworkId network, const IpAddress& address, PortId excluded) const;
+  // Up to `max_count` bound and enabled owners other than `excluded`, by descending prefix length.
+  std::vector<PortId> ListOtherOwners(NetworkId network, const IpAddress& address, PortId excluded,
+                                      size_t max_count = kMaxListedOwnerCount) const;
   // A port must outlive every copy of the index that has it.
   void Update(std::span<const Port* const> removed, std::span<const Port* const> added);
 

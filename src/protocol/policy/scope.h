@@ -47,8 +47,9 @@ class Scope {
   const Port* FindPortByAddress(NetworkId network, const IpAddress& address) const {
     return address_index_.Find(network, address);
   }
-  std::vector<PortId> ListOtherOwners(NetworkId network, const IpAddress& address, PortId excluded) const {
-    return address_index_.ListOtherOwners(network, address, excluded);
+  std::vector<PortId> ListOtherOwners(NetworkId network, const IpAddress& address, PortId excluded,
+                                      size_t max_count = AddressIndex::kMaxListedOwnerCount) const {
+    return address_index_.ListOtherOwners(network, address, excluded, max_count);
   }
   const Port* FindPort(PortId id) const;
   RuleMatch FindMatch(const RuleQuery& query) const {

@@ -23,6 +23,12 @@ constexpr Duration kSilenceLifetime = 60s;
 // For the packets that waited behind the first.
 constexpr Duration kResultLifetime = 250ms;
 constexpr size_t kMaxQueryCountPerPort = 3584;
+// One packet causes a message to each owner. So a tenant's queries with over kBaseOwnerCount other owners have a rate
+// limit: 50,000 further owners a second, in bursts of 5,000.
+constexpr size_t kBaseOwnerCount = policy::AddressIndex::kMaxListedOwnerCount;
+constexpr size_t kMaxOwnerCount = 1024;
+constexpr Duration kExtraOwnerInterval = 20us;
+constexpr Duration kExtraOwnerBurstDuration = 100ms;
 
 uint64_t EncodeTime(Instant time) { return time.time_since_epoch().count(); }
 
@@ -43,25 +49,45 @@ struct EntryQueries::Message {
 
 std::optional<PortId> EntryQueries::FindOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port,
                                               Slot slot) {
-  std::vector<PortId> owners = port.policy->tenant->ListOtherOwners(port.network, ip.tuple.destination, chosen_port);
+  if (port.policy->tenant->ListOtherOwners(port.network, ip.tuple.destination, chosen_port, 1).empty()) return PortId{};
   const conntrack::Key key = conntrack::Key::FromTuple(ip.tuple);
   // The caller waits for the holders first, whose entries may decide.
-  if (owners.empty() || (slot == kNoSlot && !port.replicas->AwaitRestore(key))) return PortId{};
-  owners.push_back(chosen_port);
-  OwnerQuery* const query = StartOwnerQuery(port.id, key, owners);
-  if (query == nullptr || !PollOwnerQuery(port, ip, *query)) return std::nullopt;
+  if (slot == kNoSlot && !port.replicas->AwaitRestore(key)) return PortId{};
+  OwnerQuery* const query = StartOwnerQuery(port.id, key);
+  if (query == nullptr) return std::nullopt;
+  if (query->owners.empty()) AddAllOwners(*query, port, ip.tuple.destination, chosen_port);
+  if (!PollOwnerQuery(port, ip, *query)) return std::nullopt;
   const PortId owner = key.IsTcp() ? SelectTcpOwner(*query, slot != kNoSlot)
                                    : SelectDatagramOwner(*query, ip.tuple.destination, chosen_port, slot);
-  if (owner == PortId{}) return owner;
-  owner_queries_.at(port.id).by_key.erase(key);
-  // The owner may have been disabled since it answered.
-  return std::ranges::find(owners, owner) != owners.end() ? owner : PortId{};
+  if (owner != PortId{}) owner_queries_.at(port.id).by_key.erase(key);
+  return owner;
+}
+
+void EntryQueries::AddAllOwners(OwnerQuery& query, const LocalPort& port, const IpAddress& address,
+                                PortId chosen_port) {
+  Instant& refill_time = refill_times_[port.tenant->id];
+  refill_time = std::max(refill_time, context_.now);
+  const size_t max_count = refill_time < context_.now + kExtraOwnerBurstDuration ? kMaxOwnerCount : kBaseOwnerCount;
+  std::vector<PortId> owners = port.policy->tenant->ListOtherOwners(port.network, address, chosen_port, max_count + 1);
+  query.is_truncated = owners.size() > max_count;
+  if (query.is_truncated) owners.pop_back();
+  if (owners.size() > kBaseOwnerCount)
+    refill_time += kExtraOwnerInterval * static_cast<int64_t>(owners.size() - kBaseOwnerCount);
+  owners.push_back(chosen_port);
+  for (const PortId owner : owners) AddOwner(query, owner);
+}
+
+void EntryQueries::AddOwner(OwnerQuery& query, PortId owner) const {
+  const Duration timeout = silent_owners_.contains(owner) ? kSilentOwnerTimeout : kAnswerTimeout;
+  query.owners.push_back({owner, context_.now + timeout});
 }
 
 std::optional<bool> EntryQueries::MayRetainFlow(const LocalPort& port, const IpPacket& ip, PortId owner) {
   const conntrack::Key key = conntrack::Key::FromTuple(ip.tuple);
-  OwnerQuery* const query = StartOwnerQuery(port.id, key, {&owner, 1});
-  if (query == nullptr || !PollOwnerQuery(port, ip, *query)) return std::nullopt;
+  OwnerQuery* const query = StartOwnerQuery(port.id, key);
+  if (query == nullptr) return std::nullopt;
+  if (query->owners.empty()) AddOwner(*query, owner);
+  if (!PollOwnerQuery(port, ip, *query)) return std::nullopt;
   const bool may_retain = std::ranges::none_of(query->owners, [&](const Owner& each) {
     return each.port == owner && each.answer_time && (each.flags & kHasConnection) == 0;
   });
@@ -69,8 +95,7 @@ std::optional<bool> EntryQueries::MayRetainFlow(const LocalPort& port, const IpP
   return may_retain;
 }
 
-EntryQueries::OwnerQuery* EntryQueries::StartOwnerQuery(PortId port, const conntrack::Key& key,
-                                                        std::span<const PortId> owners) {
+EntryQueries::OwnerQuery* EntryQueries::StartOwnerQuery(PortId port, const conntrack::Key& key) {
   const Instant now = context_.now;
   auto& [queries, next_eviction_time] = owner_queries_[port];
   if (const auto found = queries.find(key); found != queries.end() && now < found->second.expiry) return &found->second;
@@ -80,8 +105,6 @@ EntryQueries::OwnerQuery* EntryQueries::StartOwnerQuery(PortId port, const connt
   }
   if (queries.size() >= kMaxQueryCountPerPort) return nullptr;
   OwnerQuery& query = queries[key] = {now, now, now + kAnswerTimeout + kResultLifetime};
-  for (const PortId owner : owners)
-    query.owners.push_back({owner, now + (silent_owners_.contains(owner) ? kSilentOwnerTimeout : kAnswerTimeout)});
   return &query;
 }
 
@@ -110,7 +133,8 @@ bool EntryQueries::PollOwnerQuery(const LocalPort& port, const IpPacket& ip, Own
 // only if no other owner can have the connection.
 PortId EntryQueries::SelectTcpOwner(const OwnerQuery& query, bool has_entry) {
   const bool may_eliminate =
-      !has_entry && std::ranges::all_of(query.owners, [](const Owner& owner) { return owner.answer_time.has_value(); });
+      !has_entry && !query.is_truncated &&
+      std::ranges::all_of(query.owners, [](const Owner& owner) { return owner.answer_time.has_value(); });
   PortId nearest{};
   uint64_t min_distance = UINT64_MAX;
   for (const Owner& owner : query.owners) {
@@ -188,6 +212,7 @@ void EntryQueries::EraseExpired() {
     absl::erase_if(queries.by_key, [&](const auto& item) { return now >= item.second.expiry; });
   absl::erase_if(owner_queries_, [](const auto& item) { return item.second.by_key.empty(); });
   absl::erase_if(silent_owners_, [&](const auto& item) { return now >= item.second + kSilenceLifetime; });
+  absl::erase_if(refill_times_, [&](const auto& item) { return now >= item.second; });
   absl::erase_if(listing_queries_, [](const auto& item) { return item.second.expired(); });
 }
 

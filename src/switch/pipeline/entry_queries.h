@@ -58,14 +58,17 @@ class EntryQueries {
     Instant expiry;
     std::vector<Owner> owners;
     bool is_finished = false;
+    bool is_truncated = false;  // The address has more owners than `owners`.
   };
   struct PortQueries {
     absl::flat_hash_map<conntrack::Key, OwnerQuery> by_key;
     Instant next_eviction_time = Instant::min();
   };
 
-  // Null if the port has too many.
-  OwnerQuery* StartOwnerQuery(PortId port, const conntrack::Key& key, std::span<const PortId> owners);
+  // Null if the port has too many. A new query has no owners yet.
+  OwnerQuery* StartOwnerQuery(PortId port, const conntrack::Key& key);
+  void AddAllOwners(OwnerQuery& query, const LocalPort& port, const IpAddress& address, PortId chosen_port);
+  void AddOwner(OwnerQuery& query, PortId owner) const;
   // Returns true once every owner has answered or timed out.
   bool PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query);
   static PortId SelectTcpOwner(const OwnerQuery& query, bool has_entry);
@@ -86,6 +89,8 @@ class EntryQueries {
   PendingDrops& pending_drops_;
   absl::flat_hash_map<PortId, PortQueries> owner_queries_;
   absl::flat_hash_map<PortId, Instant> silent_owners_;  // When a query to each last timed out.
+  // When each tenant's rate limit allows a full burst again.
+  absl::flat_hash_map<TenantId, Instant> refill_times_;
   absl::flat_hash_map<uint64_t, std::weak_ptr<ListingQueries>> listing_queries_;
 };
 

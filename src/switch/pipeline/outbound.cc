@@ -402,6 +402,8 @@ std::optional<Refusal> Outbound::VerifyOwner(const OutboundPacket& packet, const
     return refusal;
   }
   if (*owner == PortId{}) return std::nullopt;
+  // The owner may have been disabled since it answered.
+  if (*owner != remote_port && !IsActiveOwner(core_.context, *owner, ip.tuple.destination)) return std::nullopt;
   remote_port = *owner;
   port.RecordOwner(core_.context, packet.key, remote_port, ip.tcp_acknowledgement);
   return std::nullopt;

@@ -1,6 +1,7 @@
 """Live flows to an address that several ports own through allowed address pairs."""
 
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
@@ -9,6 +10,7 @@ from support.connection import Connection
 from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.packets import ACK, SYN, build_tcp, build_udp
+from support.programs import BUILD_DIRECTORY
 from support.vm import SILENCE_TIMEOUT, Tenant, Vm, send_until_delivered
 from support.waiting import wait_until
 
@@ -143,3 +145,20 @@ def test_a_previous_owner_gets_no_segment_when_its_successor_cannot_receive(
     for _ in range(2):  # The first segment ends the entry of a deleted port.
         client.send(segment)
         check_promise(not previous_owner.is_received(segment, SILENCE_TIMEOUT), "previous_owner received the segment")
+
+
+def test_a_udp_flow_waits_for_no_owner_after_an_upgrade(start_cluster: Callable[..., Cluster],
+                                                        previous_build_directory: Path) -> None:
+    cluster = start_cluster(4, build_directory=previous_build_directory)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    client, server, other_server = (tenant.create_vm(index, [group_id]) for index in (0, 1, 1))
+    tenant.create_vm(2, [group_id], allowed_address_pairs=[{"ip_address": "0.0.0.0/0"}])
+    datagram = Connection(client, server, "udp").open().build_packet(from_client=True)
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.run_command("node", "restart", "switch-0")
+
+    client.send(datagram)
+    Connection(client, other_server).open()  # switch-0 has now read the datagram, and has sent it unless it waits.
+    with cluster.keep_paused("switch-0"):
+        assert server.is_received(datagram, 2), "switch-0 holds the datagram"

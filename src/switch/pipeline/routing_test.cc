@@ -140,6 +140,12 @@ TEST_P(LostOwnerTest, NewConnectionWithAnotherOwnerTakesTheReplies) {
       Passes(client, preferred, Build(client, server, {kClientPort, kServerPort, kTcpAck, sequence, sequence})));
 }
 
+TEST_P(LostOwnerTest, RepliesReachTheLastOfManyOwners) {
+  for (uint32_t port = 100; port < 140; ++port) fleet.Commit(1, {Vm{port, 3, server.address}.PutPort()});
+  ConnectAndLoseClientEntry();
+  EXPECT_TRUE(PassesToServer());
+}
+
 class SharedUdpAddressTest : public SharedAddressTest {};
 
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(SharedUdpAddressTest, !scenario.is_tcp && !scenario.is_ipv6);
@@ -184,6 +190,20 @@ TEST_P(SharedUdpAddressTest, DeadStandbyDelaysNewFlowsBrieflyAndOnlyAfterALoss) 
   EXPECT_TRUE(opens_within(2, 50ms));
   fleet.Run(400s);
   EXPECT_TRUE(opens_within(3, 10ms));
+}
+
+TEST_P(SharedUdpAddressTest, HintDoesNotOutliveTheOwnersEntry) {
+  SetPreferredEnabled(false);
+  ASSERT_TRUE(Connect());
+  SetPreferredEnabled(true);
+  Revoke();
+  fleet.Run(200ms);
+  const Bytes datagram = Build(client, server, {kClientPort, kServerPort});
+  DeleteConnections({client.host_index});
+  ASSERT_EQ(Passes(client, preferred, datagram), GetParam().is_same_host);
+  DeleteConnections({server.host_index});
+  fleet.Run(250ms);
+  EXPECT_TRUE(Passes(client, preferred, datagram));
 }
 
 class ReusedTupleTest : public SharedAddressTest {
@@ -232,6 +252,16 @@ TEST_P(ReusedTupleTest, CurrentOwnerRegainsTheRepliesIfEveryHolderLagged) {
   fleet.Run(1s);
   EXPECT_TRUE(PassesFrom(server, 300'000'001) && PassesTo(server, 300'000'001));
   EXPECT_TRUE(PassesFrom(server, 400'000'000) && PassesTo(server, 400'000'000));
+}
+
+TEST_P(ReusedTupleTest, IcmpErrorReachesTheCurrentOwnerIfEveryHolderLagged) {
+  ReconnectAndWipe({1, 2, 3, 4});
+  fleet.Run(1s);
+  const Bytes segment = Build(server, client, {kServerPort, kClientPort, kTcpAck, 300'000'001, 300'000'001});
+  const Bytes error = client.BuildTo(server).BuildTooBig(1300, segment);
+  EXPECT_TRUE(Passes(client, server, error));
+  ASSERT_TRUE(Passes(server, client, segment));
+  EXPECT_TRUE(Passes(client, server, error));
 }
 
 TEST_P(ReusedTupleTest, SegmentWithoutAnEntryDoesNotReachThePreviousOwner) {

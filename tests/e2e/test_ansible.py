@@ -76,25 +76,30 @@ def test_revoking_an_allow_rule_keeps_the_matching_deny_rule(tenant: Tenant, tmp
     assert list_actions() == ["deny"]
 
 
-def test_a_rerun_keeps_a_rule_without_a_prefix_length(tenant: Tenant, tmp_path: Path) -> None:
-    rules = [{"protocol": "udp", "remote_ip_prefix": "10.0.0.9"},
-             {"protocol": "icmp", "ether_type": "IPv6", "remote_ip_prefix": "FD00:0:0::/48"},
-             *({"protocol": name, "port_range_min": 1, "port_range_max": 65535} for name in ("tcp", "sctp", "UDP"))]
-    listings = []
+def test_a_rule_is_revoked_in_neutrons_spelling(tenant: Tenant, tmp_path: Path) -> None:
+    tenant.create_security_group("web")
+    tasks = [("present", "UDP", "10.0.0.9", 1), ("absent", "udp", "10.0.0.9/32", 0)]
+    for state, protocol, prefix, expected_count in tasks:
+        run_task(tenant, tmp_path, "security_group_rule", security_group="web", protocol=protocol,
+                 remote_ip_prefix=prefix, state=state)
+        rules = tenant.api.call("GET", "/v2.0/security-group-rules?protocol=udp")["security_group_rules"]
+        assert len(rules) == expected_count
+
+
+def check_rerun_keeps_rule(tenant: Tenant, directory: Path, **fields: Any) -> None:
+    rule_ids = []
     for _ in range(2):
-        run_task(tenant, tmp_path, "security_group", name="web", security_group_rules=rules)
-        group, = tenant.api.call("GET", "/v2.0/security-groups?name=web")["security_groups"]
-        listings.append([rule["id"] for rule in group["security_group_rules"]])
-    assert len(listings[0]) == len(rules)
-    assert listings[0] == listings[1]
+        run_task(tenant, directory, "security_group", name="web", security_group_rules=[{"protocol": "tcp", **fields}])
+        rule, = tenant.api.call("GET", "/v2.0/security-group-rules?protocol=tcp")["security_group_rules"]
+        rule_ids.append(rule["id"])
+    check_promise(rule_ids[0] == rule_ids[1], "the rule was replaced")
+
+
+@known_issue
+def test_a_rerun_keeps_a_rule_without_a_prefix_length(tenant: Tenant, tmp_path: Path) -> None:
+    check_rerun_keeps_rule(tenant, tmp_path, remote_ip_prefix="10.0.0.9")
 
 
 @known_issue
 def test_a_rerun_keeps_a_rule_whose_ports_end_at_65535(tenant: Tenant, tmp_path: Path) -> None:
-    rule_ids = []
-    for _ in range(2):
-        run_task(tenant, tmp_path, "security_group", name="web",
-                 security_group_rules=[{"protocol": "tcp", "port_range_min": 1024, "port_range_max": 65535}])
-        rule, = tenant.api.call("GET", "/v2.0/security-group-rules?protocol=tcp")["security_group_rules"]
-        rule_ids.append(rule["id"])
-    check_promise(rule_ids[0] == rule_ids[1], "the rule was replaced")
+    check_rerun_keeps_rule(tenant, tmp_path, port_range_min=1024, port_range_max=65535)

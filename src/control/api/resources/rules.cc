@@ -152,25 +152,22 @@ void ReadRemote(const View& view, FieldReader& fields, Resource& resource) {
   }
 }
 
-// Call this after the fields are read. A client that got Neutron's spelling back would replace the rule in every run.
+// Call this after the fields are read. Terraform would replace a rule in Neutron's spelling in every run.
+// Ansible must get Neutron's spelling: it finds the rule to revoke by text, and reports success if none matches.
 void KeepSpelling(proto::ClientLibrary client, const FieldReader& fields, proto::RuleResource& entry) {
-  if (client == proto::OTHER_CLIENT) return;
+  if (client != proto::GOPHERCLOUD) return;
   const auto get_text = [&](std::string_view field) {
     const json::value* value = fields.Peek(field);
     return value != nullptr && value->is_string() ? std::string(value->get_string()) : "";
   };
   const std::string protocol = get_text("protocol");
-  std::string prefix = get_text("remote_ip_prefix");
-  if (client == proto::GOPHERCLOUD) absl::AsciiStrToLower(&prefix);  // Terraform compares with the lower-case form.
+  const std::string prefix = absl::AsciiStrToLower(get_text("remote_ip_prefix"));  // As Terraform compares it.
 
   proto::RuleResource::Spelling spelling;
   if (protocol != entry.protocol()) spelling.set_protocol(protocol);
   if (prefix != entry.remote_ip_prefix()) spelling.set_remote_ip_prefix(prefix);
-  // Ansible expects Neutron's null bounds for these two names only.
-  if (client != proto::OPENSTACKSDK || (protocol != "tcp" && protocol != "udp")) {
-    const json::value* minimum = fields.Peek("port_range_min");
-    spelling.set_has_full_port_range(minimum != nullptr && !minimum->is_null() && !entry.rule().has_port_range_min());
-  }
+  const json::value* minimum = fields.Peek("port_range_min");
+  spelling.set_has_full_port_range(minimum != nullptr && !minimum->is_null() && !entry.rule().has_port_range_min());
   if (spelling.ByteSizeLong() == 0) return;
   spelling.set_client(client);
   *entry.mutable_spelling() = std::move(spelling);

@@ -331,6 +331,23 @@ TEST_F(LargeNetworkTest, AnInterruptedConditionalUpdateIsRepeated) {
   }
 }
 
+TEST_F(LargeNetworkTest, OnlyARepeatMayNameTheRevisionBeforeTheSteps) {
+  CreateLargeNetwork();
+  const json::value network = json::parse(Send("GET /v2.0/networks/$1").body).at("network");
+  const HttpHeaders headers = {{"if-match", "revision_number=" + serialize(network.at("revision_number"))}};
+  SubmitAsProject(FormatUpdate(false), headers);
+  RunUntilNextEpochIsStored();
+  StartController(GetActiveIndex());
+  ExpectAgreement();
+  for (const char* request : {R"(PUT /v2.0/networks/$1 {"network": {"name": "second"}})",
+                              R"(PUT /v2.0/networks/$1 {"network": {"admin_state_up": false, "name": "second"}})",
+                              R"(PUT /v2.0/networks/$1 {"network": {"admin_state_up": true}})",
+                              "PUT /v2.0/networks/$1/tags/second", "DELETE /v2.0/networks/$1"}) {
+    EXPECT_EQ(Send(request, headers).status, 412) << request;
+  }
+  EXPECT_EQ(Send(FormatUpdate(false), headers).status, 200);
+}
+
 TEST_F(LargeDeletionTest, AddressGroupAboveTheDefaultQuotaIsDeleted) {
   tokens[0] = "secret";
   Send(R"(PUT /v2.0/quotas/operator {"quota": {"addresses_per_address_group": -1}})");

@@ -43,6 +43,8 @@ class FieldReader {
   // `object` outlives the reader.
   FieldReader(std::string_view name, const json::value& object);
 
+  const json::object& GetObject() const { return object_; }
+
   // These return null or nothing if the field is absent.
   const json::value* Peek(std::string_view field) const { return object_.if_contains(field); }
   const json::value* Take(std::string_view field);

@@ -1,5 +1,6 @@
 #include "control/api/resources/networks.h"
 
+#include "common/crypto.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/rendering.h"
 #include "switch/packet/ip_packet.h"
@@ -12,13 +13,18 @@ struct Transition {
   bool is_down;
   uint64_t first_revision;  // The network's, before the steps.
   uint64_t last_revision;   // After the latest step.
+  uint64_t update_digest;   // Of the request that ran the steps since `first_revision`.
 };
+
+uint64_t ComputeUpdateDigest(const FieldReader& fields) {
+  return ReadNumber(ComputeSha256(json::serialize(fields.GetObject())));
+}
 
 std::optional<Transition> FindTransition(const RowStore& store, uint64_t network) {
   const RowValue value = store.Find(MakeKey(RowType::kNetworkTransition, network));
   if (!value) return std::nullopt;
   const std::vector<uint64_t> numbers = ReadNumbers(*value);
-  return Transition{numbers.at(0) != 0, numbers.at(1), numbers.at(2)};
+  return Transition{numbers.at(0) != 0, numbers.at(1), numbers.at(2), numbers.at(3)};
 }
 
 void DeleteTransition(Edit& edit, uint64_t network) {
@@ -50,7 +56,7 @@ void PropagateAdminState(Edit& edit, uint64_t network, bool is_down) {
 }
 
 // Too many ports for one epoch take several steps. The network shows as down only while all of its ports are.
-void ChangeAdminState(Edit& edit, Resource& resource, bool is_down) {
+void ChangeAdminState(Edit& edit, const FieldReader& fields, Resource& resource, bool is_down) {
   const std::optional<Transition> transition = FindTransition(edit.GetStore(), resource.number());
   if (!transition && resource.network().admin_state_down() == is_down) return;
   // Two opposite requests would otherwise undo each other's steps forever.
@@ -60,12 +66,13 @@ void ChangeAdminState(Edit& edit, Resource& resource, bool is_down) {
   PropagateAdminState(edit, resource.number(), is_down);
   resource.mutable_network()->set_admin_state_down(is_down && !edit.NeedsAnotherStep());
   if (!edit.NeedsAnotherStep()) return DeleteTransition(edit, resource.number());
+  const uint64_t digest = ComputeUpdateDigest(fields);
   const bool continues =
-      transition && transition->is_down == is_down && transition->last_revision == resource.revision_number();
+      transition && transition->update_digest == digest && transition->last_revision == resource.revision_number();
   const uint64_t first_revision = continues ? transition->first_revision : resource.revision_number();
   edit.Put(resource);  // Advances the revision.
   std::string value;
-  for (const uint64_t number : {uint64_t{is_down}, first_revision, resource.revision_number()})
+  for (const uint64_t number : {uint64_t{is_down}, first_revision, resource.revision_number(), digest})
     AppendNumber(value, number);
   edit.SetRow(MakeKey(RowType::kNetworkTransition, resource.number()), std::move(value));
 }
@@ -73,7 +80,7 @@ void ChangeAdminState(Edit& edit, Resource& resource, bool is_down) {
 void UpdateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::NetworkResource& network = *resource.mutable_network();
   if (const auto enabled = fields.TakeBoolean("port_security_enabled")) network.set_port_security_disabled(!*enabled);
-  if (const auto is_up = fields.TakeBoolean("admin_state_up")) ChangeAdminState(edit, resource, !*is_up);
+  if (const auto is_up = fields.TakeBoolean("admin_state_up")) ChangeAdminState(edit, fields, resource, !*is_up);
   fields.TakeConstant("shared", false);
   fields.TakeConstant("router:external", false);
   fields.TakeConstant("is_default", false);
@@ -110,10 +117,12 @@ void RenderNetwork(const Resource& resource, FieldWriter& fields) {
 
 }  // namespace
 
-bool IsRevisionBeforeTransition(const RowStore& store, const Resource& resource, uint64_t revision) {
+bool IsRevisionBeforeTransition(const RowStore& store, const Call& call, const Resource& resource, uint64_t revision) {
+  if (call.method != "PUT" || !call.HasPath({"v2.0", "networks", "*"})) return false;
   const std::optional<Transition> transition = FindTransition(store, resource.number());
   return transition && transition->first_revision == revision &&
-         transition->last_revision == resource.revision_number();
+         transition->last_revision == resource.revision_number() &&
+         transition->update_digest == ComputeUpdateDigest(FieldReader("network", call.GetBodyField("network")));
 }
 
 constinit const ResourceType kNetworkType = {

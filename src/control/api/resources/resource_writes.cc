@@ -61,7 +61,8 @@ Resource CreateResource(Edit& edit, const ResourceType& type, FieldReader& field
   return resource;
 }
 
-void CheckRevision(const RowStore& store, const std::string& if_match, const Resource& resource) {
+void CheckRevision(const RowStore& store, const Call& call, const Resource& resource) {
+  const std::string& if_match = call.if_match;
   if (if_match.empty() || if_match == "*") return;
   absl::string_view text = absl::StripSuffix(absl::StripPrefix(if_match, "\""), "\"");
   uint64_t expected = 0;
@@ -70,7 +71,7 @@ void CheckRevision(const RowStore& store, const std::string& if_match, const Res
   }
   if (expected == resource.revision_number()) return;
   if (expected != 0 && expected == resource.deletion_revision()) return;  // Only the deletion has advanced it since.
-  if (IsRevisionBeforeTransition(store, resource, expected)) return;
+  if (IsRevisionBeforeTransition(store, call, resource, expected)) return;
   throw ApiError(
       412, "RevisionNumberConstraintFailed",
       fmt::format("If-Match requires revision_number {}, but it is {}.", expected, resource.revision_number()));
@@ -81,7 +82,7 @@ Resource GetForWrite(Edit& edit, const ResourceType& type, const Call& call) {
   Resource resource = edit.Get(type.names.kind, call.segments[2]);
   if (resource.address_group().shared()) edit.RequireOperator("change a shared address group");
   if (call.method != "DELETE" || call.segments.size() != 3) RefuseIfPartlyDeleted(resource);
-  CheckRevision(edit.GetStore(), call.if_match, resource);
+  CheckRevision(edit.GetStore(), call, resource);
   return resource;
 }
 

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import pytest
 
+from support.cluster import Cluster
 from support.connection import Connection
 from support.programs import run_epochwall
 from support.vm import Tenant
@@ -28,6 +29,20 @@ def test_repeated_deletion_spares_newer_connections(tenant: Tenant) -> None:
     replay = tenant.api.request(*deletion)
     reconnection.assert_flowing()
     assert (replay.body, replay.headers["Idempotent-Replayed"]) == (response.body, "true")
+
+
+def test_deletion_without_a_stored_response_counts_its_earlier_attempt(start_cluster: Callable[..., Cluster],
+                                                                       tmp_path: Path) -> None:
+    tenant = Tenant(start_cluster(2))
+    group_id = tenant.create_open_security_group()
+    Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])).open()
+    tenant.cluster.run_command("backup", tmp_path / "backup")
+    deletion = ("DELETE", "/v1/connections?l4_port=80", None, {"Idempotency-Key": "key"})
+    assert tenant.api.request(*deletion).body["initiator_count"] == 1
+    tenant.cluster.run_command("restore", tmp_path / "backup")
+    retry = tenant.api.request(*deletion)
+    assert "Idempotent-Replayed" not in retry.headers
+    assert (retry.body["initiator_count"], retry.body["responder_count"]) == (1, 1)
 
 
 def test_refused_deletion_stays_refused(tenant: Tenant) -> None:

@@ -1,4 +1,5 @@
 // GET and DELETE /v1/connections.
+#include "common/crypto.h"
 #include "control/inspection/handlers.h"
 #include "control/inspection/missed_ports.h"
 #include "control/inspection/renderer.h"
@@ -146,7 +147,7 @@ void ListConnections(Inspection& inspection) {
   });
 }
 
-void DeleteConnections(Inspection& inspection) {
+void DeleteConnections(Inspection& inspection, const HttpRequest& request, const api::RequestTime& /*time*/) {
   const proto::SwitchQuery listing = ReadQuery(inspection, "all");
   const TenantId tenant{listing.tenant()};
   if (tenant == TenantId{}) throw api::ApiError(400, "BadRequest", "Deleting connections requires project_id.");
@@ -162,6 +163,10 @@ void DeleteConnections(Inspection& inspection) {
   const bool has_filter = deletion.filter().ByteSizeLong() > 0 || deletion.initiator_host() != 0;
   if (has_filter == api::ReadBoolean("all", json::value(inspection.call().FindParameter("all").value_or("false")))) {
     throw api::ApiError(400, "BadRequest", "Deleting connections requires either a filter or all=true.");
+  }
+  if (api::IsKeyedWrite(request)) {
+    deletion.set_request_id(api::ReadNumber(ComputeSha256(fmt::format(
+        "{} {} {}", inspection.caller().project_id, request.target, request.headers.at("idempotency-key")))));
   }
   query.set_nonce(GenerateNonce());
   proto::SwitchQuery announcement;

@@ -26,7 +26,7 @@ void HandleCall(Inspection& inspection, const HttpRequest&, const api::RequestTi
 constexpr std::array kRoutes = {
     Route{"GET", "/v1/trace", HandleCall<TracePacket>},
     Route{"GET", "/v1/connections", HandleCall<ListConnections>},
-    Route{"DELETE", "/v1/connections", HandleCall<DeleteConnections>},
+    Route{"DELETE", "/v1/connections", DeleteConnections},
     Route{"GET", "/v1/drops", ListDrops},
     Route{"POST", "/v1/drops", ListDrops},
     Route{"GET", "/v1/rule-hits", HandleCall<CountRuleHits>},

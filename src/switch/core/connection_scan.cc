@@ -72,10 +72,13 @@ class ListingScan final : public ConnectionScan {
 
 class DeletionScan final : public ConnectionScan {
  public:
-  DeletionScan(const proto::DeletionQuery& query, const policy::Store& store, bool is_restoring)
-      : matcher_(query.filter()), initiator_host_{query.initiator_host()}, store_(store) {
-    result_.set_was_restoring(is_restoring);
-  }
+  DeletionScan(const proto::DeletionQuery& query, const policy::Store& store, bool is_restoring,
+               std::shared_ptr<DeletionCounts> counts)
+      : matcher_(query.filter()),
+        initiator_host_{query.initiator_host()},
+        store_(store),
+        is_restoring_(is_restoring),
+        counts_(std::move(counts)) {}
 
   bool IsDeletion() const override { return true; }
 
@@ -89,21 +92,23 @@ class DeletionScan final : public ConnectionScan {
     current.admission = {};
     current.verdict = {verdict.IsAllowed(), store_.applied_epoch(), verdict.egress_rule, verdict.ingress_rule};
     if (!matcher_.Matches(current)) return false;
-    if (connection.is_initiator_local) {
-      result_.set_initiator_count(result_.initiator_count() + 1);
-    } else {
-      result_.set_responder_count(result_.responder_count() + 1);
-    }
+    ++(connection.is_initiator_local ? counts_->initiator_count : counts_->responder_count);
     return true;
   }
 
-  void MoveResultTo(proto::SwitchAnswer& answer) override { *answer.mutable_deletion() = std::move(result_); }
+  void MoveResultTo(proto::SwitchAnswer& answer) override {
+    proto::DeletionAnswer& result = *answer.mutable_deletion();
+    result.set_initiator_count(counts_->initiator_count);
+    result.set_responder_count(counts_->responder_count);
+    result.set_was_restoring(is_restoring_);
+  }
 
  private:
   const ConnectionMatcher matcher_;
   const HostNumber initiator_host_;
   const policy::Store& store_;
-  proto::DeletionAnswer result_;
+  const bool is_restoring_;
+  const std::shared_ptr<DeletionCounts> counts_;
 };
 
 class DryRunScan final : public ConnectionScan {
@@ -160,8 +165,8 @@ std::unique_ptr<ConnectionScan> MakeListingScan(const proto::ConnectionQuery& qu
 }
 
 std::unique_ptr<ConnectionScan> MakeDeletionScan(const proto::DeletionQuery& query, const policy::Store& store,
-                                                 bool is_restoring) {
-  return std::make_unique<DeletionScan>(query, store, is_restoring);
+                                                 bool is_restoring, std::shared_ptr<DeletionCounts> counts) {
+  return std::make_unique<DeletionScan>(query, store, is_restoring, std::move(counts));
 }
 
 std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Preview current_policy, policy::Preview edited_policy,

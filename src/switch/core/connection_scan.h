@@ -5,6 +5,7 @@
 
 #include "proto/query.pb.h"
 #include "protocol/policy/preview.h"
+#include "switch/core/query_registry.h"
 #include "switch/pipeline/reports.h"
 
 namespace epochwall::vswitch {
@@ -25,9 +26,9 @@ class ConnectionScan {
 
 // Throws std::invalid_argument for a bad filter.
 std::unique_ptr<ConnectionScan> MakeListingScan(const proto::ConnectionQuery& query);
-// Likewise. `store` must outlive the scan.
+// Likewise. `store` must outlive the scan. It adds to `counts`, and answers with the totals.
 std::unique_ptr<ConnectionScan> MakeDeletionScan(const proto::DeletionQuery& query, const policy::Store& store,
-                                                 bool is_restoring);
+                                                 bool is_restoring, std::shared_ptr<DeletionCounts> counts);
 // `edited_policy` is the policy after the edit.
 std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Preview current_policy, policy::Preview edited_policy,
                                                uint32_t sample_limit);

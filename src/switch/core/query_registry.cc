@@ -3,6 +3,13 @@
 #include "protocol/replication/query_timings.h"
 
 namespace epochwall::vswitch {
+namespace {
+
+// Far above the time for which a controller or the CLI retries, and below the age at which an Idempotency-Key expires.
+constexpr Duration kDeletionCountRetention = 10min;
+constexpr size_t kMaxRetainedRequestCount = 65536;
+
+}  // namespace
 
 bool QueryRegistry::AddQuery(uint64_t query_id, uint64_t nonce) {
   if (nonce == 0) return true;
@@ -37,6 +44,21 @@ Instant QueryRegistry::GetDeletionDeadline(uint64_t nonce) const {
   if (nonce == 0) return Instant::max();
   const auto found = deletions_.find(nonce);
   return found == deletions_.end() ? Instant::min() : found->second.deadline;
+}
+
+std::shared_ptr<DeletionCounts> QueryRegistry::GetOrAddDeletionCounts(Instant now, uint64_t request_id) {
+  if (request_id == 0) return std::make_shared<DeletionCounts>();
+  while (count_expiries_.size() > kMaxRetainedRequestCount ||
+         (!count_expiries_.empty() && count_expiries_.front().first <= now)) {
+    deletion_counts_.erase(count_expiries_.front().second);
+    count_expiries_.pop_front();
+  }
+  std::shared_ptr<DeletionCounts>& counts = deletion_counts_[request_id];
+  if (!counts) {
+    counts = std::make_shared<DeletionCounts>();
+    count_expiries_.emplace_back(now + kDeletionCountRetention, request_id);
+  }
+  return counts;
 }
 
 }  // namespace epochwall::vswitch

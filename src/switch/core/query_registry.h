@@ -5,15 +5,23 @@
 // announcement, on its own clock. The controller outwaits that time for a switch that then falls silent.
 #pragma once
 
+#include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
 #include "common/clock.h"
 
 namespace epochwall::vswitch {
+
+// The ends that the attempts of one API request have deleted. The query queue reads them while a later attempt runs.
+struct DeletionCounts {
+  std::atomic<uint64_t> initiator_count = 0;
+  std::atomic<uint64_t> responder_count = 0;
+};
 
 // A `query_id` names one copy of a query, and a `nonce` is that of proto::SwitchQuery.
 class QueryRegistry {
@@ -30,6 +38,8 @@ class QueryRegistry {
   void AnnounceDeletion(Instant now, uint64_t nonce);
   // In the past unless the deletion was announced to this process.
   Instant GetDeletionDeadline(uint64_t nonce) const;
+  // A failover loses an attempt's answer, so the next attempt with the same `request_id` continues its counts.
+  std::shared_ptr<DeletionCounts> GetOrAddDeletionCounts(Instant now, uint64_t request_id);
 
  private:
   struct Deletion {
@@ -42,6 +52,9 @@ class QueryRegistry {
   std::map<uint64_t, uint64_t> latest_query_ids_;  // By nonce.
   std::map<uint64_t, Deletion> deletions_;         // By nonce.
   std::deque<uint64_t> announced_nonces_;          // Oldest first.
+
+  std::map<uint64_t, std::shared_ptr<DeletionCounts>> deletion_counts_;  // By request_id.
+  std::deque<std::pair<Instant, uint64_t>> count_expiries_;              // With the request_id, oldest first.
 };
 
 }  // namespace epochwall::vswitch

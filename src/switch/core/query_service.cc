@@ -158,7 +158,8 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
       return std::nullopt;
     case proto::SwitchQuery::kDeletion:
       if (query.tenant() == 0) throw std::invalid_argument("a deletion needs a tenant");
-      running.scan = MakeDeletionScan(query.deletion(), dependencies_.store, is_restoring);
+      running.scan = MakeDeletionScan(query.deletion(), dependencies_.store, is_restoring,
+                                      registry_.GetOrAddDeletionCounts(now, query.deletion().request_id()));
       running.deadline = registry_.GetDeletionDeadline(query.nonce());
       AddScan(std::move(running));
       return std::nullopt;

@@ -159,6 +159,19 @@ TEST_F(QueryServiceTest, DeletionAndItsRepetitionReportASilentHolder) {
   }
 }
 
+TEST_F(QueryServiceTest, AttemptsOfOneDeletionRequestShareTheirCounts) {
+  uint64_t nonce = 0;
+  const auto count_deleted_ends = [&](uint64_t request_id) {
+    proto::SwitchQuery query = AnnounceDeletion(++nonce);
+    query.mutable_deletion()->set_request_id(request_id);
+    return Ask(query).deletion().initiator_count();
+  };
+  EXPECT_EQ(count_deleted_ends(7), 3);
+  EXPECT_EQ(count_deleted_ends(8), 0);
+  EXPECT_EQ(count_deleted_ends(0), 0);
+  EXPECT_EQ(count_deleted_ends(7), 3);
+}
+
 TEST_F(QueryServiceTest, DeletionOfBlockedConnectionsWaitsForTheEditThatAllowsThem) {
   proto::Change revocation;
   revocation.set_delete_rule(kSmallTenant + 4);

@@ -65,7 +65,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 
 | Suspicion | State |
 | --- | --- |
-| Terraform's second plan replaces rules written as `10.0.0.1`, `FD00:0:0::/48`, ports 1-65535, or `icmp` with IPv6. | Fixed: [bug-connectors-ansible-rerun-drops-packets.md](bug-connectors-ansible-rerun-drops-packets.md). |
+| Terraform's second plan replaces rules written as `10.0.0.1`, `FD00:0:0::/48`, ports 1-65535, or `icmp` with IPv6. | Fixed, but open for Ansible: [bug-connectors-ansible-rerun-drops-packets.md](bug-connectors-ansible-rerun-drops-packets.md). |
 | `openstack project cleanup` gets 404 for `/compute/v2.1/servers/detail`. | No bug. Reproduced: it also stops at `/v2.0/floatingips`, before it deletes anything, and would then list routers. The manual has always excluded all three and never promised the command. It now names it. |
 | 0.2.0 prints its version as 0.1.0. | Real. 0.3.0 prints its own, but `status` cannot tell those two apart. |
 | A rollback gets 409 if another project has taken an ID. | [Fixed](bug-clients-ids-cross-projects.md) for shared groups, and otherwise a known issue. |

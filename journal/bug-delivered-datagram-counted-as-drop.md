@@ -11,4 +11,6 @@
 **Cost.** One message for each such datagram. Drops towards a silent switch are counted up to 3.25 s late. A delivered datagram still counts
 if its report is lost, if the receiver runs 0.2.0, or if the port awaits reports for 1,024 other flows.
 
+**Open.** An independent tester (a model) found that a deleted port's pending drops count only for the host, since `CountDrops` finds the tenant through the port.
+
 **Test.** `PendingDropsTest`; `test_a_delivered_datagram_is_no_drop_at_the_quota`.

@@ -14,5 +14,6 @@ A deleted port's entry is gone, so a previous owner's entry also refuses a segme
 **Cost.** A few comparisons on the slow path.
 
 **Open.** After a deletion, a segment within those 16 MiB still reaches the previous owner: about 0.8% of random pairs. The case `deleted_with_near_numbers` is expected to fail.
+So is `deleted_after_migration`, which another tester (a model) found: both checks need the local VM's sequence number, which a restored entry lacks. No fix was tried yet.
 
 **Test.** `ReusedTupleTest`; `test_a_previous_owner_gets_no_segment_when_its_successor_cannot_receive`.

@@ -1,5 +1,6 @@
 """Known issues of etcd members whose disks are slow."""
 
+import time
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
@@ -21,5 +22,7 @@ def test_restore_succeeds_while_every_sync_takes_a_second(start_cluster: Callabl
     with ExitStack() as stack:
         for name in MEMBERS:
             stack.enter_context(delay_syncs(cluster, name, 1000))
-        result = cluster.run_command("restore", tmp_path / "backup", check=False)
-    check_promise(result.returncode == 0, result.stderr)
+        time.sleep(8)  # Writes must queue behind the slow syncs.
+        for action in ("backup", "restore", "restore"):
+            result = cluster.run_command(action, tmp_path / "backup", check=False)
+            check_promise(result.returncode == 0, result.stderr)

@@ -119,14 +119,15 @@ def test_a_restored_previous_owner_gets_no_segment_of_its_successor(start_cluste
     send_until_delivered(server, current_owner, segment)
 
 
-@pytest.mark.parametrize("change, sequence_distance", [
-    pytest.param({"admin_state_up": False}, 100_000_000, id="disabled"),
-    pytest.param({"binding:host_id": ""}, 100_000_000, id="unbound"),
-    pytest.param({"allowed_address_pairs": []}, 100_000_000, id="address_removed"),
-    pytest.param(None, 100_000_000, id="deleted"),
-    pytest.param(None, 10_000_000, id="deleted_with_near_numbers", marks=known_issue)])
+@pytest.mark.parametrize("change, sequence_distance, migrates_client", [
+    pytest.param({"admin_state_up": False}, 100_000_000, False, id="disabled"),
+    pytest.param({"binding:host_id": ""}, 100_000_000, False, id="unbound"),
+    pytest.param({"allowed_address_pairs": []}, 100_000_000, False, id="address_removed"),
+    pytest.param(None, 100_000_000, False, id="deleted"),
+    pytest.param(None, 10_000_000, False, id="deleted_with_near_numbers", marks=known_issue),
+    pytest.param(None, 100_000_000, True, id="deleted_after_migration", marks=known_issue)])
 def test_a_previous_owner_gets_no_segment_when_its_successor_cannot_receive(
-        tenant: Tenant, change: dict[str, object] | None, sequence_distance: int) -> None:
+        tenant: Tenant, change: dict[str, object] | None, sequence_distance: int, migrates_client: bool) -> None:
     admin = tenant.cluster.admin
     client, previous_owner, current_owner = create_server_and_owners(tenant)
     to_owner, to_client = (client.address, VIRTUAL_ADDRESS, 700, 80), (VIRTUAL_ADDRESS, client.address, 80, 700)
@@ -136,6 +137,8 @@ def test_a_previous_owner_gets_no_segment_when_its_successor_cannot_receive(
         send_until_delivered(client, owner, build_tcp(*to_owner, ACK, sequence + 1, sequence + 1))
         admin.update_resource("port", previous_owner.id, admin_state_up=owner is current_owner)
         admin.wait_until_enforced()
+    if migrates_client:
+        tenant.migrate_vm(client, 1)
     if change is None:
         admin.delete_resource("port", current_owner.id)
     else:

@@ -12,7 +12,8 @@ about 4,096 queries outstanding. It reports those that the other end does not li
 **Cost.** A query and an answer of 73 bytes for each matching connection, and a second verdict in a dry run. A silent peer
 delays a listing by 0.5 s.
 
-**Limits.** Without an answer (a partition, or 0.2.0), and once a scan has waited 1.5 s in all, the last packet decides as before.
+**Limits.** Without an answer (a partition, or 0.2.0), and once a scan has waited 1.5 s in all, the last packet decides as before,
+and [the result says so](bug-listing-undercounts-without-warning.md).
 
 **Not chosen.** Telling the responder at the loss: a wiped switch does not know its peers. Comparing digests in the
 controller: they never agree while connections come and go.

@@ -28,6 +28,15 @@ def create_client_and_server(tenant: Tenant, server_host_index: int = 1) -> tupl
             tenant.create_vm(server_host_index, [tenant.create_open_security_group()]))
 
 
+def delete_entry_on_host_0(tenant: Tenant) -> None:
+    """Leave the project's only connection with just its entry on host 1."""
+    with tenant.cluster.keep_paused("switch-1"):
+        deletion = tenant.api.call("DELETE", "/v1/connections?all=true")
+    assert deletion["initiator_count"] + deletion["responder_count"] == 1
+    wait_until(lambda: not tenant.api.call("GET", "/v1/connections")["unanswered_hosts"], "both switches answer")
+    tenant.cluster.wait_until_healthy("switch-0", "switch-1")
+
+
 @pytest.mark.parametrize("server_host_index", [0, 1])
 @pytest.mark.parametrize(("ipv6", "reply_type"), [(False, 0), (True, 129)])
 def test_trace_passes_only_the_reply_to_a_ping(tenant: Tenant, server_host_index: int, ipv6: bool,
@@ -105,10 +114,7 @@ def test_an_idle_connection_without_its_initiators_entry_is_listed(start_cluster
     tenant = Tenant(start_cluster(4))
     client, server = create_client_and_server(tenant)
     connection = Connection(client, server).open()
-    with tenant.cluster.keep_paused("switch-1"):
-        assert tenant.api.call("DELETE", "/v1/connections?all=true")["initiator_count"] == 1
-    wait_until(lambda: not tenant.api.call("GET", "/v1/connections")["unanswered_hosts"], "both switches answer")
-    tenant.cluster.wait_until_healthy("switch-0", "switch-1")
+    delete_entry_on_host_0(tenant)
     Connection(client, server).open()  # Both ends have this one.
     assert tenant.api.call("GET", "/v1/connections")["count"] == 2
     assert tenant.api.call("GET", f"/v1/connections?l4_port={connection.src_port}")["count"] == 1
@@ -119,16 +125,26 @@ def test_an_idle_connection_without_its_initiators_entry_is_listed(start_cluster
     assert tenant.api.call("GET", "/v1/connections")["count"] == 2
 
 
+def test_a_listing_names_a_host_that_its_peer_cannot_ask(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    tenant = Tenant(cluster)
+    Connection(*create_client_and_server(tenant)).open()
+    delete_entry_on_host_0(tenant)
+    with private_network.partition(cluster, ["switch-0"], ["switch-1"]):
+        listing = tenant.api.call("GET", "/v1/connections")
+    assert [host["host_id"] for host in listing["unanswered_hosts"]] == ["host-0"]
+    listing = tenant.api.call("GET", "/v1/connections")
+    assert (listing["count"], listing["unanswered_hosts"]) == (1, [])
+
+
 @pytest.mark.parametrize("is_report_lost", [False, pytest.param(True, marks=known_issue)])
 def test_a_delivered_datagram_is_no_drop_at_the_quota(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], is_report_lost: bool) -> None:
     cluster = start_cluster(4)
     tenant = Tenant(cluster)
     flow = Connection(*create_client_and_server(tenant), "udp").open()
-    with cluster.keep_paused("switch-1"):
-        assert tenant.api.call("DELETE", "/v1/connections?all=true")["initiator_count"] == 1
-    wait_until(lambda: not tenant.api.call("GET", "/v1/connections")["unanswered_hosts"], "both switches answer")
-    cluster.wait_until_healthy("switch-0", "switch-1")
+    delete_entry_on_host_0(tenant)
     Connection(flow.client, flow.server, "udp").open()
     cluster.admin.call("PUT", f"/v2.0/quotas/{tenant.api.project_id}", {"quota": {"connections_per_host": 1}})
     cluster.admin.wait_until_enforced()

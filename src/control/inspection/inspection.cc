@@ -39,6 +39,10 @@ Answers DecodeAnswers(const replication::QueryResult& result, proto::SwitchQuery
       answers.failures[host_id] = answer.has_error() ? answer.error() : "malformed answer";
     }
   }
+  for (const auto& [host_id, answer] : answers.by_host) {
+    for (const std::string& peer_id : answer.unverified_hosts())
+      answers.failures.try_emplace(peer_id, fmt::format("it has not told {} which connections it lists", host_id));
+  }
   return answers;
 }
 

@@ -23,11 +23,18 @@ bool NeedsQuery(const ConnectionView& connection) {
 }  // namespace
 
 void ListingVerifier::AddConnection(const ConnectionView& connection, ConnectionScan& scan) {
-  if (!NeedsQuery(connection) || total_wait_ >= kMaxTotalWait) {
+  if (!NeedsQuery(connection)) {
     if (connection.is_listed) scan.Visit(connection);
   } else if (scan.Matches(connection)) {
+    if (total_wait_ >= kMaxTotalWait) return AddUnverifiedConnection(connection, scan);
     unsent_.push_back(connection);
   }
+}
+
+// Without an answer, what the connection's last packet showed decides.
+void ListingVerifier::AddUnverifiedConnection(const ConnectionView& connection, ConnectionScan& scan) {
+  unverified_initiators_.insert(connection.initiator_port);
+  if (connection.is_listed) scan.Visit(connection);
 }
 
 bool ListingVerifier::Poll(datapath::Time time, datapath::Datapath& datapath, ConnectionScan& scan,
@@ -51,7 +58,6 @@ bool ListingVerifier::IsAwaited(const ListingQueries& queries, size_t index) con
   return queries.answers[index] == Answer::kNone && !silent_peers_.contains(queries.peers[index]);
 }
 
-// Without an answer, what the connection's last packet showed decides.
 bool ListingVerifier::TryFinishBatch(Instant now, const Batch& batch, ConnectionScan& scan) {
   const ListingQueries& queries = *batch.queries;
   for (size_t index = 0; index < queries.connections.size(); ++index) {
@@ -62,7 +68,8 @@ bool ListingVerifier::TryFinishBatch(Instant now, const Batch& batch, Connection
   for (size_t index = 0; index < queries.connections.size(); ++index) {
     const Answer answer = queries.answers[index];
     const ConnectionView& connection = queries.connections[index];
-    if (answer == Answer::kNone ? connection.is_listed : answer == Answer::kUnlisted) scan.Visit(connection);
+    if (answer == Answer::kNone) AddUnverifiedConnection(connection, scan);
+    if (answer == Answer::kUnlisted) scan.Visit(connection);
   }
   return true;
 }

@@ -18,6 +18,8 @@ class ListingVerifier {
   void AddConnection(const datapath::ConnectionView& connection, ConnectionScan& scan);
   // Sends queries and uses their answers. Returns false if the scan must wait for answers, and poll again.
   bool Poll(datapath::Time time, datapath::Datapath& datapath, ConnectionScan& scan, bool is_scan_finished);
+  // Their switches gave no answer about a matching connection, so it may be missing from the result.
+  const absl::flat_hash_set<PortId>& unverified_initiators() const { return unverified_initiators_; }
 
  private:
   struct Batch {
@@ -27,12 +29,14 @@ class ListingVerifier {
   };
 
   bool IsAwaited(const datapath::ListingQueries& queries, size_t index) const;
+  void AddUnverifiedConnection(const datapath::ConnectionView& connection, ConnectionScan& scan);
   // Returns false, and does nothing, while an answer is awaited.
   bool TryFinishBatch(Instant now, const Batch& batch, ConnectionScan& scan);
 
   std::vector<datapath::ConnectionView> unsent_;
   std::deque<Batch> batches_;
   absl::flat_hash_set<Endpoint> silent_peers_{Endpoint{}};
+  absl::flat_hash_set<PortId> unverified_initiators_;
   std::optional<Instant> wait_start_time_;
   Duration total_wait_{};
 };

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "protocol/policy/partial_parse.h"
 #include "protocol/replication/query_timings.h"
 #include "switch/core/query_encoding.h"
@@ -320,11 +322,18 @@ bool QueryService::PollDeletion(Instant now, PendingDeletion& deletion) {
 }
 
 void QueryService::AnswerScan(const std::shared_ptr<RunningScan>& running, bool is_unacknowledged) {
-  FinishLargeQuery(running->query_id, running->tenant, [running, is_unacknowledged](proto::SwitchAnswer& answer) {
+  std::set<std::string> unverified_hosts;
+  for (const PortId id : running->verifier.unverified_initiators()) {
+    const policy::Port* const port = dependencies_.store.FindPort(id);
+    if (port != nullptr && !port->host->host_id.empty()) unverified_hosts.insert(port->host->host_id);
+  }
+  auto fill_answer = [running, is_unacknowledged, hosts = std::move(unverified_hosts)](proto::SwitchAnswer& answer) {
     std::exchange(running->scan, nullptr)->MoveResultTo(answer);
     answer.set_was_restoring(running->was_restoring);
     if (is_unacknowledged) answer.mutable_deletion()->set_is_unacknowledged(true);
-  });
+    answer.mutable_unverified_hosts()->Assign(hosts.begin(), hosts.end());
+  };
+  FinishLargeQuery(running->query_id, running->tenant, std::move(fill_answer));
 }
 
 void QueryService::FailScan(const RunningScan& running, std::string message) {

@@ -5,6 +5,8 @@ import time
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from support.cluster import Cluster
 from support.connection import Connection
 from support.known_issues import check_promise, known_issue
@@ -22,11 +24,12 @@ def open_connection(tenant: Tenant, protocol: str) -> Connection:
     return Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id]), protocol).open()
 
 
-@known_issue
-def test_duplicates_hide_no_tunnel_loss(private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("protocol", ["tcp", pytest.param("icmp", marks=known_issue)])
+def test_duplicates_hide_no_tunnel_loss(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], protocol: str) -> None:
     cluster = start_cluster(3)
     tenant = Tenant(cluster)
-    connection = open_connection(tenant, "tcp")
+    connection = open_connection(tenant, protocol)
     packet = connection.build_packet(from_client=True)
     with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_IP)) as capture:
         capture.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)

@@ -26,7 +26,7 @@ local OPTION_FIELDS = {
     {44, 8, ProtoField.uint64("epochwall.destination_port", "Destination port number")},
     {52, 4, ProtoField.uint32("epochwall.source_binding_distance", "Stamp less the source port's binding")},
     {56, 4, ProtoField.uint32("epochwall.destination_binding_distance", "Stamp less the destination port's binding")},
-    {60, 4, ProtoField.uint32("epochwall.entry_id", "Entry ID, or a later fragment's L4 ports", base.HEX)},
+    {60, 4, ProtoField.uint32("epochwall.entry_id", "Entry ID, serial number, or a later fragment's L4 ports", base.HEX)},
     {64, 7, ProtoField.uint64("epochwall.network", "Network number")},
     {71, 1, ProtoField.uint8("epochwall.protocol", "IP protocol or send time")},
     define_flag("has_entry", "The sender has an entry", 0x01),

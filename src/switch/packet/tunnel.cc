@@ -73,7 +73,8 @@ size_t DecodePacket(ByteSpan datagram, Prefix prefix, TunnelDatagram& result) {
   header.destination_port = PortId{Load<uint64_t>(&datagram[44])};
   header.source_binding = BindingDistance::Decode(header.stamp, Load<uint32_t>(&datagram[52]));
   header.destination_binding = BindingDistance::Decode(header.stamp, Load<uint32_t>(&datagram[56]));
-  header.entry_id = Load<uint32_t>(&datagram[60]);
+  header.entry_id = Load<uint32_t>(&datagram[kEntryIdOffset]);
+  result.tag = Load<uint64_t>(&datagram[kTagOffset]);
   header.network = NetworkId{Load<uint64_t>(&datagram[64]) >> 8};
   header.protocol = datagram[71];
   const ByteSpan rest = datagram.subspan(kPacketHeaderSize);

@@ -31,6 +31,8 @@ inline constexpr size_t kNetworkOffset = 64;
 // What a switch reads to choose a datagram's worker.
 inline constexpr size_t kSenderOffset = 22;
 inline constexpr size_t kDestinationPortOffset = 44;
+// Where a sender may put a serial number before it signs the datagram.
+inline constexpr size_t kEntryIdOffset = 60;
 
 // Checks only the size and Geneve's O bit.
 inline bool HasInnerPacket(ByteSpan datagram) {
@@ -73,6 +75,7 @@ struct TunnelDatagram {
   Kind kind = Kind::kMalformed;
   PacketHeader header;  // A message has only `sender`.
   ByteSpan payload;     // The inner packet or the messages, without padding.
+  uint64_t tag = 0;     // Of a packet.
 };
 
 class TunnelCodec {

@@ -13,7 +13,7 @@ constexpr size_t kChunkSize = 512;
 std::deque<Worker> MakeWorkers(const Config& config, Output& output) {
   std::deque<Worker> workers;
   for (size_t index = 0; index < config.worker_count; ++index)
-    workers.emplace_back(config, output.GetWorkerOutput(index));
+    workers.emplace_back(config, index, output.GetWorkerOutput(index));
   return workers;
 }
 

@@ -32,6 +32,29 @@ TEST_P(PathMonitorTest, CountsLostPacketsButNotDelayedOnes) {
   EXPECT_EQ(CountDrops(DropReason::kTunnelLoss, TenantId{client.tenant}), 3);
 }
 
+EPOCHWALL_FLEET_SUITE(DuplicateTest, !scenario.is_same_host && scenario.worker_count == 1);
+
+TEST_P(DuplicateTest, UnderlaysDuplicatesHideNoLossAndVmsRepetitionsAddNone) {
+  ASSERT_TRUE(Connect());
+  std::vector<Bytes> withheld;
+  const packet::TunnelCodec codec(fleet.config.cluster_id, fleet.config.keys);
+  fleet.filter = [&](const TunnelSend& send) {
+    if (codec.Decode(send.bytes).kind != packet::TunnelDatagram::Kind::kPacket) return true;
+    withheld.push_back(send.bytes);
+    return false;
+  };
+  for (int index = 0; index < 10; ++index)
+    Send(client, Build(client, server, {kClientPort, kServerPort, packet::kTcpAck}));
+  fleet.GetDatapath(0).RecordSentPackets(std::array{SentPackets{TenantId{client.tenant}, GetTunnelAddress(1), 2 + 10}});
+  fleet.Run(10ms);
+  ASSERT_EQ(withheld.size(), 10);
+  for (int copy_index = 0; copy_index < 2; ++copy_index) {
+    for (const Bytes& bytes : std::span(withheld).first(7)) fleet.SendTunnel(1, bytes);
+  }
+  fleet.Run(6s);
+  EXPECT_EQ(CountDrops(DropReason::kTunnelLoss, TenantId{client.tenant}), 3);
+}
+
 // The peer's messages are prompt. Returns the tunnel_loss that is counted while the traffic continues.
 class SteadyTrafficTest : public FleetTest {
  protected:

@@ -17,9 +17,11 @@ inline uint8_t EncodeSendTime(Instant time) {
   return kFirstSendTime + (static_cast<uint64_t>(time.time_since_epoch().count()) >> kSendTimeShift) % kSendTimeCount;
 }
 
+inline bool IsSendTime(uint8_t value) { return value >= kFirstSendTime && value < kFirstSendTime + kSendTimeCount; }
+
 // True for a delay of 134 ms to 3.7 s, and false below 67 ms. `arrival_time` is on the sender's clock.
 inline bool IsDelayed(uint8_t send_time, Instant arrival_time) {
-  if (send_time < kFirstSendTime || send_time >= kFirstSendTime + kSendTimeCount) return false;
+  if (!IsSendTime(send_time)) return false;
   const int tick_count = (EncodeSendTime(arrival_time) - send_time + kSendTimeCount) % kSendTimeCount;
   return tick_count >= 2 && tick_count < kSendTimeCount * 7 / 8;
 }

@@ -49,7 +49,7 @@ void Worker::SortDatagrams(std::span<const Datagram> datagrams) {
     if (counts.empty() || counts.back().peer != header.sender || counts.back().send_time != header.protocol) {
       counts.push_back({header.sender, header.protocol});
     }
-    ++counts.back().packet_count;
+    counts.back().packet_count += duplicates_.AddDatagram(datagram) ? 1 : 0;
   } else if (datagram.kind == TunnelDatagram::Kind::kMessage) {
     const auto sort_message = [&](MessageType type, packet::Reader body) {
       SortMessage({header.sender, type, body.rest()});

@@ -2,11 +2,13 @@
 #pragma once
 
 #include <deque>
+#include <random>
 #include <vector>
 
 #include "common/prefetch_list.h"
 #include "switch/packet/packet_arena.h"
 #include "switch/pipeline/config.h"
+#include "switch/pipeline/duplicate_filter.h"
 #include "switch/pipeline/io.h"
 #include "switch/pipeline/packet_batch.h"
 #include "switch/pipeline/reports.h"
@@ -48,8 +50,11 @@ struct HostInbox {
 
 class alignas(64) Worker {
  public:
-  Worker(const Config& config, Output& output)
-      : output(output), codec(config.cluster_id, config.keys), inboxes(config.GetShardCount()) {}
+  Worker(const Config& config, size_t index, Output& output)
+      : output(output),
+        codec(config.cluster_id, config.keys),
+        inboxes(config.GetShardCount()),
+        next_serial_number_(std::mt19937_64(config.seed + index + 1)()) {}
 
   // These two fill the inboxes, which must be empty.
   void SortFrames(std::span<const Datagram> frames);
@@ -65,6 +70,8 @@ class alignas(64) Worker {
     const size_t size = packet::kPacketHeaderSize + ip_packet.size();
     uint8_t* datagram = output.ReserveTunnel(tenant, peer, size, flow_hash);
     codec.EncodeUnsignedPacket(header, ip_packet, datagram);
+    if (HasSerialNumber(header, ip_packet))
+      packet::Store<uint32_t>(datagram + packet::kEntryIdOffset, next_serial_number_++);
     unsigned_packets_.emplace_back(datagram, size);
   }
   // Must follow SendPacket before the Datapath call returns. It is separate, because it needs no shard's lock.
@@ -103,6 +110,8 @@ class alignas(64) Worker {
   std::vector<packet::TunnelDatagram> decoded_;
   std::deque<packet::TunnelDatagram> local_packets_;
   packet::PacketArena local_bytes_;
+  uint32_t next_serial_number_;  // See duplicate_filter.h.
+  DuplicateFilter duplicates_;
   std::vector<std::span<uint8_t>> unsigned_packets_;
 };
 

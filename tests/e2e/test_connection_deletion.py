@@ -56,6 +56,19 @@ def test_deleting_a_blocked_udp_flow_lets_it_open_in_reverse(tenant: Tenant) -> 
     Connection(server, client, "udp", 500, 500).open().assert_flowing()
 
 
+def test_a_flow_that_both_ends_hold_as_initiator_is_counted_once(start_cluster: Callable[..., Cluster]) -> None:
+    tenant = Tenant(start_cluster(4))
+    group_id = tenant.create_open_security_group()
+    flow = Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id]), "udp").open()
+    with tenant.cluster.keep_paused("switch-0"):
+        assert tenant.api.call("DELETE", "/v1/connections?all=true")["responder_count"] == 1
+    wait_until(lambda: not tenant.api.call("GET", "/v1/connections")["unanswered_hosts"], "both switches answer")
+    tenant.cluster.wait_until_healthy("switch-0", "switch-1")
+    flow.wait_until_flowing()  # The server sends first, and so gets an initiator's entry.
+    assert tenant.api.call("GET", "/v1/connections")["count"] == 1
+    assert delete_connections(tenant, "--all") == (1, 1)
+
+
 def test_invalid_requests_delete_nothing(tenant: Tenant) -> None:
     connection = open_connection(tenant)
     for query in ("", "?all=false", "?all=true&protocol=tcp", "?port=", "?l4-port=80", "?all=true&dry_run=true"):

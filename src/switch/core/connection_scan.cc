@@ -92,7 +92,8 @@ class DeletionScan final : public ConnectionScan {
     current.admission = {};
     current.verdict = {verdict.IsAllowed(), store_.applied_epoch(), verdict.egress_rule, verdict.ingress_rule};
     if (!matcher_.Matches(current)) return false;
-    ++(connection.is_initiator_local ? counts_->initiator_count : counts_->responder_count);
+    // A tentative entry that the other end's has overridden is the responder's end of that connection.
+    ++(connection.is_initiator_local && connection.is_listed ? counts_->initiator_count : counts_->responder_count);
     return true;
   }
 

@@ -42,7 +42,6 @@ std::string_view GetDropReasonName(DropReason reason) {
 }
 
 void DropLog::Record(Refusal refusal, const DroppedPacket& packet) {
-  if (refusal.reason == DropReason::kTableFull) last_table_full_time_ = context_.now;
   AddSample(ports_.GetTenant(packet.port),
             {.reason = refusal.reason,
              .source_port = packet.source_port,
@@ -52,6 +51,7 @@ void DropLog::Record(Refusal refusal, const DroppedPacket& packet) {
 }
 
 void DropLog::AddSample(Tenant& tenant, const DropSample& sample) {
+  if (sample.reason == DropReason::kTableFull) last_table_full_time_ = context_.now;
   TenantShard& shard = tenant.shards[context_.shard_index];
   counts_[static_cast<size_t>(sample.reason)] += sample.packet_count;
   shard.drop_counts[static_cast<size_t>(sample.reason)] += sample.packet_count;

@@ -12,10 +12,12 @@ constexpr Duration kReportTimeout = kMaxWait + kAnswerTimeout;
 void PendingDrops::AddDatagram(const LocalPort& port, PortId remote_port, const conntrack::Key& key, DropReason reason,
                                const policy::Verdict& verdict) {
   const FlowId id{remote_port, key};
-  const Flow added{reason, verdict, context_.now + kReportTimeout};
   auto& flows = flows_[port.id];
-  if (flows.size() == kMaxFlowsPerPort && !flows.contains(id)) return CountDrops(port.id, id, added, 1);
-  Flow& flow = flows.try_emplace(id, added).first->second;
+  const bool is_shared = flows.size() >= kMaxFlowsPerPort && !flows.contains(id);
+  // The shared record keeps no verdicts.
+  if (is_shared) port.tenant_shard->CountRefusedOpen(context_.now, port.id, {.tuple = key.ToTuple()}, verdict);
+  const Flow added{port.tenant->id, id, reason, is_shared ? policy::Verdict{} : verdict, context_.now + kReportTimeout};
+  Flow& flow = flows.try_emplace(is_shared ? FlowId{} : id, added).first->second;
   flow.reason = reason;
   ++flow.datagram_count;
 }
@@ -23,10 +25,11 @@ void PendingDrops::AddDatagram(const LocalPort& port, PortId remote_port, const 
 void PendingDrops::ResolveDatagram(PortId port, PortId remote_port, const conntrack::Key& key, bool is_dropped) {
   const auto flows = flows_.find(port);
   if (flows == flows_.end()) return;
-  const auto found = flows->second.find(FlowId{remote_port, key});
+  const FlowId id{remote_port, key};
+  const auto found = flows->second.find(flows->second.contains(id) ? id : FlowId{});
   if (found == flows->second.end()) return;
   Flow& flow = found->second;
-  if (is_dropped) CountDrops(port, found->first, flow, 1);
+  if (is_dropped) CountDrops(port, id, flow, 1);
   flow.deadline = context_.now + kReportTimeout;
   if (--flow.datagram_count == 0) flows->second.erase(found);
 }
@@ -35,7 +38,7 @@ void PendingDrops::CountUnanswered() {
   for (auto& port_flows : flows_) {
     absl::erase_if(port_flows.second, [&](const auto& item) {
       if (context_.now < item.second.deadline) return false;
-      CountDrops(port_flows.first, item.first, item.second, item.second.datagram_count);
+      CountDrops(port_flows.first, item.second.id, item.second, item.second.datagram_count);
       return true;
     });
   }
@@ -43,17 +46,15 @@ void PendingDrops::CountUnanswered() {
 }
 
 void PendingDrops::CountDrops(PortId port_id, const FlowId& id, const Flow& flow, size_t count) {
-  const LocalPort* port = ports_.Find(port_id);
+  Tenant& tenant = ports_.GetTenant(flow.tenant);
   const IpPacket ip{.tuple = id.second.ToTuple()};
-  if (port != nullptr) port->tenant_shard->CountRefusedOpen(context_.now, port_id, ip, flow.verdict);
-  drops_.Record({flow.reason}, {port, port_id, id.first, &ip.tuple});
-  if (count == 1) return;
+  tenant.shards[context_.shard_index].CountRefusedOpen(context_.now, port_id, ip, flow.verdict);
   drops_.RecordSample({.reason = flow.reason,
-                       .tenant = ports_.GetTenant(port).id,
+                       .tenant = tenant.id,
                        .source_port = port_id,
                        .destination_port = id.first,
                        .tuple = ip.tuple,
-                       .packet_count = count - 1});
+                       .packet_count = count});
 }
 
 }  // namespace epochwall::datapath

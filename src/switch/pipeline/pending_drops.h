@@ -13,7 +13,7 @@ class PendingDrops {
   PendingDrops(const Context& context, PortTable& ports, DropLog& drops)
       : context_(context), ports_(ports), drops_(drops) {}
 
-  // `verdict` allows the flow. Past the port's limit, the drop is counted at once.
+  // `verdict` allows the flow. Past the port's limit, further flows share one record.
   void AddDatagram(const LocalPort& port, PortId remote_port, const conntrack::Key& key, DropReason reason,
                    const policy::Verdict& verdict);
   // For one of the flow's datagrams.
@@ -23,6 +23,8 @@ class PendingDrops {
  private:
   using FlowId = std::pair<PortId, conntrack::Key>;  // The remote port, and the local port's key.
   struct Flow {
+    TenantId tenant{};  // The port may be gone when the drop is counted.
+    FlowId id;          // In the shared record, that of the first datagram.
     DropReason reason{};
     policy::Verdict verdict;
     Instant deadline;

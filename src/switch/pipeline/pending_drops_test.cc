@@ -37,5 +37,26 @@ TEST_P(PendingDropsTest, UnansweredDatagramsAreDrops) {
   EXPECT_EQ(CountDrops(DropReason::kQuotaExceeded, TenantId{1}), 3);
 }
 
+TEST_P(PendingDropsTest, ReportsResolveTheFlowsPastThePortsLimit) {
+  for (uint16_t src_port = 1; src_port <= 1100; ++src_port)
+    Send(client, Build(client, server, {src_port, kServerPort}));
+  EXPECT_TRUE(PassesToServer());
+  EXPECT_EQ(CountDrops(DropReason::kQuotaExceeded, TenantId{1}), 1100);
+  fleet.Run(5s);
+  EXPECT_EQ(CountDrops(DropReason::kQuotaExceeded, TenantId{1}), 1100);
+}
+
+TEST_P(PendingDropsTest, DropsOfADeletedPortCountForItsTenant) {
+  CutTunnels({1});
+  for (uint16_t src_port = 1; src_port <= 1100; ++src_port)
+    Send(client, Build(client, server, {src_port, kServerPort}));
+  fleet.Run(100ms);
+  proto::Change deletion;
+  deletion.set_delete_port(client.port);
+  fleet.Commit(1, {deletion});
+  fleet.Run(5s);
+  EXPECT_EQ(CountDrops(DropReason::kQuotaExceeded, TenantId{1}), 1100);
+}
+
 }  // namespace
 }  // namespace epochwall::datapath::testing

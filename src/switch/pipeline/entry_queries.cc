@@ -23,12 +23,11 @@ constexpr Duration kSilenceLifetime = 60s;
 // For the packets that waited behind the first.
 constexpr Duration kResultLifetime = 250ms;
 constexpr size_t kMaxQueryCountPerPort = 3584;
-// One packet causes a message to each owner. So a tenant's queries with over kBaseOwnerCount other owners have a rate
-// limit: 50,000 further owners a second, in bursts of 5,000.
-constexpr size_t kBaseOwnerCount = policy::AddressIndex::kMaxListedOwnerCount;
 constexpr size_t kMaxOwnerCount = 1024;
-constexpr Duration kExtraOwnerInterval = 20us;
-constexpr Duration kExtraOwnerBurstDuration = 100ms;
+// One packet causes an answer from each owner, in a queue that all tenants share. So a tenant starts no query while it
+// awaits kMaxAwaitedCount answers. From kBacklogCount, a missing one is more likely queued than lost.
+constexpr size_t kMaxAwaitedCount = 1024;
+constexpr size_t kBacklogCount = 256;
 
 uint64_t EncodeTime(Instant time) { return time.time_since_epoch().count(); }
 
@@ -65,28 +64,27 @@ std::optional<PortId> EntryQueries::FindOwner(const LocalPort& port, const IpPac
 
 void EntryQueries::AddAllOwners(OwnerQuery& query, const LocalPort& port, const IpAddress& address,
                                 PortId chosen_port) {
-  Instant& refill_time = refill_times_[port.tenant->id];
-  refill_time = std::max(refill_time, context_.now);
-  const size_t max_count = refill_time < context_.now + kExtraOwnerBurstDuration ? kMaxOwnerCount : kBaseOwnerCount;
-  std::vector<PortId> owners = port.policy->tenant->ListOtherOwners(port.network, address, chosen_port, max_count + 1);
-  query.is_truncated = owners.size() > max_count;
+  std::vector<PortId> owners =
+      port.policy->tenant->ListOtherOwners(port.network, address, chosen_port, kMaxOwnerCount + 1);
+  query.is_truncated = owners.size() > kMaxOwnerCount;
   if (query.is_truncated) owners.pop_back();
-  if (owners.size() > kBaseOwnerCount)
-    refill_time += kExtraOwnerInterval * static_cast<int64_t>(owners.size() - kBaseOwnerCount);
   owners.push_back(chosen_port);
-  for (const PortId owner : owners) AddOwner(query, owner);
+  for (const PortId owner : owners) AddOwner(query, port.id, owner);
 }
 
-void EntryQueries::AddOwner(OwnerQuery& query, PortId owner) const {
+void EntryQueries::AddOwner(OwnerQuery& query, PortId port, PortId owner) {
   const Duration timeout = silent_owners_.contains(owner) ? kSilentOwnerTimeout : kAnswerTimeout;
   query.owners.push_back({owner, context_.now + timeout});
+  AwaitedAnswers& answers = GetAwaitedAnswers(port);
+  ++answers.count;
+  ++answers.counts_by_deadline[query.owners.back().deadline];
 }
 
 std::optional<bool> EntryQueries::MayRetainFlow(const LocalPort& port, const IpPacket& ip, PortId owner) {
   const conntrack::Key key = conntrack::Key::FromTuple(ip.tuple);
   OwnerQuery* const query = StartOwnerQuery(port.id, key);
   if (query == nullptr) return std::nullopt;
-  if (query->owners.empty()) AddOwner(*query, owner);
+  if (query->owners.empty()) AddOwner(*query, port.id, owner);
   if (!PollOwnerQuery(port, ip, *query)) return std::nullopt;
   const bool may_retain = std::ranges::none_of(query->owners, [&](const Owner& each) {
     return each.port == owner && each.answer_time && (each.flags & kHasConnection) == 0;
@@ -99,6 +97,7 @@ EntryQueries::OwnerQuery* EntryQueries::StartOwnerQuery(PortId port, const connt
   const Instant now = context_.now;
   auto& [queries, next_eviction_time] = owner_queries_[port];
   if (const auto found = queries.find(key); found != queries.end() && now < found->second.expiry) return &found->second;
+  if (GetAwaitedAnswers(port).count >= kMaxAwaitedCount) return nullptr;
   if (queries.size() >= kMaxQueryCountPerPort && now >= next_eviction_time) {
     next_eviction_time = now + 1ms;
     absl::erase_if(queries, [&](const auto& item) { return item.second.is_finished || now >= item.second.expiry; });
@@ -108,12 +107,22 @@ EntryQueries::OwnerQuery* EntryQueries::StartOwnerQuery(PortId port, const connt
   return &query;
 }
 
+EntryQueries::AwaitedAnswers& EntryQueries::GetAwaitedAnswers(PortId port) {
+  AwaitedAnswers& answers = awaited_answers_[ports_.GetTenant(ports_.Find(port)).id];
+  auto& counts = answers.counts_by_deadline;
+  for (; !counts.empty() && counts.begin()->first <= context_.now; counts.erase(counts.begin()))
+    answers.count -= counts.begin()->second;
+  return answers;
+}
+
 bool EntryQueries::PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query) {
   if (query.is_finished) return true;
   const Instant now = context_.now;
   const auto is_awaited = [&](const Owner& owner) { return !owner.answer_time && now < owner.deadline; };
   if (now >= query.next_send_time) {
-    query.next_send_time = now + std::clamp(now - query.start_time, kOwnerWait.retry_interval, kMaxResendInterval);
+    const Duration min_interval =
+        GetAwaitedAnswers(port.id).count < kBacklogCount ? kOwnerWait.retry_interval : kMaxResendInterval;
+    query.next_send_time = now + std::clamp(now - query.start_time, min_interval, kMaxResendInterval);
     for (const Owner& owner : query.owners) {
       if (!is_awaited(owner)) continue;
       Send(FindPeer(owner.port), {owner.port, port.id, EncodeTime(query.start_time), kOwnerQuery, ip.tcp_sequence,
@@ -212,7 +221,10 @@ void EntryQueries::EraseExpired() {
     absl::erase_if(queries.by_key, [&](const auto& item) { return now >= item.second.expiry; });
   absl::erase_if(owner_queries_, [](const auto& item) { return item.second.by_key.empty(); });
   absl::erase_if(silent_owners_, [&](const auto& item) { return now >= item.second + kSilenceLifetime; });
-  absl::erase_if(refill_times_, [&](const auto& item) { return now >= item.second; });
+  absl::erase_if(awaited_answers_, [&](const auto& item) {
+    const auto& counts = item.second.counts_by_deadline;
+    return counts.empty() || now >= counts.rbegin()->first;
+  });
   absl::erase_if(listing_queries_, [](const auto& item) { return item.second.expired(); });
 }
 
@@ -309,6 +321,11 @@ void EntryQueries::RecordOwnerAnswer(const Message& answer) {
   std::vector<Owner>& owners = found->second.owners;
   const auto owner = std::ranges::find(owners, answer.sending_port, &Owner::port);
   if (owner == owners.end() || owner->answer_time) return;
+  AwaitedAnswers& answers = GetAwaitedAnswers(answer.receiving_port);
+  if (const auto count = answers.counts_by_deadline.find(owner->deadline); count != answers.counts_by_deadline.end()) {
+    --answers.count;
+    if (--count->second == 0) answers.counts_by_deadline.erase(count);
+  }
   *owner = {owner->port, owner->deadline, context_.now, answer.first_value, answer.second_value};
   if (std::ranges::all_of(owners, [](const Owner& each) { return each.answer_time.has_value(); }))
     held_.RequestReplay(answer.receiving_port);

@@ -5,6 +5,7 @@
 // owners' switches do. Likewise, only the initiator's switch knows whether it still lists a connection.
 #pragma once
 
+#include "absl/container/btree_map.h"
 #include "switch/pipeline/hold_queue.h"
 #include "switch/pipeline/pending_drops.h"
 #include "switch/pipeline/routes.h"
@@ -60,15 +61,21 @@ class EntryQueries {
     bool is_finished = false;
     bool is_truncated = false;  // The address has more owners than `owners`.
   };
+  struct AwaitedAnswers {
+    size_t count = 0;
+    absl::btree_map<Instant, size_t> counts_by_deadline;
+  };
   struct PortQueries {
     absl::flat_hash_map<conntrack::Key, OwnerQuery> by_key;
     Instant next_eviction_time = Instant::min();
   };
 
-  // Null if the port has too many. A new query has no owners yet.
+  // Null if the port or its tenant has too many. A new query has no owners yet.
   OwnerQuery* StartOwnerQuery(PortId port, const conntrack::Key& key);
   void AddAllOwners(OwnerQuery& query, const LocalPort& port, const IpAddress& address, PortId chosen_port);
-  void AddOwner(OwnerQuery& query, PortId owner) const;
+  void AddOwner(OwnerQuery& query, PortId port, PortId owner);
+  // Of the port's tenant, without those that have timed out.
+  AwaitedAnswers& GetAwaitedAnswers(PortId port);
   // Returns true once every owner has answered or timed out.
   bool PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query);
   static PortId SelectTcpOwner(const OwnerQuery& query, bool has_entry);
@@ -89,8 +96,7 @@ class EntryQueries {
   PendingDrops& pending_drops_;
   absl::flat_hash_map<PortId, PortQueries> owner_queries_;
   absl::flat_hash_map<PortId, Instant> silent_owners_;  // When a query to each last timed out.
-  // When each tenant's rate limit allows a full burst again.
-  absl::flat_hash_map<TenantId, Instant> refill_times_;
+  absl::flat_hash_map<TenantId, AwaitedAnswers> awaited_answers_;
   absl::flat_hash_map<uint64_t, std::weak_ptr<ListingQueries>> listing_queries_;
 };
 

@@ -192,6 +192,22 @@ TEST_P(SharedUdpAddressTest, DeadStandbyDelaysNewFlowsBrieflyAndOnlyAfterALoss) 
   EXPECT_TRUE(opens_within(3, 10ms));
 }
 
+TEST_P(SharedUdpAddressTest, BurstOfNewFlowsLeavesFewQueriesUnanswered) {
+  constexpr uint16_t kFlowCount = 1000;
+  for (uint32_t port = 100; port < 115; ++port) fleet.Commit(1, {Vm{port, 3, server.address}.PutPort()});
+  size_t message_bytes = 0;
+  fleet.filter = [&](const TunnelSend& send) {
+    if (send.source == client.host_index && !packet::HasInnerPacket(send.bytes)) message_bytes += send.bytes.size();
+    return send.source == client.host_index;
+  };
+  for (uint16_t port = 0; port < kFlowCount; ++port) Send(client, Build(client, server, {port, kServerPort}));
+  fleet.Run(10ms);
+  EXPECT_LT(message_bytes, 500'000);
+  CutTunnels({});
+  fleet.Run(200ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), kFlowCount);
+}
+
 TEST_P(SharedUdpAddressTest, HintDoesNotOutliveTheOwnersEntry) {
   SetPreferredEnabled(false);
   ASSERT_TRUE(Connect());

@@ -22,7 +22,14 @@ void TenantShard::CountRefusedOpen(Instant now, PortId source_port, const IpPack
 void LocalPort::RecordOwner(Context& context, const HashedKey& key, PortId owner, uint32_t sequence) {
   owner_hints.RecordOwner(context.now, key.key, owner, sequence);
   for (const Slot slot : context.table.FindAll(*partition, key)) {
-    if (Entry& entry = context.table.GetEntry(slot); entry.remote_port != owner) entry.flags |= Entry::kSharesKey;
+    Entry& entry = context.table.GetEntry(slot);
+    if (entry.remote_port == owner) continue;
+    entry.flags |= Entry::kSharesKey;
+    if (entry.IsTcp() || entry.GetType() != EntryType::kConnection) continue;
+    // Once the hint is lost, this entry must not take the flow back before the owners have been asked.
+    if (!entry.HasMark(Entry::kPreviousOwner)) context.table.MarkChanged(*partition, slot);
+    entry.SetMark(Entry::kPreviousOwner, true);
+    entry.MarkUnusedCopy();
   }
 }
 

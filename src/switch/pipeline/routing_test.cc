@@ -140,6 +140,19 @@ TEST_P(LostOwnerTest, NewConnectionWithAnotherOwnerTakesTheReplies) {
       Passes(client, preferred, Build(client, server, {kClientPort, kServerPort, kTcpAck, sequence, sequence})));
 }
 
+TEST_P(LostOwnerTest, PreviousOwnerDoesNotRegainAFlowWhoseHintIsLost) {
+  if (GetParam().is_tcp) return;
+  ConnectAndLoseClientEntry();
+  fleet.Commit(1, {client.DeleteRule(kEgress)});  // No reply creates an entry.
+  ASSERT_TRUE(ConnectFromPreferred());
+  ASSERT_TRUE(PassesToClient() && PassesToServer());
+  Restart(client.host_index);
+  for (int count = 0; count < 4; ++count) {
+    fleet.Run(70s);
+    EXPECT_TRUE(PassesToServer());
+  }
+}
+
 TEST_P(LostOwnerTest, RepliesReachTheLastOfManyOwners) {
   for (uint32_t port = 100; port < 140; ++port) fleet.Commit(1, {Vm{port, 3, server.address}.PutPort()});
   ConnectAndLoseClientEntry();

@@ -8,12 +8,31 @@ segments reached the first, whose RST ended a connection that could have resumed
 **Cause.** `ChooseRemotePort` ranked a connection whose owner cannot receive below every other owner, which is right only for datagrams.
 The previous connection's entry, at either end, then admitted the segment.
 
-**Fix.** The latest TCP connection keeps its segments while its owner cannot receive, except those that may answer another owner's SYN.
-A deleted port's entry is gone, so a previous owner's entry also refuses a segment whose acknowledgement is over 16 MiB from its own.
+**First fix.** The latest TCP connection keeps its segments while its owner cannot receive, except those that may answer another owner's SYN.
+A deleted port's entry is gone, so a previous owner's entry refused a segment whose acknowledgement was over 16 MiB from its own.
+That left 0.8% of random pairs. Another tester (a model) found that neither check worked after a migration or wipe: both distrusted a restored
+entry, whose previous-owner mark may come from a lagging holder.
 
-**Cost.** A few comparisons on the slow path.
+**Second fix.** The mark decides, not the distance. A handshake with another owner *abandons* an entry: it sets the mark and erases the remote
+sequence number, in replicas too. An abandoned entry passes none of its VM's segments but a RST without an ACK, which answers the previous owner,
+and the answers to that owner's SYN. It tracks no numbers, because a challenge ACK used to give it those of the current connection.
 
-**Open.** After a deletion, a segment within those 16 MiB still reaches the previous owner: about 0.8% of random pairs. The case `deleted_with_near_numbers` is expected to fail.
-So is `deleted_after_migration`, which another tester (a model) found: both checks need the local VM's sequence number, which a restored entry lacks. No fix was tried yet.
+A restored mark is wrong only if that owner has connected again and a holder has missed it:
+
+- If another holder has the handshake, its record supplies a number. The entry is then not abandoned, and the 16 MiB rule applies.
+- If none has, the entry is selected again by an exact match: the owner's switch reports one of the segment's two numbers. A retransmission
+  by either VM leads to one.
+
+A restored entry without the mark counts as the latest. While its owner cannot receive, a segment that does not fit it leaves it unused, so
+that the owners are asked again.
+
+**Not chosen.** Deleting the previous owner's entry: its other end would admit the segment alone. Telling that end: the message may be lost or
+late. A bit for a disputed mark: the entry has none left.
+
+**Cost.** One comparison for each packet, on a cache line that is already loaded. If every holder lagged and segments were lost in both
+directions, the connection waits for a retransmission.
+
+**Limits.** The peer's switch must know of the second handshake. If it loses that entry from every copy and the second owner is deleted, only the first
+owner's entry remains: `docs/guarantees.md` has that limit. Holders of 0.2.0 store no mark, and its switches answer no query.
 
 **Test.** `ReusedTupleTest`; `test_a_previous_owner_gets_no_segment_when_its_successor_cannot_receive`.

@@ -7,7 +7,6 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.packets import ACK, SYN, build_tcp, build_udp
 from support.programs import BUILD_DIRECTORY
@@ -124,8 +123,8 @@ def test_a_restored_previous_owner_gets_no_segment_of_its_successor(start_cluste
     pytest.param({"binding:host_id": ""}, 100_000_000, False, id="unbound"),
     pytest.param({"allowed_address_pairs": []}, 100_000_000, False, id="address_removed"),
     pytest.param(None, 100_000_000, False, id="deleted"),
-    pytest.param(None, 10_000_000, False, id="deleted_with_near_numbers", marks=known_issue),
-    pytest.param(None, 100_000_000, True, id="deleted_after_migration", marks=known_issue)])
+    pytest.param(None, 10_000_000, False, id="deleted_with_near_numbers"),
+    pytest.param(None, 100_000_000, True, id="deleted_after_migration")])
 def test_a_previous_owner_gets_no_segment_when_its_successor_cannot_receive(
         tenant: Tenant, change: dict[str, object] | None, sequence_distance: int, migrates_client: bool) -> None:
     admin = tenant.cluster.admin
@@ -147,7 +146,7 @@ def test_a_previous_owner_gets_no_segment_when_its_successor_cannot_receive(
     segment = build_tcp(*to_owner, ACK, sequence + 1, sequence + 1, b"for current_owner")
     for _ in range(2):  # The first segment ends the entry of a deleted port.
         client.send(segment)
-        check_promise(not previous_owner.is_received(segment, SILENCE_TIMEOUT), "previous_owner received the segment")
+        assert not previous_owner.is_received(segment, SILENCE_TIMEOUT), "previous_owner received the segment"
 
 
 def test_a_udp_flow_waits_for_no_owner_after_an_upgrade(start_cluster: Callable[..., Cluster],

@@ -76,6 +76,8 @@ struct Entry {
   // Whether the entry came from a replica, and no packet has set `local_sequence` since.
   bool IsUnusedCopy() const { return local_sequence == (IsTcp() ? 0 : kRestoredTime); }
   void MarkUnusedCopy() { local_sequence = IsTcp() ? 0 : kRestoredTime; }
+  // A previous owner's TCP connection has no remote sequence number, unless a replica without the mark supplied one.
+  bool IsAbandoned() const { return HasMark(kPreviousOwner) && IsTcp() && sequence_or_id == 0; }
   bool IsListed() const { return IsInitiator() != HasMark(kInvertsListing); }
   EntryType GetType() const { return static_cast<EntryType>(kind >> kTypeShift); }
   void SetType(EntryType type) { kind = (kind & Key::kKindMask) | static_cast<unsigned>(type) << kTypeShift; }

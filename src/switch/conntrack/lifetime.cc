@@ -107,6 +107,7 @@ void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack
     SetExpectedSequence(entry, syn_ack.tcp_acknowledgement);
   } else {
     entry.local_sequence = syn_ack.tcp_acknowledgement;
+    entry.sequence_or_id = syn_ack.tcp_sequence + 1;
     entry.flags &= ~Entry::kRemoteSequenceVerified;
   }
 }

@@ -42,7 +42,8 @@ void MergeState(Table& table, Partition& partition, Slot slot, const Record& rec
   // Copies that disagree on the mark have no order. If every owner ends up marked, sequence numbers choose among them.
   if (record.Has(Record::kPreviousOwner)) {
     if (entry.version == kInitialVersion) entry.SetMark(Entry::kPreviousOwner, true);
-  } else if (entry.IsTcp() && entry.HasMark(Entry::kPreviousOwner) && entry.local_sequence == 0) {
+  } else if (entry.IsTcp() && entry.HasMark(Entry::kPreviousOwner) && entry.local_sequence == 0 &&
+             entry.version == kInitialVersion && record.id != 0) {
     entry.sequence_or_id = record.id;
   }
   if (!record.Has(Record::kClosed) && (entry.flags & kResetFlags) == kCopiedClose) entry.flags &= ~kCopiedClose;

@@ -48,7 +48,11 @@ struct EntryQueries::Message {
 
 std::optional<PortId> EntryQueries::FindOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port,
                                               Slot slot) {
-  if (port.policy->tenant->ListOtherOwners(port.network, ip.tuple.destination, chosen_port, 1).empty()) return PortId{};
+  const bool is_marked_tcp = slot != kNoSlot && ip.tuple.protocol == IPPROTO_TCP &&
+                             context_.table.GetEntry(slot).HasMark(Entry::kPreviousOwner);
+  if (!is_marked_tcp &&
+      port.policy->tenant->ListOtherOwners(port.network, ip.tuple.destination, chosen_port, 1).empty())
+    return PortId{};
   const conntrack::Key key = conntrack::Key::FromTuple(ip.tuple);
   // The caller waits for the holders first, whose entries may decide.
   if (slot == kNoSlot && !port.replicas->AwaitRestore(key)) return PortId{};
@@ -56,7 +60,7 @@ std::optional<PortId> EntryQueries::FindOwner(const LocalPort& port, const IpPac
   if (query == nullptr) return std::nullopt;
   if (query->owners.empty()) AddAllOwners(*query, port, ip.tuple.destination, chosen_port);
   if (!PollOwnerQuery(port, ip, *query)) return std::nullopt;
-  const PortId owner = key.IsTcp() ? SelectTcpOwner(*query, slot != kNoSlot)
+  const PortId owner = key.IsTcp() ? SelectTcpOwner(*query, port, key, slot != kNoSlot)
                                    : SelectDatagramOwner(*query, ip.tuple.destination, chosen_port, slot);
   if (owner != PortId{}) owner_queries_.at(port.id).by_key.erase(key);
   return owner;
@@ -139,16 +143,24 @@ bool EntryQueries::PollOwnerQuery(const LocalPort& port, const IpPacket& ip, Own
 }
 
 // The owner whose numbers are nearest. They may be far off, with large windows or after a restore, and then it wins
-// only if no other owner can have the connection.
-PortId EntryQueries::SelectTcpOwner(const OwnerQuery& query, bool has_entry) {
+// only if no other owner can have the connection. An owner whose local entry is abandoned needs an exact match, which
+// shows that every replica has missed its latest handshake.
+PortId EntryQueries::SelectTcpOwner(const OwnerQuery& query, const LocalPort& port, const conntrack::Key& key,
+                                    bool has_entry) const {
+  const conntrack::Table& table = context_.table;
+  const conntrack::SlotList slots = table.FindAll(*port.partition, table.Hash(*port.partition, key));
   const bool may_eliminate =
       !has_entry && !query.is_truncated &&
       std::ranges::all_of(query.owners, [](const Owner& owner) { return owner.answer_time.has_value(); });
   PortId nearest{};
   uint64_t min_distance = UINT64_MAX;
   for (const Owner& owner : query.owners) {
-    const bool may_fit = may_eliminate || owner.distance <= kMaxSequenceDistance;
-    if ((owner.flags & kHasConnection) == 0 || !may_fit || owner.distance > min_distance) continue;
+    if ((owner.flags & kHasConnection) == 0) continue;
+    const Slot slot = table.SelectFlow(slots, owner.port)[EntryType::kConnection];
+    const bool may_fit = slot != kNoSlot && table.GetEntry(slot).IsAbandoned()
+                             ? owner.distance == 0
+                             : may_eliminate || owner.distance <= kMaxSequenceDistance;
+    if (!may_fit || owner.distance > min_distance) continue;
     nearest = std::exchange(min_distance, owner.distance) != owner.distance ? owner.port : PortId{};
   }
   return nearest;

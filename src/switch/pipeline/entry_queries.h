@@ -78,7 +78,8 @@ class EntryQueries {
   AwaitedAnswers& GetAwaitedAnswers(PortId port);
   // Returns true once every owner has answered or timed out.
   bool PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query);
-  static PortId SelectTcpOwner(const OwnerQuery& query, bool has_entry);
+  PortId SelectTcpOwner(const OwnerQuery& query, const LocalPort& port, const conntrack::Key& key,
+                        bool has_entry) const;
   PortId SelectDatagramOwner(const OwnerQuery& query, const IpAddress& address, PortId chosen_port, Slot slot) const;
   void Process(Endpoint peer, const Message& message);
   void AnswerOwnerQuery(const LocalPort& port, Slot slot, const Message& query, Message& answer) const;

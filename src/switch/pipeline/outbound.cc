@@ -47,20 +47,26 @@ bool MayHaveOtherOwner(const Context& context, const LocalPort& port, const IpPa
   if (ip.tuple.protocol != IPPROTO_TCP) return slot != kNoSlot || port.owner_hints.MayLackFlows(context.now);
   if (!HasConnectionNumbers(ip) && !ip.is_icmp_error) return false;
   if (flow[EntryType::kSentSyn] != kNoSlot || flow[EntryType::kReceivedSyn] != kNoSlot) return false;
-  if (slot == kNoSlot) return true;
+  if (slot == kNoSlot || context.table.GetEntry(slot).IsAbandoned()) return true;
+  if (IsBareReset(ip)) return true;
   const uint32_t expected_sequence = context.table.GetEntry(slot).sequence_or_id;
   return GetSequenceDistance(ip.tcp_acknowledgement, expected_sequence) > kMaxSequenceDistance;
 }
 
-// The TCP connection with the latest handshake on its key. A restored entry's mark may be outdated.
-bool IsLatestTcpConnection(const Entry& entry) {
-  return entry.IsTcp() && !entry.HasMark(Entry::kPreviousOwner) && entry.local_sequence != 0;
-}
+// The TCP connection with the latest known handshake on its key.
+bool IsLatestTcpConnection(const Entry& entry) { return entry.IsTcp() && !entry.HasMark(Entry::kPreviousOwner); }
 
-// Whether `ip` belongs to a later connection than `entry`. The later one's entry is gone if its port was deleted.
-bool IsForLaterOwner(const Entry& entry, const IpPacket& ip) {
-  return entry.HasMark(Entry::kPreviousOwner) && entry.local_sequence != 0 && HasConnectionNumbers(ip) &&
-         GetAcknowledgementDistance(entry, ip) > kMaxSequenceDistance;
+// Whether `ip` belongs to a later connection than that of `flow`, or may do so and would be dropped on this one. The
+// later one's entry is gone if its port was deleted, or if no replica had it.
+bool IsForLaterOwner(const Context& context, const LocalPort& port, const IpPacket& ip, const FlowSlots& flow) {
+  if (flow[EntryType::kConnection] == kNoSlot || flow[EntryType::kSentSyn] != kNoSlot) return false;
+  const Entry& entry = context.table.GetEntry(flow[EntryType::kConnection]);
+  if (flow[EntryType::kReceivedSyn] != kNoSlot && (IsEmptyAck(ip) || MayConcernNote(ip))) return false;
+  if (entry.IsAbandoned()) return IsSentOnConnection(ip);
+  if (!HasConnectionNumbers(ip) || GetAcknowledgementDistance(entry, ip) <= kMaxSequenceDistance) return false;
+  return entry.HasMark(Entry::kPreviousOwner) ||
+         (entry.IsUnusedCopy() && !CanReceive(context, port, entry, ip.tuple.destination) &&
+          !port.policy->tenant->ListOtherOwners(port.network, ip.tuple.destination, entry.remote_port, 1).empty());
 }
 
 }  // namespace
@@ -335,14 +341,14 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
     if (slot != kNoSlot && table_.GetEntry(slot).IsInitiator()) flow[EntryType::kConnection] = kNoSlot;
     refusal = TrySend(packet, flow, remote_port);
     if (!refusal) core_.tracker.DeleteNote(port, flow, EntryType::kReceivedSyn);
-  } else if (slot != kNoSlot && HasUnverifiedOwner(table_.GetEntry(slot)) && HasConnectionNumbers(ip) &&
-             GetAcknowledgementDistance(table_.GetEntry(slot), ip) > kMaxSequenceDistance &&
+  } else if (slot != kNoSlot && (HasUnverifiedOwner(table_.GetEntry(slot)) || table_.GetEntry(slot).IsAbandoned()) &&
+             HasConnectionNumbers(ip) && GetAcknowledgementDistance(table_.GetEntry(slot), ip) > kMaxSequenceDistance &&
              !port.replicas->AwaitRestore(packet.key.key)) {
     refusal = kRestoreWait;  // Another holder may know of a later owner.
-  } else if (slot != kNoSlot && IsForLaterOwner(table_.GetEntry(slot), ip) &&
-             flow[EntryType::kReceivedSyn] == kNoSlot && flow[EntryType::kSentSyn] == kNoSlot &&
+  } else if (IsForLaterOwner(core_.context, port, ip, flow) &&
              port.owner_hints.FindOwner(core_.context.now, ip) != remote_port) {
-    if (SendToOtherOwners(packet, remote_port)) return;
+    core_.tracker.ExtendTimeouts(*port.partition, ip);
+    if (SendToOtherOwners(packet, slots, remote_port)) return;
     refusal = Refusal{DropReason::kNoConnection};
   } else {
     refusal = TrySend(packet, flow, remote_port);
@@ -351,7 +357,7 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
                            flow[EntryType::kReceivedSyn] != kNoSlot ||
                            port.owner_hints.FindOwner(core_.context.now, ip) == remote_port;
     const bool waits = refusal && refusal->timeout != Duration();
-    if (packet.key.key.IsTcp() && !has_owner && !waits && SendToOtherOwners(packet, remote_port)) return;
+    if (packet.key.key.IsTcp() && !has_owner && !waits && SendToOtherOwners(packet, slots, remote_port)) return;
   }
   if (!refusal) return;
   refusal->may_be_overtaken = may_be_stray;
@@ -492,19 +498,22 @@ void Outbound::UpdateOwner(const OutboundPacket& packet, Slot slot) {
   if (ip.is_icmp_error || !table_.GetEntry(slot).IsAllowed()) return;
   if (!packet.key.key.IsTcp() || (HasConnectionNumbers(ip) && port.owner_hints.FindOwner(core_.context.now, ip) ==
                                                                   table_.GetEntry(slot).remote_port)) {
+    const bool was_abandoned = table_.GetEntry(slot).IsAbandoned();
     core_.tracker.SelectOwner(port, packet.key, slot);
+    if (was_abandoned) core_.tracker.RecordPacket(port, slot, Sender::kLocal, ip);
     if (!packet.key.key.IsTcp()) port.owner_hints.EraseHint(packet.key.key);
   }
 }
 
-// If this end has lost its entry, any owner of the address may have the connection. The others' switches drop the
-// segment.
-bool Outbound::SendToOtherOwners(const OutboundPacket& packet, PortId chosen_port) {
+// If this end has lost its entry, any owner of the address that is not in `slots` may have the connection. The others'
+// switches drop the segment.
+bool Outbound::SendToOtherOwners(const OutboundPacket& packet, const conntrack::SlotList& slots, PortId chosen_port) {
   const LocalPort& port = *packet.port;
   bool is_sent = false;
   for (const PortId owner :
-       port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.destination, chosen_port))
-    is_sent |= !TrySend(packet, {}, owner);
+       port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.destination, chosen_port)) {
+    if (table_.SelectFlow(slots, owner)[EntryType::kConnection] == kNoSlot) is_sent |= !TrySend(packet, {}, owner);
+  }
   return is_sent;
 }
 

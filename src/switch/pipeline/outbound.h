@@ -60,7 +60,7 @@ class Outbound {
   bool NeedsRestoredEntry(const OutboundPacket& packet, Slot slot, PortId remote_port, bool may_pass) const;
   void UpdateOwner(const OutboundPacket& packet, Slot slot);
   // Returns true if it sent the packet to any.
-  bool SendToOtherOwners(const OutboundPacket& packet, PortId chosen_port);
+  bool SendToOtherOwners(const OutboundPacket& packet, const conntrack::SlotList& slots, PortId chosen_port);
   std::optional<Refusal> TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port);
   void Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer);
   bool TryHold(const OutboundPacket& packet, Refusal& refusal);

@@ -20,14 +20,28 @@ inline bool HasConnectionNumbers(const IpPacket& ip) {
   return (ip.tcp_flags & packet::kTcpAck) != 0 && !MayConcernNote(ip);
 }
 
-// For a packet from the local VM. UINT32_MAX if it acknowledges nothing.
-inline uint32_t GetAcknowledgementDistance(const Entry& entry, const IpPacket& sent) {
-  return HasConnectionNumbers(sent) ? GetSequenceDistance(sent.tcp_acknowledgement, entry.sequence_or_id) : UINT32_MAX;
+inline bool IsBareReset(const IpPacket& ip) {
+  return (ip.tcp_flags & (packet::kTcpRst | packet::kTcpAck)) == packet::kTcpRst;
 }
 
-// The local VM has not used the entry since it was restored, and its replica may have missed a change of owner.
+// Whether the VM has sent the segment or fragment `ip` on an open connection, whose end it may be. A RST without an ACK
+// or an ICMP error can instead answer a segment of any other.
+inline bool IsSentOnConnection(const IpPacket& ip) {
+  return ip.fragment == packet::FragmentKind::kLater ||
+         (ip.tcp_flags & (packet::kTcpAck | packet::kTcpSyn)) == packet::kTcpAck;
+}
+
+// For a packet from the local VM. UINT32_MAX if it acknowledges nothing, or `entry` has no number.
+inline uint32_t GetAcknowledgementDistance(const Entry& entry, const IpPacket& sent) {
+  if (!HasConnectionNumbers(sent) || entry.IsAbandoned()) return UINT32_MAX;
+  return GetSequenceDistance(sent.tcp_acknowledgement, entry.sequence_or_id);
+}
+
+// The local VM has not used the entry since it was restored, and its replica may have missed a change of owner. A
+// received segment cannot show that for an abandoned entry, because it may be from the abandoned connection.
 inline bool HasUnverifiedOwner(const Entry& entry) {
-  return entry.IsTcp() && entry.HasAny(Entry::kSharesKey) && entry.local_sequence == 0;
+  return entry.IsTcp() && (entry.HasAny(Entry::kSharesKey) || entry.HasMark(Entry::kPreviousOwner)) &&
+         entry.local_sequence == 0 && !entry.IsAbandoned();
 }
 
 // Whether neither number of a segment for the local VM fits the entry's connection.

@@ -247,11 +247,16 @@ class ReusedTupleTest : public SharedAddressTest {
     ASSERT_TRUE(PassesFrom(owner, initial_sequence + 1));
     fleet.Run(100ms);
   }
-  bool PassesFrom(const Vm& owner, uint32_t number) {
-    return Passes(owner, client, Build(owner, client, {kServerPort, kClientPort, kTcpAck, number, number}));
+  bool PassesFrom(const Vm& owner, uint32_t number, uint8_t flags = kTcpAck) {
+    return Passes(owner, client, Build(owner, client, {kServerPort, kClientPort, flags, number, number}));
   }
-  bool PassesTo(const Vm& owner, uint32_t number) {
-    return Passes(client, owner, Build(client, owner, {kClientPort, kServerPort, kTcpAck, number, number}));
+  bool PassesTo(const Vm& owner, uint32_t number, uint8_t flags = kTcpAck) {
+    return Passes(client, owner, Build(client, owner, {kClientPort, kServerPort, flags, number, number}));
+  }
+  void DeletePreferred() {
+    proto::Change change;
+    change.set_delete_port(preferred.port);
+    fleet.Commit(1, {change});
   }
   void ReconnectAndWipe(const std::set<size_t>& lagging_holders) {
     ConnectFrom(server, 100'000'000);
@@ -343,6 +348,66 @@ TEST_P(ReusedTupleTest, SegmentForADisabledOwnerDoesNotUseThePreviousOwnersEntry
   ConnectFrom(preferred, 200'000'000);
   SetPreferredEnabled(false);
   EXPECT_FALSE(PassesTo(server, 200'000'001));
+}
+
+TEST_P(ReusedTupleTest, SegmentForADisabledOwnerDoesNotReachThePreviousOwnerAfterAMigration) {
+  ConnectFrom(server, 100'000'000);
+  ConnectFrom(preferred, 100'001'000);
+  Migrate(client, 3);
+  fleet.Run(1s);
+  SetPreferredEnabled(false);
+  EXPECT_FALSE(PassesTo(server, 100'001'001));
+  SetPreferredEnabled(true);
+  EXPECT_TRUE(PassesTo(preferred, 100'001'001));
+}
+
+TEST_P(ReusedTupleTest, NoSegmentForADeletedOwnerReachesThePreviousOwner) {
+  ConnectFrom(server, 100'000'000);
+  ConnectFrom(preferred, 100'001'000);
+  DeletePreferred();
+  for (const bool is_wiped : {false, true}) {
+    if (is_wiped) WipeAndStart({client.host_index});
+    fleet.Run(1s);
+    EXPECT_FALSE(PassesTo(server, 100'001'001));
+    // The client answers the previous owner's FIN with the numbers of the deleted one's connection.
+    EXPECT_TRUE(PassesFrom(server, 100'000'001, kTcpAck | packet::kTcpFin));
+    EXPECT_FALSE(PassesTo(server, 100'001'001));
+    EXPECT_FALSE(PassesTo(server, 100'001'001, kTcpAck | packet::kTcpRst));
+  }
+  EXPECT_TRUE(PassesTo(server, 100'000'001, packet::kTcpRst));
+}
+
+TEST_P(ReusedTupleTest, ChallengeAckDoesNotReturnTheTupleToThePreviousOwner) {
+  ConnectFrom(server, 100'000'000);
+  ConnectFrom(preferred, 200'000'000);
+  DeletePreferred();
+  ASSERT_TRUE(PassesFrom(server, 300'000'000, packet::kTcpSyn));
+  EXPECT_TRUE(PassesTo(server, 200'000'001));
+  EXPECT_FALSE(PassesTo(server, 200'000'001, kTcpAck | packet::kTcpFin));
+  fleet.Run(200s);
+  EXPECT_FALSE(PassesTo(server, 200'000'001));
+}
+
+TEST_P(ReusedTupleTest, OutdatedMarkDoesNotStallTheOnlyOwnerThatCanReceive) {
+  for (const bool is_deleted : {false, true}) {
+    SetPreferredEnabled(true);
+    ReconnectAndWipe({1, 2, 3, 4});
+    is_deleted ? DeletePreferred() : SetPreferredEnabled(false);
+    fleet.Run(1s);
+    CutTunnels({server.host_index});
+    Send(client, Build(client, server, {kClientPort, kServerPort, kTcpAck, 300'000'001, 300'000'001}));
+    fleet.Run(1s);
+    CutTunnels({});
+    EXPECT_TRUE(PassesTo(server, 300'000'001) && PassesTo(server, 300'002'000));
+  }
+}
+
+TEST_P(ReusedTupleTest, DisputedMarkNeedsNoAnswerFromTheOwner) {
+  ReconnectAndWipe({ListHolders(0).front()});
+  DeletePreferred();
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kVerdict; });
+  fleet.Run(1s);
+  EXPECT_TRUE(PassesTo(server, 300'002'000));
 }
 
 TEST_P(ReusedTupleTest, PreviousOwnerReconnectsAfterAChallengeAck) {

@@ -361,9 +361,15 @@ void Tracker::SelectOwner(LocalPort& port, const HashedKey& key, Slot slot) {
   for (const Slot each : table_.FindAll(*port.partition, key)) {
     Entry& entry = table_.GetEntry(each);
     const bool is_other_owner = entry.remote_port != selected.remote_port;
-    if (entry.GetType() == EntryType::kConnection && entry.HasMark(Entry::kPreviousOwner) != is_other_owner) {
+    const bool is_newly_abandoned = is_other_owner && entry.IsTcp() && !entry.IsAbandoned();
+    if (entry.GetType() == EntryType::kConnection &&
+        (entry.HasMark(Entry::kPreviousOwner) != is_other_owner || is_newly_abandoned)) {
       table_.MarkChanged(*port.partition, each);
       entry.SetMark(Entry::kPreviousOwner, is_other_owner);
+      if (is_newly_abandoned) {
+        entry.flags &= ~Entry::kRemoteSequenceVerified;
+        entry.sequence_or_id = 0;
+      }
       if (is_other_owner && !entry.IsTcp()) owner_changes_.push_back({port.id, entry.remote_port, key.key});
     } else if (entry.GetType() == EntryType::kSentSyn && is_other_owner) {
       table_.Delete(*port.partition, each);  // That owner's late SYN-ACK must not take the VM's packets.

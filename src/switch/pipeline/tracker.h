@@ -79,6 +79,9 @@ class Tracker {
     Entry& entry = table_.GetEntry(slot);
     entry.last_seen = clock_;
     if (!entry.IsTcp() && entry.IsAllowed()) entry.local_sequence = EncodeDatagramTime(context_.now);
+    // Any other segment could give it a sequence number again.
+    if (entry.IsAbandoned() && (packet.tcp_flags & packet::kTcpRst) == 0) [[unlikely]]
+      return;
     if (conntrack::TrackPacket(entry, sender, packet)) table_.MarkChanged(*port.partition, slot);
   }
   // For a received packet that is not delivered. A denied flow stays blocked while either VM keeps sending.

@@ -45,7 +45,8 @@ bool MayHaveOtherOwner(const Context& context, const LocalPort& port, const IpPa
   const Slot slot = flow[EntryType::kConnection];
   if (slot != kNoSlot && !context.table.GetEntry(slot).IsUnusedCopy()) return false;
   if (ip.tuple.protocol != IPPROTO_TCP) return slot != kNoSlot || port.owner_hints.MayLackFlows(context.now);
-  if (!HasConnectionNumbers(ip) && !ip.is_icmp_error) return false;
+  const bool is_reset = (ip.tcp_flags & (packet::kTcpRst | packet::kTcpSyn)) == packet::kTcpRst;
+  if (!HasConnectionNumbers(ip) && !ip.is_icmp_error && !is_reset) return false;
   if (flow[EntryType::kSentSyn] != kNoSlot || flow[EntryType::kReceivedSyn] != kNoSlot) return false;
   if (slot == kNoSlot || context.table.GetEntry(slot).IsAbandoned()) return true;
   if (IsBareReset(ip)) return true;
@@ -74,8 +75,10 @@ bool IsForLaterOwner(const Context& context, const LocalPort& port, const IpPack
 PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
                         const conntrack::SlotList& slots) {
   const auto answers_syn = [&](Slot slot) {
-    return context.table.GetEntry(slot).GetType() == EntryType::kReceivedSyn && MayConcernNote(ip) &&
-           AcknowledgesSyn(context.table, slot, ip);
+    const Entry& note = context.table.GetEntry(slot);
+    if (note.GetType() != EntryType::kReceivedSyn) return false;
+    if (ip.is_icmp_error) return ip.tcp_acknowledgement == note.sequence_or_id;
+    return MayConcernNote(ip) && AcknowledgesSyn(context.table, slot, ip);
   };
   if (const PortId hinted = port.owner_hints.FindOwner(context.now, ip);
       hinted != PortId{} && (ip.tcp_flags & packet::kTcpSyn) == 0 && std::ranges::none_of(slots, answers_syn) &&
@@ -314,6 +317,7 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
     Refuse(packet, *refusal, remote_port);
     return;
   }
+  if (ip.fragment == FragmentKind::kFirst) port.owner_hints.RecordFirstFragment(packet.key.key, remote_port);
   FlowSlots flow = table_.SelectFlow(slots, remote_port);
   const Slot slot = flow[EntryType::kConnection];
   // A SYN changes no entry, and a stray one must not stall its tuple's connection.
@@ -411,7 +415,8 @@ std::optional<Refusal> Outbound::VerifyOwner(const OutboundPacket& packet, const
   // The owner may have been disabled since it answered.
   if (*owner != remote_port && !IsActiveOwner(core_.context, *owner, ip.tuple.destination)) return std::nullopt;
   remote_port = *owner;
-  port.RecordOwner(core_.context, packet.key, remote_port, ip.tcp_acknowledgement);
+  port.RecordOwner(core_.context, packet.key, remote_port, OwnerHints::GetHintSequence(ip));
+  if (IsBareReset(ip)) port.owner_hints.RequireExactMatch(packet.key.key);
   return std::nullopt;
 }
 

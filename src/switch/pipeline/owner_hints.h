@@ -7,11 +7,17 @@
 #include "absl/container/flat_hash_map.h"
 #include "common/clock.h"
 #include "switch/conntrack/lifetime.h"
+#include "switch/pipeline/owner_sequences.h"
 
 namespace epochwall::datapath {
 
 class OwnerHints {
  public:
+  // The number by which a TCP hint matches a packet from the local VM.
+  static uint32_t GetHintSequence(const packet::IpPacket& ip) {
+    return IsBareReset(ip) ? ip.tcp_sequence : ip.tcp_acknowledgement;
+  }
+
   // For TCP, `sequence` is a current sequence number of `owner`.
   void RecordOwner(Instant now, const conntrack::Key& key, PortId owner, uint32_t sequence) {
     if (hints_.size() == kMaxHintCount) hints_.clear();
@@ -31,11 +37,20 @@ class OwnerHints {
       return {};
     const auto found = hints_.find(conntrack::Key::FromTuple(ip.tuple));
     if (found == hints_.end() || found->second.expiry <= now) return {};
+    const Hint& hint = found->second;
+    if (ip.tuple.protocol != IPPROTO_TCP) return hint.owner;
     // A late segment from a previous owner must not divert the current connection.
-    const bool is_other_connection =
-        ip.tuple.protocol == IPPROTO_TCP &&
-        ip.tcp_acknowledgement - found->second.sequence + kMaxWindowSize > 2 * kMaxWindowSize;
-    return is_other_connection ? PortId{} : found->second.owner;
+    const bool matches = ip.fragment == packet::FragmentKind::kLater
+                             ? hint.routes_fragments
+                             : GetSequenceDistance(GetHintSequence(ip), hint.sequence) <= hint.max_distance;
+    return matches ? hint.owner : PortId{};
+  }
+  // For the hint of a RST without an ACK, whose number says nothing about other segments.
+  void RequireExactMatch(const conntrack::Key& key) { hints_.at(key).max_distance = 0; }
+  // Later fragments of a segment have no numbers, so they follow the first, which went to `destination`.
+  void RecordFirstFragment(const conntrack::Key& key, PortId destination) {
+    if (const auto found = hints_.find(key); found != hints_.end())
+      found->second.routes_fragments = found->second.owner == destination;
   }
   // A datagram has no numbers that show a new connection, so its hint holds only while the owner retains the entry.
   bool NeedsVerification(Instant now, const conntrack::Key& key) const {
@@ -47,7 +62,6 @@ class OwnerHints {
  private:
   static constexpr Duration kVerificationInterval = 250ms;
   static constexpr size_t kMaxHintCount = 7168;  // Fills a table of 8,192 slots, about 0.6 MB.
-  static constexpr uint32_t kMaxWindowSize = 1 << 20;
   static constexpr Duration kHintLifetime = std::chrono::seconds(conntrack::kRepliedTimeoutSeconds);
 
   struct Hint {
@@ -55,6 +69,8 @@ class OwnerHints {
     uint32_t sequence = 0;
     Instant expiry;
     Instant verification_time;
+    uint32_t max_distance = 1 << 20;
+    bool routes_fragments = false;
   };
 
   absl::flat_hash_map<conntrack::Key, Hint> hints_;

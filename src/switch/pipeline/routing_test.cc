@@ -419,6 +419,33 @@ TEST_P(ReusedTupleTest, PreviousOwnerReconnectsAfterAChallengeAck) {
   ConnectFrom(server, 300'000'000);
 }
 
+TEST_P(ReusedTupleTest, IcmpErrorReachesTheOwnerWhoseSynItQuotes) {
+  ConnectFrom(server, 100'000'000);
+  const Bytes syn = Build(preferred, client, {kServerPort, kClientPort, packet::kTcpSyn, 200'000'000});
+  ASSERT_TRUE(Passes(preferred, client, syn));
+  EXPECT_TRUE(Passes(client, preferred, client.BuildTo(preferred).BuildTooBig(1300, syn)));
+}
+
+TEST_P(ReusedTupleTest, ResetsAndFragmentsWithoutAnEntryReachTheLastOfManyOwners) {
+  for (uint32_t port = 100; port < 140; ++port) fleet.Commit(1, {Vm{port, 3, server.address}.PutPort()});
+  ConnectFrom(server, 100'000'000);
+  DeleteConnections({client.host_index});
+  EXPECT_TRUE(
+      Passes(client, server, Build(client, server, {kClientPort, kServerPort, packet::kTcpRst, 100'000'001, 0})));
+  EXPECT_TRUE(PassesTo(server, 100'000'001, kTcpAck | packet::kTcpRst));
+  const std::vector<Bytes> fragments = packet::SplitIntoFragments(
+      client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpAck, 100'000'001, 100'000'001}, Bytes(2000)), 1280,
+      1);
+  for (const Bytes& fragment : fragments) EXPECT_TRUE(Passes(client, server, fragment));
+}
+
+TEST_P(ReusedTupleTest, ResetReachesTheCurrentOwnerIfEveryHolderLagged) {
+  ReconnectAndWipe({1, 2, 3, 4});
+  fleet.Run(1s);
+  EXPECT_TRUE(
+      Passes(client, server, Build(client, server, {kClientPort, kServerPort, packet::kTcpRst, 300'000'001, 0})));
+}
+
 EPOCHWALL_FLEET_SUITE(RoutingTest, !scenario.is_same_host);
 
 TEST_P(RoutingTest, OnlyADatagramFlowMovesToANewOwnerWithALongerPrefix) {

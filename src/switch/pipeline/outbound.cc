@@ -70,6 +70,14 @@ bool IsForLaterOwner(const Context& context, const LocalPort& port, const IpPack
           !port.policy->tenant->ListOtherOwners(port.network, ip.tuple.destination, entry.remote_port, 1).empty());
 }
 
+// For a SYN-ACK without a note, which is either a retransmission or the answer to a SYN whose note is lost.
+bool MayAnswerOtherOwner(const LocalPort& port, const Entry& entry, const IpPacket& syn_ack) {
+  if (entry.IsAbandoned()) return true;
+  return GetSequenceDistance(syn_ack.tcp_acknowledgement, entry.sequence_or_id) > UINT16_MAX &&
+         (entry.HasAny(Entry::kSharesKey) ||
+          !port.policy->tenant->ListOtherOwners(port.network, syn_ack.tuple.destination, entry.remote_port, 1).empty());
+}
+
 }  // namespace
 
 PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
@@ -109,14 +117,16 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
       rank = entry.HasMark(Entry::kPreviousOwner) ? kPreviousConnection : kConnection;
       if (!can_receive) rank = kUnusableConnection;
       if (IsLatestTcpConnection(entry)) latest_tcp_owner = entry.remote_port;
-    } else if (entry.GetType() == EntryType::kReceivedSyn && can_receive) {
-      if ((IsEmptyAck(ip) || ip.is_icmp_error) && !entry.HasAny(Entry::kSuperseded)) rank = kNote;
-      if (answers_syn(slot)) rank = kAnsweredNote;
+    } else if (entry.GetType() == EntryType::kReceivedSyn) {
+      if (can_receive && (IsEmptyAck(ip) || ip.is_icmp_error) && !entry.HasAny(Entry::kSuperseded)) rank = kNote;
+      // A connection's RST may acknowledge the same number, but only one that refuses a SYN has sequence number 0.
+      if (answers_syn(slot) && (can_receive || ip.IsSynAck() || ip.tcp_sequence == 0)) rank = kAnsweredNote;
     } else if (entry.GetType() == EntryType::kSentSyn && can_receive) {
       rank = ip.tcp_flags == packet::kTcpRst && entry.HasChallenge(ip.tcp_sequence) ? kAnsweredNote : kNone;
     }
     may_answer_note |= rank == kNote;
-    const uint32_t proximity = rank == kPreviousConnection ? UINT32_MAX - GetAcknowledgementDistance(entry, ip) : 0;
+    uint32_t proximity = rank == kPreviousConnection ? UINT32_MAX - GetAcknowledgementDistance(entry, ip) : 0;
+    if (rank == kAnsweredNote && can_receive) proximity = 1;
     const std::tuple score(rank, std::max(entry.GetVerdictEpoch(), context.GetAppliedEpoch()), proximity,
                            owner != nullptr && entry.remote_port == owner->id);
     if (rank == kNone || score < best || (score == best && entry.remote_port > chosen)) continue;
@@ -488,9 +498,13 @@ std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, Flo
     if (auto refusal = core_.tracker.CompleteHandshake(*packet.port, packet.key, flow, Sender::kLocal, packet.ip))
       return refusal;
   } else {
-    if (AcknowledgesSyn(table_, note, packet.ip)) core_.tracker.MarkSimultaneousOpen(flow);
+    const bool answers_note = AcknowledgesSyn(table_, note, packet.ip);
+    if (answers_note) core_.tracker.MarkSimultaneousOpen(flow);
     core_.tracker.DeleteNote(*packet.port, flow, EntryType::kSentSyn);
-    if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator()) return Refusal{DropReason::kNoConnection};
+    if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator() ||
+        (!answers_note && MayAnswerOtherOwner(*packet.port, table_.GetEntry(slot), packet.ip))) {
+      return Refusal{DropReason::kNoConnection};
+    }
   }
   return TrySend(packet, flow, remote_port);
 }

@@ -426,6 +426,36 @@ TEST_P(ReusedTupleTest, IcmpErrorReachesTheOwnerWhoseSynItQuotes) {
   EXPECT_TRUE(Passes(client, preferred, client.BuildTo(preferred).BuildTooBig(1300, syn)));
 }
 
+TEST_P(ReusedTupleTest, AnswerToASynDoesNotReachThePreviousOwner) {
+  const auto reaches_previous_owner = [&](uint8_t flags) {
+    return Passes(client, server, Build(client, server, {kClientPort, kServerPort, flags, 0, 101'000'001}));
+  };
+  ConnectFrom(server, 100'000'000);
+  ASSERT_TRUE(PassesFrom(preferred, 101'000'000, packet::kTcpSyn));
+  SetPreferredEnabled(false);
+  EXPECT_FALSE(reaches_previous_owner(kTcpAck | packet::kTcpRst));
+  EXPECT_FALSE(reaches_previous_owner(kTcpSynAck));
+  SetPreferredEnabled(true);
+  WipeAndStart({client.host_index});  // No replica has the note of the SYN.
+  fleet.Run(1s);
+  EXPECT_FALSE(reaches_previous_owner(kTcpSynAck));
+  ConnectFrom(preferred, 101'000'000);
+  DeletePreferred();
+  EXPECT_FALSE(reaches_previous_owner(kTcpSynAck));
+}
+
+TEST_P(ReusedTupleTest, RetransmittedSynAckReachesItsOwnerAfterAWipe) {
+  ConnectFrom(preferred, 100'000'000);
+  ASSERT_TRUE(PassesFrom(server, 200'000'000, packet::kTcpSyn));
+  const Bytes syn_ack = Build(client, server, {kClientPort, kServerPort, kTcpSynAck, 7, 200'000'001});
+  ASSERT_TRUE(Passes(client, server, syn_ack));
+  fleet.Run(200ms);
+  EXPECT_TRUE(Passes(client, server, syn_ack));
+  WipeAndStart({client.host_index});
+  fleet.Run(1s);
+  EXPECT_TRUE(Passes(client, server, syn_ack));
+}
+
 TEST_P(ReusedTupleTest, ResetsAndFragmentsWithoutAnEntryReachTheLastOfManyOwners) {
   for (uint32_t port = 100; port < 140; ++port) fleet.Commit(1, {Vm{port, 3, server.address}.PutPort()});
   ConnectFrom(server, 100'000'000);

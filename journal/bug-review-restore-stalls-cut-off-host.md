@@ -10,8 +10,8 @@ directions.
 
 **Fix.** In a generation's first 2^31 epochs, no plain distance has its top bit set. That bit now marks a binding of one
 of the last 15 generations, whose offset is a floating-point number that is rounded up (`binding_distance.h`). It is
-exact for 2 million epochs, and within a millionth after that. So only a port that was bound in the last millionth of
-the log before the partition can still stall.
+exact for 2 million epochs, and within a millionth after that. [A later fix](bug-relays-rounded-binding-stalls-cut-off-host.md)
+covers the bindings that are rounded.
 
 **Cost.** A predictable branch for each binding. A switch of 0.2.0 reads the new form as the upper bound that it got
 before.

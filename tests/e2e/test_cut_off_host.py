@@ -1,12 +1,16 @@
-"""Established connections of a host that misses an operator's change."""
+"""Established connections of a host that reaches no relay."""
 
 import socket
+import time
 from collections.abc import Callable
 from pathlib import Path
+
+import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
 from support.network import PrivateNetwork
+from support.policy_cache import is_served_with_old_cache
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -30,6 +34,36 @@ def test_restore_keeps_the_connections_of_a_cut_off_host(
     connection.wait_until_flowing()
 
 
+def restore_to_generation_16(cluster: Cluster, backup_path: Path) -> None:
+    """The tunnel header cannot express a binding of 16 generations earlier."""
+    cluster.run_command("backup", backup_path)
+    cluster.run_command("restore", backup_path, "--min-generation", 16)
+    wait_until(lambda: cluster.fetch_metrics("switch-0")["epochwall_switch_applied_epoch"] >= 2**44,
+               "switch-0 has applied the restore")
+    time.sleep(2)  # Until every lease of the previous generation has expired.
+
+
+@pytest.mark.parametrize("from_client", [True, False])
+def test_a_restore_to_generation_16_keeps_the_connections_of_a_cut_off_host(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], tmp_path: Path,
+        from_client: bool) -> None:
+    cluster = start_cluster(2)
+    connection = open_connection_to_cut_off_host(cluster, private_network)
+    restore_to_generation_16(cluster, tmp_path / "backup")
+    assert connection.try_send(from_client, timeout=3)
+    connection.assert_flowing()
+
+
+def test_a_restore_to_generation_16_does_not_revive_a_former_host(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(2)
+    connection = open_connection_to_cut_off_host(cluster, private_network)
+    for host_id in ("host-0", "host-1"):
+        cluster.admin.update_resource("port", connection.server.id, **{"binding:host_id": host_id})
+    restore_to_generation_16(cluster, tmp_path / "backup")
+    connection.assert_blocked()
+
+
 def test_cut_off_host_does_not_serve_a_previous_udp_address(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)
@@ -48,3 +82,8 @@ def test_cut_off_host_does_not_serve_a_previous_udp_address(
         connection.server.receive_all()
         connection.client.receive_all()
         Connection(connection.client, connection.server).open().assert_flowing()
+
+
+def test_a_cut_off_switch_serves_a_port_that_its_cache_lacks(private_network: PrivateNetwork,
+                                                             start_cluster: Callable[..., Cluster]) -> None:
+    assert is_served_with_old_cache(start_cluster(2), private_network)

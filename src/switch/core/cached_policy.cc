@@ -37,7 +37,7 @@ bool CachedPolicy::LoadAppended() {
 bool CachedPolicy::ApplyCachedUpdate(proto::PolicyUpdate update) try {
   const replication::Position new_position = replication::DecodePosition(update.position());
   store.Commit(new_position.epoch, PrepareDeltas({std::move(update)}, policy::WorkBudget()));
-  position = new_position;
+  position = loaded_position = new_position;
   return true;
 } catch (const policy::InvalidDelta& error) {
   spdlog::warn("discarding the policy cache: {}", error.what());

@@ -22,7 +22,8 @@ struct CachedPolicy {
   Environment& environment;
   policy::Store store;
   PolicyCache cache;
-  replication::Position position;  // Of the applied epoch.
+  replication::Position position;         // Of the applied epoch.
+  replication::Position loaded_position;  // Of the last update that was read from the cache.
 
  private:
   bool ApplyCachedUpdate(proto::PolicyUpdate update);

@@ -45,7 +45,7 @@ SwitchCore::SwitchCore(Instant now, const Options& options, const Dependencies& 
                                                       environment_)),
       last_cache_time_(now),
       datapath_(options.datapath, store_, leases_, dependencies.state_file, dependencies.output, MakeTime(now)),
-      subscriber_(MakeSubscriberOptions(options), dependencies.transport, *this),
+      subscriber_(MakeSubscriberOptions(options, ReplayUpdateLog(now)), dependencies.transport, *this),
       queries_(options.datapath.host_id,
                {.store = store_,
                 .datapath = datapath_,
@@ -56,7 +56,29 @@ SwitchCore::SwitchCore(Instant now, const Options& options, const Dependencies& 
                                       std::string payload) { subscriber_.SendAnswer(query_id, std::move(payload)); }}) {
 }
 
-replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options& options) const {
+replication::Position SwitchCore::ReplayUpdateLog(Instant now) {
+  // A cache of version 1 takes only snapshots, and a handover has advanced the position past the cache's.
+  if (policy_->cache.needs_snapshots() || policy_->position != policy_->loaded_position) return policy_->position;
+  const ExclusiveAccess access(datapath_);
+  update_log_.ReplayUpdates([&](proto::PolicyUpdate update) {
+    const replication::Position position = replication::DecodePosition(update.position());
+    PendingUpdate pending{{std::move(update)}};
+    if (pending.queued.update.deltas().empty()) {
+      store_.AdvanceTo(position.epoch);
+    } else {
+      pending.Prepare(*this, policy::WorkBudget());
+      if (pending.error) return false;
+      datapath_.HandlePolicyChange(MakeTime(now), store_.Commit(position.epoch, std::move(pending.prepared)));
+    }
+    policy_->position = position;
+    AppendToCache(now, std::move(pending.queued));
+    return true;
+  });
+  return policy_->position;
+}
+
+replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options& options,
+                                                                   const replication::Position& position) const {
   std::vector<proto::Relay> relays = options.relays;
   if (const auto& relay_set = store_.GetRelaySet(); relay_set && !relay_set->relays().empty()) {
     relays.assign(relay_set->relays().begin(), relay_set->relays().end());
@@ -65,8 +87,8 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .host_id = options.datapath.host_id,
           .relays = std::move(relays),
           .seed = std::mt19937_64(~options.datapath.seed)(),
-          .position = policy_->position,
-          .scopes = policy_->position.epoch == 0 ? std::vector<ScopeId>() : store_.ListScopes(),
+          .position = position,
+          .scopes = position.epoch == 0 ? std::vector<ScopeId>() : store_.ListScopes(),
           .fallback_relays = options.relays,
           .max_decoded_size = kBytesPerChange * options.max_inline_update_size,
           .needs_start_epoch = datapath_.NeedsStartEpoch(),
@@ -141,7 +163,11 @@ void SwitchCore::ApplyWatermark(Instant now, proto::PolicyUpdate update) {
   policy_->position = replication::DecodePosition(update.position());
   // The next process needs the epoch that activates the table too, and may not reach a relay.
   const bool is_due = !datapath_.IsActive() || now - last_cache_time_ >= kWatermarkCacheInterval;
-  if (advances && is_due) AppendToCache(now, {std::move(update)});
+  if (advances && is_due) {
+    replication::QueuedUpdate queued{std::move(update)};
+    update_log_.Append(queued);
+    AppendToCache(now, std::move(queued));
+  }
   subscriber_.FinishUpdate(now);
 }
 
@@ -164,8 +190,9 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
     unsent_epochs_.push_back({output_.StartTenantBarrier(is_affected), previous_epoch});
     if (!result.port_changes.empty()) environment_.CheckAttachedDevices();
     datapath_.HandlePolicyChange(MakeTime(now), result);
+    policy_->position = replication::DecodePosition(pending.queued.update.position());
+    update_log_.Append(pending.queued);  // Before any worker serves a port that the update has added.
   }
-  policy_->position = replication::DecodePosition(pending.queued.update.position());
   AppendToCache(now, std::move(pending.queued));
   if (!result.port_changes.empty()) {
     const policy::Host* host = store_.FindHostById(host_id_);

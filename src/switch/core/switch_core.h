@@ -15,6 +15,7 @@
 #include "switch/core/cache_writer.h"
 #include "switch/core/cached_policy.h"
 #include "switch/core/query_service.h"
+#include "switch/core/update_log.h"
 #include "switch/pipeline/datapath.h"
 
 namespace epochwall::proto {
@@ -109,7 +110,10 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   void SetStartEpoch(Instant now, Epoch epoch) override { datapath_.SetStartEpoch(MakeTime(now), epoch); }
   void SetCommittedEpoch(Instant now, Epoch epoch) override { datapath_.SetCommittedEpoch(MakeTime(now), epoch); }
 
-  replication::Subscriber::Options MakeSubscriberOptions(const Options& options) const;
+  // Applies the updates that the policy cache lacks, and returns the resulting position.
+  replication::Position ReplayUpdateLog(Instant now);
+  replication::Subscriber::Options MakeSubscriberOptions(const Options& options,
+                                                         const replication::Position& position) const;
   void ApplyWatermark(Instant now, proto::PolicyUpdate update);
   void CommitUpdate(Instant now, PendingUpdate& pending);
   void UpdateReportLimit();
@@ -128,6 +132,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   CacheWriter cache_writer_{*policy_};
   Instant last_cache_time_;
   datapath::Datapath datapath_;
+  UpdateLog update_log_{datapath_.GetPages(), *policy_};
   replication::Subscriber subscriber_;
   Instant subscriber_deadline_ = Instant::min();
   std::vector<UnsentEpoch> unsent_epochs_;  // Oldest first.

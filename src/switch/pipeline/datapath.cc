@@ -175,6 +175,8 @@ Counters Datapath::GetCounters() const {
 
 const conntrack::Table& Datapath::GetTable() const { return dispatcher_->shared.table; }
 
+conntrack::PageStore& Datapath::GetPages() { return dispatcher_->shared.pages; }
+
 Status Datapath::GetStatus() const {
   const ExclusiveAccess access(*this);
   SharedState& shared = dispatcher_->shared;

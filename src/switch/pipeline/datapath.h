@@ -113,6 +113,7 @@ class Datapath {
   Status GetStatus() const;
   // With several workers, only GetUsage may be called without ExclusiveAccess.
   const conntrack::Table& GetTable() const;
+  conntrack::PageStore& GetPages();
   TunnelTotals GetTunnelTotals() const;
   // Those whose device is lost, or is absent while packets arrive for it.
   std::vector<PortId> ListPortsWithoutDevice(Instant now) const;

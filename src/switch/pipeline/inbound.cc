@@ -33,6 +33,10 @@ Epoch GetGateEpoch(const PacketHeader& header, const VersionedVerdict& verdict) 
   return verdict.remote_binding > header.stamp ? header.stamp : verdict.epoch;
 }
 
+bool IsForLaterBinding(const PacketHeader& header, const LocalPort& port, Epoch applied_epoch) {
+  return header.destination_binding > applied_epoch && header.destination_binding > port.binding_confirmed_epoch;
+}
+
 // Such a packet needs no verdict.
 bool IsAllowedByEntry(const conntrack::Table& table, const InboundPacket& packet, const FlowSlots& flow) {
   const Slot slot = flow[EntryType::kConnection];
@@ -87,7 +91,7 @@ void Inbound::ProcessPacket(const PacketHeader& header, const IpPacket& ip) {
 [[gnu::always_inline]] inline bool Inbound::Locate(InboundPacket& packet) {
   const PacketHeader& header = packet.header;
   LocalPort* port = packet.port = core_.ports.Find(header.destination_port);
-  if (port == nullptr || header.destination_binding > core_.context.GetAppliedEpoch() ||
+  if (port == nullptr || IsForLaterBinding(header, *port, core_.context.GetAppliedEpoch()) ||
       core_.routes.Resolve(port->id, {port->binding}).binding != port->binding) [[unlikely]] {
     ProcessForOtherBinding(packet);
     return false;
@@ -114,6 +118,9 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
     ++context.counters.redirected_packets;
     return context.worker->SendPacket(kUnknownTenant, route.peer, header, packet.ip.bytes, 0);
   }
+  // After a restore, the header's binding may be this host's own, rounded up. A verdict message has the exact one.
+  if (packet.port != nullptr && !is_elsewhere && GetGeneration(header.stamp) > GetGeneration(context.GetAppliedEpoch()))
+    core_.exchange.RequestVerdict(header, packet.ip.tuple, !header.Has(PacketHeader::kSourceMayOpen));
   const bool is_preloading = port == nullptr && context.table.FindPartition(header.destination_port) != nullptr;
   const bool may_arrive = !core_.replicator.is_active() || is_preloading || header.Has(PacketHeader::kRedirected) ||
                           header.destination_binding > context.GetAppliedEpoch();
@@ -335,6 +342,11 @@ VersionedVerdict Inbound::ResolveVerdict(const InboundPacket& packet, const Flow
   const bool is_initiator = orientation == kDestinationOpened;
   VersionedVerdict verdict =
       core_.tracker.FindVerdict(*packet.port, packet.key, flow, header.source_port, is_initiator, packet.ip.IsSyn());
+  // An entry's binding may be rounded up, which would make a sender that has missed a restore a former host.
+  if (verdict.remote_binding > header.stamp && verdict.epoch == core_.context.GetAppliedEpoch()) {
+    if (const policy::Port* source = core_.context.store.FindPort(header.source_port))
+      verdict.remote_binding = source->binding;
+  }
   // A port never changes network, so no stamp can be right about two ports that differ in it.
   if ((header.flags & orientation) != 0 && header.stamp > verdict.epoch &&
       verdict.verdict.reason != policy::VerdictReason::kNetworkMismatch) {

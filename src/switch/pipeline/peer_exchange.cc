@@ -104,6 +104,7 @@ void PeerExchange::Process(Endpoint peer, MessageType type, const Message& messa
   }
   if (type == MessageType::kConfirmation) return tracker_.ConfirmEntry(*port, flow[EntryType::kConnection], message.id);
   if (message.receiving_binding != port->binding) return;
+  port->binding_confirmed_epoch = std::max(port->binding_confirmed_epoch, message.stamp);
   const VersionedVerdict verdict{{policy::VerdictReason::kAllowed}, message.stamp, message.sending_binding, peer};
   tracker_.AdoptVerdict(flow, message.is_initiator, verdict);
   if (held_.empty() || answers_.size() == kMaxAnswerCount) answers_.clear();

@@ -61,6 +61,7 @@ struct LocalPort {
   // Until the port has been refreshed at `inherited_epoch` or later, each refresh invalidates its older verdicts.
   Epoch inherited_epoch = 0;
   Epoch min_verdict_epoch = 0;
+  Epoch binding_confirmed_epoch = 0;  // A peer has stated that `binding` is still the port's at this epoch.
   Tenant* tenant = nullptr;
   TenantShard* tenant_shard = nullptr;
   const policy::Port* policy = nullptr;

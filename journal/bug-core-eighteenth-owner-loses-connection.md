@@ -7,11 +7,9 @@
 **Cause.** `ListOtherOwners` stopped at 16, to bound the messages that one packet causes. The owner query also took that list for
 complete when it chose a TCP owner by elimination.
 
-**Fix.** A query goes to up to 1,024 other owners. The bound became a rate, and then
-[a window](bug-core-owner-queries-cut-neighbours.md). A truncated query eliminates no owner.
+**Fix.** A query goes to every owner, in batches of 1,024. [A window](bug-core-owner-queries-cut-neighbours.md) bounds the messages.
+A first fix stopped at 1,024 owners, and at 16 above a rate limit.
 
-**Cost.** A query sends a message to each owner, and waits for the slowest.
+**Cost.** A query sends a message to each owner, and each batch waits for its slowest.
 
-**Limits.** An owner that a truncated query omits regains its connection with its own next packet.
-
-**Test.** `LostOwnerTest.RepliesReachTheLastOfManyOwners`.
+**Test.** `LostOwnerTest.RepliesReachTheLastOfManyOwners` and `RepliesReachAnOwnerInAnyBatchOfAQuery`.

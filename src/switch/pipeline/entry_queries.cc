@@ -23,7 +23,7 @@ constexpr Duration kSilenceLifetime = 60s;
 // For the packets that waited behind the first.
 constexpr Duration kResultLifetime = 250ms;
 constexpr size_t kMaxQueryCountPerPort = 3584;
-constexpr size_t kMaxOwnerCount = 1024;
+constexpr size_t kMaxBatchOwnerCount = 1024;
 // One packet causes an answer from each owner, in a queue that all tenants share. So a tenant starts no query while it
 // awaits kMaxAwaitedCount answers. From kBacklogCount, a missing one is more likely queued than lost.
 constexpr size_t kMaxAwaitedCount = 1024;
@@ -68,12 +68,18 @@ std::optional<PortId> EntryQueries::FindOwner(const LocalPort& port, const IpPac
 
 void EntryQueries::AddAllOwners(OwnerQuery& query, const LocalPort& port, const IpAddress& address,
                                 PortId chosen_port) {
-  std::vector<PortId> owners =
-      port.policy->tenant->ListOtherOwners(port.network, address, chosen_port, kMaxOwnerCount + 1);
-  query.is_truncated = owners.size() > kMaxOwnerCount;
-  if (query.is_truncated) owners.pop_back();
-  owners.push_back(chosen_port);
-  for (const PortId owner : owners) AddOwner(query, port.id, owner);
+  query.unasked_owners = port.policy->tenant->ListOtherOwners(port.network, address, chosen_port, SIZE_MAX);
+  query.unasked_owners.push_back(chosen_port);
+  StartNextBatch(query, port.id);
+}
+
+void EntryQueries::StartNextBatch(OwnerQuery& query, PortId port) {
+  query.batch_index = query.owners.size();
+  query.next_send_time = context_.now;
+  query.expiry = context_.now + kAnswerTimeout + kResultLifetime;
+  std::vector<PortId>& unasked = query.unasked_owners;
+  for (size_t count = std::min(unasked.size(), kMaxBatchOwnerCount); count > 0; --count, unasked.pop_back())
+    AddOwner(query, port, unasked.back());
 }
 
 void EntryQueries::AddOwner(OwnerQuery& query, PortId port, PortId owner) {
@@ -119,27 +125,39 @@ EntryQueries::AwaitedAnswers& EntryQueries::GetAwaitedAnswers(PortId port) {
   return answers;
 }
 
-bool EntryQueries::PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query) {
-  if (query.is_finished) return true;
+bool EntryQueries::PollBatch(const LocalPort& port, const IpPacket& ip, OwnerQuery& query) {
   const Instant now = context_.now;
+  const std::span batch = std::span(query.owners).subspan(query.batch_index);
   const auto is_awaited = [&](const Owner& owner) { return !owner.answer_time && now < owner.deadline; };
   if (now >= query.next_send_time) {
     const Duration min_interval =
         GetAwaitedAnswers(port.id).count < kBacklogCount ? kOwnerWait.retry_interval : kMaxResendInterval;
     query.next_send_time = now + std::clamp(now - query.start_time, min_interval, kMaxResendInterval);
-    for (const Owner& owner : query.owners) {
+    for (const Owner& owner : batch) {
       if (!is_awaited(owner)) continue;
       Send(FindPeer(owner.port), {owner.port, port.id, EncodeTime(query.start_time), kOwnerQuery, ip.tcp_sequence,
                                   ip.tcp_acknowledgement, conntrack::Key::FromTuple(ip.tuple.Reverse())});
     }
   }
-  if (std::ranges::any_of(query.owners, is_awaited)) return false;
-  for (const Owner& owner : query.owners) {
+  if (std::ranges::any_of(batch, is_awaited)) return false;
+  for (const Owner& owner : batch) {
     if (!owner.answer_time) silent_owners_[owner.port] = now;
   }
-  query.is_finished = true;
-  query.expiry = now + kResultLifetime;
   return true;
+}
+
+bool EntryQueries::PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query) {
+  while (!query.is_finished && PollBatch(port, ip, query)) {
+    if (query.unasked_owners.empty()) {
+      query.is_finished = true;
+      query.expiry = context_.now + kResultLifetime;
+    } else if (GetAwaitedAnswers(port.id).count < kMaxAwaitedCount) {
+      StartNextBatch(query, port.id);
+    } else {
+      break;
+    }
+  }
+  return query.is_finished;
 }
 
 // The owner whose numbers are nearest. They may be far off, with large windows or after a restore, and then it wins
@@ -150,8 +168,7 @@ PortId EntryQueries::SelectTcpOwner(const OwnerQuery& query, const LocalPort& po
   const conntrack::Table& table = context_.table;
   const conntrack::SlotList slots = table.FindAll(*port.partition, table.Hash(*port.partition, key));
   const bool may_eliminate =
-      !has_entry && !query.is_truncated &&
-      std::ranges::all_of(query.owners, [](const Owner& owner) { return owner.answer_time.has_value(); });
+      !has_entry && std::ranges::all_of(query.owners, [](const Owner& owner) { return owner.answer_time.has_value(); });
   PortId nearest{};
   uint64_t min_distance = UINT64_MAX;
   for (const Owner& owner : query.owners) {
@@ -330,7 +347,7 @@ void EntryQueries::RecordOwnerAnswer(const Message& answer) {
   if (queries == owner_queries_.end()) return;
   const auto found = queries->second.by_key.find(answer.key);
   if (found == queries->second.by_key.end() || EncodeTime(found->second.start_time) != answer.nonce) return;
-  std::vector<Owner>& owners = found->second.owners;
+  const std::span owners = std::span(found->second.owners).subspan(found->second.batch_index);
   const auto owner = std::ranges::find(owners, answer.sending_port, &Owner::port);
   if (owner == owners.end() || owner->answer_time) return;
   AwaitedAnswers& answers = GetAwaitedAnswers(answer.receiving_port);

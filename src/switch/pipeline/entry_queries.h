@@ -58,8 +58,9 @@ class EntryQueries {
     Instant next_send_time;
     Instant expiry;
     std::vector<Owner> owners;
+    size_t batch_index = 0;  // The earlier `owners` have answered or timed out.
+    std::vector<PortId> unasked_owners;
     bool is_finished = false;
-    bool is_truncated = false;  // The address has more owners than `owners`.
   };
   struct AwaitedAnswers {
     size_t count = 0;
@@ -73,10 +74,12 @@ class EntryQueries {
   // Null if the port or its tenant has too many. A new query has no owners yet.
   OwnerQuery* StartOwnerQuery(PortId port, const conntrack::Key& key);
   void AddAllOwners(OwnerQuery& query, const LocalPort& port, const IpAddress& address, PortId chosen_port);
+  void StartNextBatch(OwnerQuery& query, PortId port);
   void AddOwner(OwnerQuery& query, PortId port, PortId owner);
   // Of the port's tenant, without those that have timed out.
   AwaitedAnswers& GetAwaitedAnswers(PortId port);
-  // Returns true once every owner has answered or timed out.
+  // These two return true once every owner of the current batch, or of the query, has answered or timed out.
+  bool PollBatch(const LocalPort& port, const IpPacket& ip, OwnerQuery& query);
   bool PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query);
   PortId SelectTcpOwner(const OwnerQuery& query, const LocalPort& port, const conntrack::Key& key,
                         bool has_entry) const;

@@ -159,6 +159,23 @@ TEST_P(LostOwnerTest, RepliesReachTheLastOfManyOwners) {
   EXPECT_TRUE(PassesToServer());
 }
 
+TEST_P(LostOwnerTest, RepliesReachAnOwnerInAnyBatchOfAQuery) {
+  constexpr uint32_t kOwnerCount = 2100;
+  std::vector<proto::Change> changes;
+  for (uint32_t index = 0; index < kOwnerCount; ++index)
+    changes.push_back(Vm{1000 + index, 3, server.address}.PutPort());
+  fleet.Commit(1, changes);
+  for (const uint32_t index : {0U, kOwnerCount / 2, kOwnerCount - 1}) {
+    server = {1000 + index, 3, server.address};
+    fleet.Commit(1, {server.PutRule(kEgress), client.DeleteRule(kEgress)});
+    ASSERT_TRUE(ConnectInReverse());
+    DeleteConnections({client.host_index});
+    EXPECT_TRUE(PassesToServer());
+    DeleteConnections({client.host_index, server.host_index});
+    fleet.Run(300ms);
+  }
+}
+
 class SharedUdpAddressTest : public SharedAddressTest {};
 
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(SharedUdpAddressTest, !scenario.is_tcp && !scenario.is_ipv6);

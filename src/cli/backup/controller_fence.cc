@@ -90,8 +90,11 @@ class LockClient {
     for (const Instant deadline = BootClock::now() + kStoreTimeout;; loop_.RunFor(kRetryInterval)) {
       const Instant expiry_threshold = BootClock::now() + timeout_ - kRetryInterval;
       if (call()) return;
-      if (BootClock::now() >= expiry_threshold) timeout_ = std::min(2 * timeout_, etcd::kRestoreLockTimeout);
-      if (BootClock::now() >= deadline) ThrowStoreUnavailable();
+      if (BootClock::now() >= expiry_threshold && timeout_ < kStoreTimeout) {
+        timeout_ = std::min(2 * timeout_, kStoreTimeout);
+      } else if (BootClock::now() >= deadline) {
+        ThrowStoreUnavailable();
+      }
       member_index_ = (member_index_ + 1) % client_.members().size();
     }
   }

@@ -43,6 +43,7 @@ void RunAction(const Arguments& arguments) {
   const proto::NodeConfig config = ReadConfigFile(arguments.config_file);
   EventLoop loop;
   controller::EtcdStore store(loop, config);
+  store.LimitWriteAttemptRate();
   StoreArchiver archiver(loop, store, config);
   if (arguments.action == "backup") {
     const proto::Backup backup = archiver.CreateBackup(arguments.accepts_loss);

@@ -28,6 +28,9 @@ constexpr int kMaxWriteAttemptCount = 18;
 // A barrier is rare and cheap, and a takeover waits for it.
 constexpr Duration kBarrierHedgeDelay = 15ms;
 constexpr int kMaxBarrierAttemptCount = 60;
+// See LimitWriteAttemptRate.
+constexpr Duration kLimitedHedgeDelay = 1s;
+constexpr Duration kLimitedWriteTimeout = 10s;
 // Longer than loading the largest store takes.
 constexpr Duration kAvoidanceDuration = 2min;
 
@@ -209,6 +212,7 @@ EtcdStore::EtcdStore(EventLoop& loop, const proto::NodeConfig& config, std::func
               Endpoint::ParseField("address", config.address() + ":1").address),
       local_member_index_(FindLocalMember(config)),
       avoidance_ends_(client_.members().size(), Instant::min()),
+      write_timeout_(kWriteTimeout),
       member_statuses_(client_.members().size()),
       has_outstanding_poll_(client_.members().size()) {
   for (int index = 0; index < client_.members().size(); ++index) {
@@ -240,8 +244,11 @@ void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback
   const Duration total_delay = delay * max_attempt_count;
   delay = hedge_delay_.GetDelay(BootClock::now(), delay);
   max_attempt_count = std::max(2, static_cast<int>(total_delay / delay));
-  // The usual attempts would all end before the first answer, and add to etcd's load.
-  if (slow_commits_.IsSlow(BootClock::now())) {
+  if (is_attempt_rate_limited_) {
+    delay = kLimitedHedgeDelay;
+    max_attempt_count = kLimitedWriteTimeout / kLimitedHedgeDelay;
+  } else if (slow_commits_.IsSlow(BootClock::now())) {
+    // The usual attempts would all end before the first answer, and add to etcd's load.
     delay = kWriteTimeout;
     max_attempt_count = 1;
   }
@@ -252,6 +259,11 @@ void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback
   call->StartAttempt();
 }
 
+void EtcdStore::LimitWriteAttemptRate() {
+  is_attempt_rate_limited_ = true;
+  write_timeout_ = kLimitedWriteTimeout;
+}
+
 void EtcdStore::AvoidLastReadMember() {
   avoidance_ends_[last_read_member_index_] = BootClock::now() + kAvoidanceDuration;
 }
@@ -259,7 +271,7 @@ void EtcdStore::AvoidLastReadMember() {
 void EtcdStore::AttemptWrite(int member_index, const std::shared_ptr<const rpc::TxnRequest>& request,
                              const AttemptCallback<StoreWriteResult>& callback) {
   client_.CallShared(
-      member_index, etcd::kTxn, request, kWriteTimeout,
+      member_index, etcd::kTxn, request, write_timeout_,
       [this, member_index, request, callback](const etcd::CallStatus& status, const rpc::TxnResponse& response) {
         // etcd also reports this for the write that exceeds the quota, although it applies it.
         if (status.IsOutOfSpace()) {
@@ -283,12 +295,12 @@ void EtcdStore::AttemptBarrier(int member_index, StoreWriteResult::Status status
                  ? std::optional(StoreWriteResult{status, GetHeadValue(response), response.header().raft_term()})
                  : std::nullopt);
   };
-  client_.Call(member_index, etcd::kDeleteRange, etcd::MakeBarrierRequest(), kWriteTimeout,
+  client_.Call(member_index, etcd::kDeleteRange, etcd::MakeBarrierRequest(), write_timeout_,
                [this, member_index, callback, finish](const etcd::CallStatus& deletion_status, const auto&) {
                  if (!deletion_status.IsOk()) return callback(std::nullopt);
                  rpc::RangeRequest read;
                  SetHeadRange(read);
-                 client_.Call(member_index, etcd::kRange, read, kWriteTimeout, finish);
+                 client_.Call(member_index, etcd::kRange, read, write_timeout_, finish);
                });
 }
 

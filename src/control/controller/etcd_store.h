@@ -30,6 +30,10 @@ class EtcdStore final : public sequencer::LogStore {
   void Read(const sequencer::KeyRange& range, ReadCallback callback) override;
   void AvoidLastReadMember() override;
 
+  // For a command, which has no takeover deadline and no earlier writes that show whether commits are slow. Frequent
+  // attempts would each end before a slow etcd answers, and slow it further.
+  void LimitWriteAttemptRate();
+
   void WriteMetrics(MetricsWriter& writer) const;
   // By index in the configuration; empty for a member that did not answer its last poll.
   const MemberStatuses& member_statuses() const { return member_statuses_; }
@@ -67,6 +71,8 @@ class EtcdStore final : public sequencer::LogStore {
   std::vector<Instant> avoidance_ends_;  // By member. Until then, reads try it last.
   SlowCommitDetector slow_commits_;
   HedgeDelay hedge_delay_;
+  bool is_attempt_rate_limited_ = false;
+  Duration write_timeout_;
   MemberStatuses member_statuses_;
   uint64_t repeated_attempt_count_ = 0;
   int outstanding_read_count_ = 0;

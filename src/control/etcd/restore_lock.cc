@@ -7,6 +7,9 @@ namespace {
 
 constexpr Duration kReadTimeout = 1s;
 constexpr Duration kDeletionTimeout = 5s;
+// A renewal waits for several disk syncs in turn, and a read for about one.
+constexpr int kRenewalLatencyFactor = 8;
+constexpr Duration kMaxRenewalLatency = 15s;
 
 bool IsOutOfSpace(Client& client, int member_index) {
   const auto status = client.CallAndWait(member_index, kStatus, {}, kReadTimeout);
@@ -89,13 +92,16 @@ bool AbortRestore(Client& client, int member_index, const rpc::KeyValue& lock) {
 void RestoreLockWatchdog::CheckLock(Client& client, int member_index) {
   // Slow disks need the long timeout. Without a lock, it must not delay the caller's other work.
   rpc::KeyValue lock;
+  const Instant start_time = BootClock::now();
   if (MayHaveLock(client, member_index)) {
     lock = FetchKey(client, member_index, kRestoreLockKey, kRestoreLockTimeout).value_or(rpc::KeyValue());
   }
   const int64_t mod_revision = lock.mod_revision();
+  max_read_latency_ = mod_revision == 0 ? Duration() : std::max(max_read_latency_, BootClock::now() - start_time);
+  const Duration renewal_latency = std::min(kRenewalLatencyFactor * max_read_latency_, kMaxRenewalLatency);
   if (std::exchange(mod_revision_, mod_revision) != mod_revision) {
     deadline_ = BootClock::now() + kRestoreLockTimeout;
-  } else if (mod_revision != 0 && BootClock::now() >= deadline_) {
+  } else if (mod_revision != 0 && BootClock::now() >= deadline_ + renewal_latency) {
     spdlog::warn("aborting a restore that has not renewed its lock for {} s", ToSeconds(kRestoreLockTimeout));
     AbortRestore(client, member_index, lock);
   }

@@ -33,6 +33,7 @@ class RestoreLockWatchdog {
  private:
   int64_t mod_revision_ = 0;
   Instant deadline_;
+  Duration max_read_latency_{};  // Since the lock appeared. A slow etcd delays the renewals too.
 };
 
 }  // namespace epochwall::etcd

@@ -1,4 +1,4 @@
-"""Known issues of etcd members whose disks are slow."""
+"""`backup` and `restore` while every etcd member's disk is slow."""
 
 import time
 from collections.abc import Callable
@@ -8,11 +8,9 @@ from pathlib import Path
 from support.cluster import Cluster
 from support.control_plane import edit_configs
 from support.etcd import MEMBERS
-from support.known_issues import check_promise, intermittent_known_issue
 from support.slow_disk import delay_syncs
 
 
-@intermittent_known_issue
 def test_restore_succeeds_while_every_sync_takes_a_second(start_cluster: Callable[..., Cluster],
                                                           tmp_path: Path) -> None:
     cluster = start_cluster(1)
@@ -25,4 +23,4 @@ def test_restore_succeeds_while_every_sync_takes_a_second(start_cluster: Callabl
         time.sleep(8)  # Writes must queue behind the slow syncs.
         for action in ("backup", "restore", "restore"):
             result = cluster.run_command(action, tmp_path / "backup", check=False)
-            check_promise(result.returncode == 0, result.stderr)
+            assert result.returncode == 0, result.stderr

@@ -8,6 +8,7 @@
 #include "control/api/placement/placement_restore.h"
 #include "control/api/placement/placement_upgrade.h"
 #include "control/api/request/api_error.h"
+#include "control/api/resources/networks.h"
 #include "control/api/store/former_hosts.h"
 #include "protocol/policy/partial_parse.h"
 
@@ -177,6 +178,10 @@ std::vector<proto::Host> Catalog::ListHosts() const {
 }
 
 const PlacementRows& Catalog::GetPlacements() const { return state_->store.GetPlacements(); }
+
+std::vector<NetworkTransition> Catalog::ListNetworkTransitions() const {
+  return ListUnfinishedTransitions(state_->store);
+}
 
 std::optional<Caller> Catalog::Authenticate(const ParsedRequest& request, WallTime now) const {
   return state_->Authenticate(request, now);

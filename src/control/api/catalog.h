@@ -92,6 +92,7 @@ struct Execution {
 };
 
 struct CatalogState;
+struct NetworkTransition;
 
 class Catalog {
  public:
@@ -150,6 +151,7 @@ class Catalog {
   proto::RelaySet GetRelays() const;
   std::vector<proto::Host> ListHosts() const;
   const PlacementRows& GetPlacements() const;
+  std::vector<NetworkTransition> ListNetworkTransitions() const;
 
   // Checks X-Auth-Token. On failure, answer with MakeUnauthorizedResponse() of api/request/api_error.h.
   std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const;

@@ -170,6 +170,7 @@ void Job::PrepareWrite(const Call& call, const IdempotencyKey* key) {
   if (request_.deletion_phase != DeletionPhase::kAtomic) {
     edit_->StartDeletionStep(request_.deletion_phase == DeletionPhase::kAfterFirstStep);
   }
+  if (request_.is_resumed) edit_->MarkResumed();
   proto::WriteResult result = router.ExecuteWrite(*edit_, call);
   if (edit_->Settle().empty() && call.HasPath({"v1", "hosts"})) {  // Registered already.
     result.set_epoch(head_epoch_);

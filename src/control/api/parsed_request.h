@@ -58,6 +58,7 @@ class ParsedRequest : public HttpRequest {
   // The token's project, or 0, as the controller that received it knows. Only for sharing links fairly.
   TenantId sender{};
   DeletionPhase deletion_phase = DeletionPhase::kAtomic;
+  bool is_resumed = false;  // See Edit::MarkResumed().
   // For a keyed request that is decided outside the catalog. With either, the catalog replays the key's response if it
   // has one, and executes nothing.
   bool is_key_lookup = false;

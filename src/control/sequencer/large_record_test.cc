@@ -305,6 +305,16 @@ class LargeNetworkTest : public LargeDeletionTest {
   static std::string FormatUpdate(bool is_up) {
     return fmt::format(R"(PUT /v2.0/networks/$1 {{"network": {{"admin_state_up": {}}}}})", is_up);
   }
+  // Returns the headers of the request.
+  HttpHeaders InterruptConditionalUpdate(bool is_up) {
+    const json::value network = json::parse(Send("GET /v2.0/networks/$1").body).at("network");
+    HttpHeaders headers = {{"if-match", "revision_number=" + serialize(network.at("revision_number"))}};
+    SubmitAsProject(FormatUpdate(is_up), headers);
+    RunUntilNextEpochIsStored();
+    StartController(GetActiveIndex());
+    ExpectAgreement();
+    return headers;
+  }
   std::string GetState() { return Send("GET /v2.0/networks/$1?fields=admin_state_up&fields=status").body; }
   // Each change of a port's state advances its revision.
   size_t CountPorts(int revision) {
@@ -317,12 +327,7 @@ TEST_F(LargeNetworkTest, AnInterruptedConditionalUpdateIsRepeated) {
   CreateLargeNetwork();
   int port_revision = 1;
   for (const bool is_up : {false, true}) {
-    const json::value network = json::parse(Send("GET /v2.0/networks/$1").body).at("network");
-    const HttpHeaders headers = {{"if-match", "revision_number=" + serialize(network.at("revision_number"))}};
-    SubmitAsProject(FormatUpdate(is_up), headers);
-    RunUntilNextEpochIsStored();
-    StartController(GetActiveIndex());
-    ExpectAgreement();
+    const HttpHeaders headers = InterruptConditionalUpdate(is_up);
     EXPECT_EQ(GetState(), R"({"network":{"admin_state_up":true,"status":"BUILD"}})");
     EXPECT_EQ(Send(FormatUpdate(is_up), headers).status, 200);
     EXPECT_EQ(GetState(), fmt::format(R"({{"network":{{"admin_state_up":{},"status":"ACTIVE"}}}})", is_up));
@@ -331,14 +336,31 @@ TEST_F(LargeNetworkTest, AnInterruptedConditionalUpdateIsRepeated) {
   }
 }
 
+TEST_F(LargeNetworkTest, TheControllerFinishesAnInterruptedUpdate) {
+  CreateLargeNetwork();
+  int port_revision = 1;
+  for (const bool is_up : {false, true}) {
+    const HttpHeaders headers = InterruptConditionalUpdate(is_up);
+    RunFor(10s);
+    EXPECT_EQ(GetState(), fmt::format(R"({{"network":{{"admin_state_up":{},"status":"ACTIVE"}}}})", is_up));
+    EXPECT_EQ(CountPorts(++port_revision), kPortCount);
+    EXPECT_EQ(Send(FormatUpdate(is_up), headers).status, 200);
+  }
+}
+
+TEST_F(LargeNetworkTest, ARepeatAfterAnotherWriteDoesNotDenyTheEarlierSteps) {
+  CreateLargeNetwork();
+  const HttpHeaders headers = InterruptConditionalUpdate(false);
+  EXPECT_EQ(Send("PUT /v2.0/networks/$1/tags/second").status, 201);
+  EXPECT_EQ(Send(FormatUpdate(false), headers).status, 503);
+  RunFor(10s);
+  EXPECT_EQ(GetState(), R"({"network":{"admin_state_up":false,"status":"ACTIVE"}})");
+  EXPECT_EQ(Send(FormatUpdate(false), headers).status, 503);
+}
+
 TEST_F(LargeNetworkTest, OnlyARepeatMayNameTheRevisionBeforeTheSteps) {
   CreateLargeNetwork();
-  const json::value network = json::parse(Send("GET /v2.0/networks/$1").body).at("network");
-  const HttpHeaders headers = {{"if-match", "revision_number=" + serialize(network.at("revision_number"))}};
-  SubmitAsProject(FormatUpdate(false), headers);
-  RunUntilNextEpochIsStored();
-  StartController(GetActiveIndex());
-  ExpectAgreement();
+  const HttpHeaders headers = InterruptConditionalUpdate(false);
   for (const char* request : {R"(PUT /v2.0/networks/$1 {"network": {"name": "second"}})",
                               R"(PUT /v2.0/networks/$1 {"network": {"admin_state_up": false, "name": "second"}})",
                               R"(PUT /v2.0/networks/$1 {"network": {"admin_state_up": true}})",

@@ -40,7 +40,12 @@ Sequencer::Sequencer(const LogOptions& options, LogStore& store, replication::Li
                      Executor& executor)
     : executor_(executor),
       log_(options, store, transport, executor),
-      scheduler_(log_, executor, options.max_foreground_work) {}
+      scheduler_(log_, executor, options.max_foreground_work),
+      transition_resumer_(log_, options.catalog.admin_token,
+                          [this](Instant now, auto request, const auto& on_response) {
+                            Submit({now, WallClock::now()}, std::move(request),
+                                   [on_response](Instant, const HttpResponse&) { on_response(); });
+                          }) {}
 
 void Sequencer::Submit(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request, Responder respond) {
   ScheduledRequest scheduled{std::move(request), time};
@@ -109,10 +114,11 @@ void Sequencer::HandleMessage(Instant now, replication::LinkId link, std::string
 void Sequencer::HandleClose(Instant now, replication::LinkId link) { log_.replicator().HandleClose(now, link); }
 
 Instant Sequencer::Poll(Instant now) {
+  const Instant resumption_deadline = transition_resumer_.Poll(now);
   scheduler_.RunTurn(now);
   const Instant placement_deadline = placement_writer_.Poll(now);
   const Instant deadline = std::min(placement_deadline, log_.Poll(now));
-  return std::min(deadline, scheduler_.Poll(now));
+  return std::min({deadline, resumption_deadline, scheduler_.Poll(now)});
 }
 
 void Sequencer::FinishExecution(const api::RequestTime& time, const HttpRequest& request, api::Execution execution,

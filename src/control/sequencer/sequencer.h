@@ -10,6 +10,7 @@
 
 #include "control/sequencer/placement_writer.h"
 #include "control/sequencer/request_scheduler.h"
+#include "control/sequencer/transition_resumer.h"
 
 namespace epochwall::sequencer {
 
@@ -60,6 +61,7 @@ class Sequencer final : public replication::LinkEndpoint {
   ReplicatedLog log_;
   PlacementWriter placement_writer_{log_};
   RequestScheduler scheduler_;
+  TransitionResumer transition_resumer_;
   std::vector<Extension> extensions_;
   std::set<std::pair<TenantId, std::string>> running_keys_;  // Of RunOnce().
   std::optional<uint64_t> committed_undo_count_;  // The log's undo_count() when an extension last saw a commit.

@@ -12,19 +12,37 @@ namespace {
 struct Transition {
   bool is_down;
   uint64_t first_revision;  // The network's, before the steps.
-  uint64_t last_revision;   // After the latest step.
+  uint64_t last_revision;   // After the latest step, or 0 if another write came between the steps.
   uint64_t update_digest;   // Of the request that ran the steps since `first_revision`.
+  bool is_finished;         // By the controller. The row then stays, for a retry of the request.
 };
 
 uint64_t ComputeUpdateDigest(const FieldReader& fields) {
   return ReadNumber(ComputeSha256(json::serialize(fields.GetObject())));
 }
 
+Transition ParseTransition(std::string_view value) {
+  const std::vector<uint64_t> numbers = ReadNumbers(value);
+  return {numbers.at(0) != 0, numbers.at(1), numbers.at(2), numbers.at(3), numbers.at(4) != 0};
+}
+
 std::optional<Transition> FindTransition(const RowStore& store, uint64_t network) {
   const RowValue value = store.Find(MakeKey(RowType::kNetworkTransition, network));
-  if (!value) return std::nullopt;
-  const std::vector<uint64_t> numbers = ReadNumbers(*value);
-  return Transition{numbers.at(0) != 0, numbers.at(1), numbers.at(2), numbers.at(3)};
+  return value ? std::optional(ParseTransition(*value)) : std::nullopt;
+}
+
+std::optional<Transition> FindUnfinishedTransition(const RowStore& store, uint64_t network) {
+  const std::optional<Transition> transition = FindTransition(store, network);
+  return transition && !transition->is_finished ? transition : std::nullopt;
+}
+
+void WriteTransition(Edit& edit, uint64_t network, const Transition& transition) {
+  std::string value;
+  for (const uint64_t number : {uint64_t{transition.is_down}, transition.first_revision, transition.last_revision,
+                                transition.update_digest, uint64_t{transition.is_finished}}) {
+    AppendNumber(value, number);
+  }
+  edit.SetRow(MakeKey(RowType::kNetworkTransition, network), std::move(value));
 }
 
 void DeleteTransition(Edit& edit, uint64_t network) {
@@ -57,24 +75,25 @@ void PropagateAdminState(Edit& edit, uint64_t network, bool is_down) {
 
 // Too many ports for one epoch take several steps. The network shows as down only while all of its ports are.
 void ChangeAdminState(Edit& edit, const FieldReader& fields, Resource& resource, bool is_down) {
-  const std::optional<Transition> transition = FindTransition(edit.GetStore(), resource.number());
+  const std::optional<Transition> transition = FindUnfinishedTransition(edit.GetStore(), resource.number());
   if (!transition && resource.network().admin_state_down() == is_down) return;
-  // Two opposite requests would otherwise undo each other's steps forever.
-  if (edit.IsLaterStep() && transition && transition->is_down != is_down) {
+  // Two opposite requests would otherwise undo each other's steps.
+  if (edit.IsLaterStep() && (!transition || transition->is_down != is_down)) {
     throw ApiError(409, "Conflict", "Another request is changing admin_state_up to the opposite value.");
   }
   PropagateAdminState(edit, resource.number(), is_down);
   resource.mutable_network()->set_admin_state_down(is_down && !edit.NeedsAnotherStep());
-  if (!edit.NeedsAnotherStep()) return DeleteTransition(edit, resource.number());
-  const uint64_t digest = ComputeUpdateDigest(fields);
-  const bool continues =
-      transition && transition->update_digest == digest && transition->last_revision == resource.revision_number();
-  const uint64_t first_revision = continues ? transition->first_revision : resource.revision_number();
+  if (!edit.NeedsAnotherStep() && !edit.IsResumed()) return DeleteTransition(edit, resource.number());
+  Transition next{is_down, resource.revision_number(), resource.revision_number(), ComputeUpdateDigest(fields)};
+  if (transition && (edit.IsResumed() || (transition->update_digest == next.update_digest &&
+                                          transition->last_revision == next.last_revision))) {
+    next = *transition;
+  }
+  const bool has_only_own_steps = next.last_revision == resource.revision_number();
   edit.Put(resource);  // Advances the revision.
-  std::string value;
-  for (const uint64_t number : {uint64_t{is_down}, first_revision, resource.revision_number(), digest})
-    AppendNumber(value, number);
-  edit.SetRow(MakeKey(RowType::kNetworkTransition, resource.number()), std::move(value));
+  next.last_revision = has_only_own_steps ? resource.revision_number() : 0;
+  next.is_finished = !edit.NeedsAnotherStep();
+  WriteTransition(edit, resource.number(), next);
 }
 
 void UpdateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
@@ -101,8 +120,9 @@ void RenderNetwork(const Resource& resource, FieldWriter& fields) {
   fields.Set("admin_state_up", !resource.network().admin_state_down());
   fields.Set("port_security_enabled", !resource.network().port_security_disabled());
   const RowStore* status_store = fields.GetStoreFor("status");
-  fields.Set("status",
-             status_store != nullptr && FindTransition(*status_store, resource.number()) ? "BUILD" : "ACTIVE");
+  fields.Set("status", status_store != nullptr && FindUnfinishedTransition(*status_store, resource.number())
+                           ? "BUILD"
+                           : "ACTIVE");
   fields.Set("shared", false);
   fields.Set("router:external", false);
   fields.Set("mtu", packet::kOverlayMtu);
@@ -120,9 +140,29 @@ void RenderNetwork(const Resource& resource, FieldWriter& fields) {
 bool IsRevisionBeforeTransition(const RowStore& store, const Call& call, const Resource& resource, uint64_t revision) {
   if (call.method != "PUT" || !call.HasPath({"v2.0", "networks", "*"})) return false;
   const std::optional<Transition> transition = FindTransition(store, resource.number());
-  return transition && transition->first_revision == revision &&
-         transition->last_revision == resource.revision_number() &&
-         transition->update_digest == ComputeUpdateDigest(FieldReader("network", call.GetBodyField("network")));
+  if (!transition || transition->first_revision != revision ||
+      transition->update_digest != ComputeUpdateDigest(FieldReader("network", call.GetBodyField("network")))) {
+    return false;
+  }
+  if (transition->last_revision == resource.revision_number()) return true;
+  throw ApiError(503, "DeletionInterrupted",
+                 "An earlier attempt has changed admin_state_up of some or all ports, and another write has changed "
+                 "the network since. Repeat the request with the current revision_number.");
+}
+
+std::vector<NetworkTransition> ListUnfinishedTransitions(const RowStore& store) {
+  std::vector<std::pair<uint64_t, Transition>> rows;
+  store.VisitRowsFrom(MakeKey(RowType::kNetworkTransition), [&](std::string_view key, std::string_view value) {
+    if (GetRowType(key) != RowType::kNetworkTransition) return false;
+    rows.emplace_back(ReadNumber(key, 1), ParseTransition(value));
+    return true;
+  });
+  std::vector<NetworkTransition> transitions;
+  for (const auto& [number, transition] : rows) {
+    const std::optional<Resource> network = transition.is_finished ? std::nullopt : store.FindResource(number);
+    if (network) transitions.push_back({network->id(), transition.is_down, transition.last_revision});
+  }
+  return transitions;
 }
 
 constinit const ResourceType kNetworkType = {

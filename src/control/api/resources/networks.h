@@ -8,8 +8,19 @@ namespace epochwall::api {
 
 extern const ResourceType kNetworkType;
 
-// True if `call` continues an unfinished change of admin_state_up, and only its own steps have advanced `resource`
-// since `revision`.
+// A change of admin_state_up that has reached only some ports.
+struct NetworkTransition {
+  std::string network_id;
+  bool is_down;
+  uint64_t last_revision;  // Changes with each step.
+
+  bool operator==(const NetworkTransition&) const = default;
+};
+
+std::vector<NetworkTransition> ListUnfinishedTransitions(const RowStore& store);
+
+// True if `call` repeats an interrupted change of admin_state_up that began at `revision`. Throws a 503 if another
+// write has advanced `resource` since, because a 412 would deny the effect of the steps.
 bool IsRevisionBeforeTransition(const RowStore& store, const Call& call, const Resource& resource, uint64_t revision);
 
 }  // namespace epochwall::api

@@ -46,10 +46,9 @@ Resource Edit::MakeResource(const proto::Reference& project, std::string id) {
 void Edit::Put(Resource& resource) {
   if (resource.epoch() != stamp_.epoch) {
     // A restore has set the resources of earlier generations back, and an If-Match may name a discarded revision.
-    constexpr int kRevisionGenerationShift = 32;
     const uint64_t generation = GetGeneration(next_number_);
     const uint64_t min_revision = GetGeneration(resource.number()) < generation && resource.revision_number() != 0
-                                      ? generation << kRevisionGenerationShift
+                                      ? GetFirstRevision(generation)
                                       : 0;
     resource.set_revision_number(std::max(resource.revision_number() + 1, min_revision));
   }

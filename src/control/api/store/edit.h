@@ -26,6 +26,9 @@ inline constexpr uint32_t kCatalogFormatVersion = 2;
 // Throws std::runtime_error if the rows were written in a format that this version cannot read.
 proto::CatalogCounter ReadCounter(const RowStore& store);
 
+// Exceeds every revision_number of the earlier generations.
+constexpr uint64_t GetFirstRevision(uint64_t generation) { return generation << 32; }
+
 class Edit : public View {
  public:
   struct Stamp {
@@ -74,6 +77,9 @@ class Edit : public View {
   // Makes this edit one step of a request that is too large for one epoch. See DeletionPhase.
   void StartDeletionStep(bool is_later_step);
   bool IsLaterStep() const { return is_later_step_; }
+  // Makes this step the controller's own, in place of an interrupted request's.
+  void MarkResumed() { is_resumed_ = true; }
+  bool IsResumed() const { return is_resumed_; }
   // Call this before deleting or rewriting a dependent resource of `byte_count` bytes. False leaves it to a later step.
   bool ReserveDeletion(size_t byte_count);
   bool NeedsAnotherStep() const { return step_byte_count_ > kMaxDeletedBytesPerStep; }
@@ -100,6 +106,7 @@ class Edit : public View {
   UndoLog undo_log_;
   bool has_access_limit_ = true;
   bool is_later_step_ = false;
+  bool is_resumed_ = false;
   size_t resource_count_ = 0;
   size_t member_count_ = 0;
   std::optional<size_t> step_byte_count_;  // Set in a step of a deletion.

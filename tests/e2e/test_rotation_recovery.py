@@ -15,6 +15,7 @@ from support.cluster import Cluster
 from support.connection import Connection
 from support.control_plane import find_etcd_leader
 from support.deployment import Deployment
+from support.etcd import MEMBERS, wait_for_stamp
 from support.network import PrivateNetwork
 from support.programs import BUILD_DIRECTORY
 from support.traffic import Traffic
@@ -78,6 +79,35 @@ def test_an_expiring_authority_is_reported_and_can_be_replaced_afterwards(
     cluster.run_command("rotate", "ca")
     wait_until_without_problems(cluster)
     open_connection(Cluster(cluster.directory))
+
+
+def test_etcd_members_reach_each_other_after_their_replaced_certificates_expire(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(0)
+    expiry_time = time.time() + LIFETIME_SECONDS
+    set_expiry(cluster.directory / "nodes/etcd-2/identity.pem", cluster.directory / "secrets/ca.key", expiry_time)
+    cluster.run_command("node", "restart", "etcd-2")
+    wait_for_stamp(cluster, "etcd-2")
+    cluster.run_command("rotate", "certificates")
+
+    time.sleep(max(0, expiry_time + 1 - time.time()))
+    cluster.run_command("node", "restart", "etcd-0")
+    time.sleep(4)  # Each second, etcd-2 compares its revision with that of the first member that answers.
+    assert "certificate has expired" not in cluster.read_log("etcd-0")
+
+
+def test_etcd_members_that_started_with_expired_certificates_use_the_renewed_ones(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(0)
+    cluster.kill_nodes(*MEMBERS)
+    for name in MEMBERS:
+        set_expiry(cluster.directory / "nodes" / name / "identity.pem", cluster.directory / "secrets/ca.key",
+                   time.time() - 1)
+    cluster.start_nodes(*MEMBERS)
+    time.sleep(1)  # A member loads its certificate after it has begun to listen.
+    cluster.run_command("rotate", "certificates")
+    cluster.wait_until_healthy(*MEMBERS)
+    cluster.admin.create_resource("network")
 
 
 def test_renewing_a_relay_keeps_its_links_to_expired_switches(

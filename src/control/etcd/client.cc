@@ -3,6 +3,7 @@
 #include <boost/asio/ssl/context.hpp>
 #include <list>
 
+#include "common/logging.h"
 #include "common/loop_thread.h"
 #include "control/etcd/grpc_connection.h"
 
@@ -48,6 +49,7 @@ void Client::Reconnect() {
   constexpr unsigned char kProtocols[] = {2, 'h', '2'};
   const auto tls = std::make_shared<TlsContext>(tls_);
   SSL_CTX_set_alpn_protos(tls->GetAsioContext()->native_handle(), kProtocols, sizeof kProtocols);
+  fingerprints_ = tls->GetFingerprints();
   state_->loop.Post([&state = *state_, tls] {
     state.tls = tls;
     for (const auto& connection : state.connections) {
@@ -55,6 +57,17 @@ void Client::Reconnect() {
     }
     state.connections.assign(state.servers.size(), nullptr);
   });
+}
+
+bool Client::ReconnectAfterRotation() try {
+  const TlsFingerprints current = TlsFingerprints::Compute(tls_);
+  if (current.authorities == fingerprints_.authorities && current.certificate == fingerprints_.certificate)
+    return false;
+  Reconnect();
+  return true;
+} catch (const std::exception& error) {
+  spdlog::warn("cannot load the changed TLS files: {}", error.what());
+  return false;
 }
 
 void Client::Post(std::function<void()> task) { state_->loop.Post(std::move(task)); }

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/event_loop.h"
+#include "common/tls_context.h"
 #include "proto/config.pb.h"
 #include "proto/etcd.pb.h"
 
@@ -100,6 +101,8 @@ class Client {
   void Post(std::function<void()> task);
   // Rereads the TLS files and opens new connections for later calls.
   void Reconnect();
+  // For a process that gets no reload signal. Reconnects if the TLS files have changed and are valid; returns whether.
+  bool ReconnectAfterRotation();
 
   const Members& members() const { return members_; }
 
@@ -113,6 +116,7 @@ class Client {
   EventLoop& loop_;
   Members members_;
   proto::TlsFiles tls_;
+  TlsFingerprints fingerprints_;  // Of the files that the connections use.
   uint32_t local_address_;
   std::unique_ptr<State> state_;
 };

@@ -43,11 +43,12 @@ class Maintenance {
 
   // Returns the time until the next step.
   Duration RunStep() {
+    client_.ReconnectAfterRotation();
     const auto status = CallSelf(kStatus, {});
     if (CanRestart(arguments_, etcd_process_id_) && election_tuner_.NeedsRestart(status)) SwitchElectionTimeout();
     CheckRemoval(status && status->leader() != 0);
     if (!status) {
-      client_.Reconnect();  // Also picks up rotated certificates.
+      client_.Reconnect();
       return kStartupInterval;
     }
     // MemberPromote can take effect after its timeout.

@@ -81,6 +81,7 @@ class Startup {
       return MakeSurveyResponse(GetState(), {stamp_.published, exchange.source_indexes(), bootstrap_.FindToken()});
     });
     for (;; loop_.RunFor(kRetryInterval)) {
+      if (client_.ReconnectAfterRotation()) tls_.Reload();
       PeerSurvey survey = SurveyPeers(loop_, tls_, member_, GetState());
       for (const int index : survey.ListRunningIndexes()) silence_start_times_.erase(index);
       DiskStamp stamp = stamp_;

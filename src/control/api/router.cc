@@ -4,6 +4,7 @@
 
 #include "absl/strings/ascii.h"
 #include "control/api/history/history.h"
+#include "control/api/history/restore_record.h"
 #include "control/api/history/rollback.h"
 #include "control/api/identity/compute_quotas.h"
 #include "control/api/identity/identity.h"
@@ -82,7 +83,10 @@ void ExecuteTransaction(Edit& edit, const Call& call, proto::WriteResult& result
   if (operations.size() > kMaxResourcesPerEdit) {
     ThrowTooLarge(fmt::format("operations has {} items; the limit is {}.", operations.size(), kMaxResourcesPerEdit));
   }
-  if (precondition != nullptr) CheckPrecondition(edit, *precondition);
+  // A restore sets groups back to older epochs.
+  if (precondition != nullptr && FindDiscardingRestore(edit.GetStore(), CheckPrecondition(edit, *precondition))) {
+    throw ApiError(412, "PreconditionFailed", "A restore has discarded the epoch of if_unchanged.");
+  }
   result.set_is_transaction(true);
   for (size_t index = 0; index < operations.size(); ++index) {
     try {

@@ -11,13 +11,19 @@ proto::RestoreRecord ReadRestoreRecord(const RowStore& store) {
   return ParseRow<proto::RestoreRecord>(store.Find(MakeKey(RowType::kRestoreRecord)).value_or(""));
 }
 
-void RefuseDiscardedEpoch(const RowStore& store, std::string_view field, Epoch epoch) {
+std::optional<proto::RestoreRecord::Restore> FindDiscardingRestore(const RowStore& store, Epoch epoch) {
   const proto::RestoreRecord record = ReadRestoreRecord(store);
   for (const proto::RestoreRecord::Restore& restore : record.restores()) {
-    if (epoch <= restore.backup_epoch() || epoch >= restore.epoch()) continue;
+    if (restore.backup_epoch() < epoch && epoch < restore.epoch()) return restore;
+  }
+  return std::nullopt;
+}
+
+void RefuseDiscardedEpoch(const RowStore& store, std::string_view field, Epoch epoch) {
+  if (const auto restore = FindDiscardingRestore(store, epoch)) {
     throw ApiError(410, "EpochDiscarded",
                    fmt::format("{} {} was discarded when a backup of epoch {} was restored as epoch {}.", field, epoch,
-                               restore.backup_epoch(), restore.epoch()));
+                               restore->backup_epoch(), restore->epoch()));
   }
 }
 

@@ -51,7 +51,7 @@ void CheckGroups(const Edit& edit, ResourceKind kind, uint64_t project, Epoch ep
 
 }  // namespace
 
-void CheckPrecondition(const Edit& edit, const json::value& precondition) {
+Epoch CheckPrecondition(const Edit& edit, const json::value& precondition) {
   FieldReader fields("if_unchanged", precondition);
   const Epoch epoch = ReadInteger("epoch", fields.TakeRequired("epoch"), 0, INT64_MAX);
   const std::string_view project_id = ReadText("project_id", fields.TakeRequired("project_id"));
@@ -61,6 +61,7 @@ void CheckPrecondition(const Edit& edit, const json::value& precondition) {
       CheckGroups(edit, kind, project, epoch, *selection);
   }
   fields.Finish();
+  return epoch;
 }
 
 }  // namespace epochwall::api

@@ -264,6 +264,21 @@ def test_a_removed_host_is_no_holder_after_a_recovery(start_cluster: Callable[..
                "host-0 lists only hosts that have a switch")
 
 
+def test_an_import_into_an_empty_store_keeps_this_clusters_addresses(start_cluster: Callable[..., Cluster],
+                                                                     tmp_path: Path) -> None:
+    source, cluster = start_cluster(3), start_cluster(2)
+    network = source.admin.create_resource("network")
+    ports = [source.admin.create_resource("port", network_id=network["id"], **{"binding:host_id": host_id})
+             for host_id in ("host-1", "host-2")]
+    source.run_command("backup", tmp_path / "backup")
+    expected_hosts = list_hosts(cluster)
+
+    restore_without_live_bindings(cluster, tmp_path / "backup", "--other-cluster")
+    cluster.start()
+    assert list_hosts(cluster) == expected_hosts
+    assert [cluster.admin.get_resource("port", port["id"])["binding:host_id"] for port in ports] == ["host-1", ""]
+
+
 def test_recovery_is_refused_while_the_relays_are_silent(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = start_cluster(1)
     cluster.run_command("backup", tmp_path / "backup")

@@ -136,3 +136,11 @@ def test_an_epoch_that_version_0_2_0_discarded_is_refused(start_cluster: Callabl
     assert project.request("POST", "/v1/rollback", {"epoch": discarded_epoch}).status == 410
     assert project.request("GET", f"/v1/diff?from={discarded_epoch}").status == 410
     assert project.request("POST", "/v1/rollback", {"epoch": kept_epoch}).status == 200
+
+
+def test_restore_is_refused_while_controllers_of_version_0_1_0_run(cluster: Cluster, tmp_path: Path) -> None:
+    cluster.run_command("backup", tmp_path / "backup")
+    assert "runs version 0.1.0" in cluster.run_command("restore", tmp_path / "backup", check=False).stderr
+    cluster.admin.create_resource("network")
+    cluster.run_command("node", "stop", *cluster.get_node_names("controller"))
+    cluster.run_command("restore", tmp_path / "backup")

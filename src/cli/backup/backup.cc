@@ -129,7 +129,9 @@ RestoredCatalog StoreArchiver::Restore(const proto::Backup& backup, const Restor
   if (backup.epoch() == 0)
     throw CommandError(ExitCode::kFailure, "the backup is of an empty etcd, and holds no policy");
   // The slow steps come before the fence.
-  const Epoch initial_epoch = ParseStoredHead(FetchHead()).epoch();
+  const proto::StoreHead initial_head = ParseStoredHead(FetchHead());
+  const Epoch initial_epoch = initial_head.epoch();
+  RefuseOutdatedController(initial_head);
   sequencer::CatalogReplica replica(config_.cluster_id(), MakeCatalogOptions());
   bool is_readable = CatchUp(replica, FetchHead());
   RelaySurvey survey(config_, replica.catalog().GetRelays());
@@ -142,6 +144,7 @@ RestoredCatalog StoreArchiver::Restore(const proto::Backup& backup, const Restor
   }
   is_readable = is_readable && CatchUp(replica, head_bytes);
   LiveCluster live = InspectCluster(head, is_readable ? &replica.catalog() : nullptr, survey);
+  live.configured_hosts = options.configured_hosts;
   if (!live.IsFleetCurrent(backup) && !live.has_relay_quorum && survey.HasSilentMajority(live.configured_relays)) {
     throw CommandError(ExitCode::kFailure,
                        "etcd lacks the current hosts and port bindings, and a majority of the relays, which may have "
@@ -163,6 +166,18 @@ RestoredCatalog StoreArchiver::Restore(const proto::Backup& backup, const Restor
   if (fence) ReplaceHead(WriteCheckpoint(restored.catalog, *fence), format_version, std::move(head_bytes), *fence);
   if (fence && !head.active_controller().empty()) WaitForTakeover(restored.catalog.GetHeadEpoch());
   return restored;
+}
+
+// A controller of version 0.1.0 could not read the restored store. Its heartbeats show that it runs.
+void StoreArchiver::RefuseOutdatedController(const proto::StoreHead& head) {
+  constexpr Duration kHeartbeatTimeout = 2s;
+  if (head.format_version() != 1) return;
+  loop_.RunFor(kHeartbeatTimeout);
+  const proto::StoreHead later_head = ParseStoredHead(FetchHead());
+  if (later_head.format_version() != 1 || later_head.sequence() == head.sequence()) return;
+  throw CommandError(ExitCode::kFailure,
+                     "the active controller runs version 0.1.0, which cannot read a restored store, so nothing was "
+                     "restored. Upgrade the controllers first, or use that version's `restore`");
 }
 
 // Until its next heartbeat the previous controller accepts edits, whose outcome it then cannot tell. It may not be

@@ -25,6 +25,7 @@ struct RestoreOptions {
   // missed a migration would revive stale entries. Set it to true once such switches are wiped (journal/placements.md).
   std::optional<bool> keeps_connections;
   bool keeps_tokens = false;  // Also those whose revocation may have been lost. By default they are suspended.
+  std::optional<std::vector<proto::Host>> configured_hosts;  // See LiveCluster.
 };
 
 // The methods run `loop` until they finish, and throw CommandError or sequencer::StoreError.
@@ -51,6 +52,7 @@ class StoreArchiver {
   sequencer::StoreWrite MakeHeadWrite(const proto::Checkpoint& checkpoint, uint32_t format_version) const;
   void ReplaceHead(const proto::Checkpoint& checkpoint, uint32_t format_version, std::string expected_head,
                    const ControllerFence& fence);
+  void RefuseOutdatedController(const proto::StoreHead& head);
   void WaitForTakeover(Epoch restored_epoch);
   std::string FetchHead() { return WriteAndWait({}).head; }
   sequencer::StoreWriteResult WriteAndWait(const sequencer::StoreWrite& write);

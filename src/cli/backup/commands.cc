@@ -34,9 +34,10 @@ std::string FindControllerConfig(const cluster::ClusterDirectory& directory, boo
 
 [[noreturn]] void ExecuteBackupProgram(const char* action, const Options& options) {
   const std::string program = GetProgramDirectory() / "epochwall-backup";
+  const cluster::ClusterDirectory directory = cluster::ClusterDirectory::Open(options.state_directory);
   const std::string config_option =
-      "--config=" + FindControllerConfig(cluster::ClusterDirectory::Open(options.state_directory),
-                                         std::string_view(action) == "restore");
+      "--config=" + FindControllerConfig(directory, std::string_view(action) == "restore");
+  const std::string directory_option = "--state-dir=" + directory.path().string();
   const std::string generation_option = fmt::format("--min-generation={}", options.min_generation);
   const std::string cluster_option = fmt::format("--other-cluster={}", options.allows_other_cluster);
   const std::string connections_option =
@@ -45,9 +46,9 @@ std::string FindControllerConfig(const cluster::ClusterDirectory& directory, boo
   const std::string dry_run_option = fmt::format("--dry-run={}", options.is_dry_run);
   const std::string loss_option = fmt::format("--accept-loss={}", options.accepts_loss);
   const std::string backup_file = std::filesystem::absolute(options.backup_file);
-  execl(program.c_str(), program.c_str(), config_option.c_str(), generation_option.c_str(), cluster_option.c_str(),
-        tokens_option.c_str(), dry_run_option.c_str(), loss_option.c_str(), connections_option.c_str(), action,
-        backup_file.c_str(), nullptr);
+  execl(program.c_str(), program.c_str(), config_option.c_str(), directory_option.c_str(), generation_option.c_str(),
+        cluster_option.c_str(), tokens_option.c_str(), dry_run_option.c_str(), loss_option.c_str(),
+        connections_option.c_str(), action, backup_file.c_str(), nullptr);
   ThrowSystemError("exec " + program);
 }
 

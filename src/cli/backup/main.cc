@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "cli/backup/backup.h"
+#include "cli/cluster/cluster_directory.h"
 #include "common/atomic_file.h"
 #include "common/command_error.h"
 #include "common/config_file.h"
@@ -16,6 +17,7 @@ namespace {
 
 struct Arguments {
   std::string config_file;
+  std::string state_directory;
   std::string action;
   std::string backup_file;
   RestoreOptions restore;
@@ -39,6 +41,18 @@ void RefuseToReplaceNewerBackup(const std::string& path, const proto::Backup& ba
                                  path, existing.epoch(), backup.epoch()));
 }
 
+std::vector<proto::Host> ReadConfiguredHosts(const std::string& state_directory) {
+  const cluster::ClusterDirectory directory = cluster::ClusterDirectory::Open(state_directory);
+  std::vector<proto::Host> hosts;
+  for (const cluster::Node* node : directory.GetNodes(kSwitchRole)) {
+    proto::Host& host = hosts.emplace_back();
+    host.set_host_id(node->host_id());
+    host.set_tunnel_address(node->tunnel_address());
+    host.set_machine(node->machine());
+  }
+  return hosts;
+}
+
 void RunAction(const Arguments& arguments) {
   const proto::NodeConfig config = ReadConfigFile(arguments.config_file);
   EventLoop loop;
@@ -58,7 +72,9 @@ void RunAction(const Arguments& arguments) {
                        fmt::format("the backup is of cluster {}, not {}; pass --other-cluster to restore it here",
                                    backup.cluster_id(), config.cluster_id()));
   }
-  const RestoredCatalog restored = archiver.Restore(backup, arguments.restore);
+  RestoreOptions options = arguments.restore;
+  if (!arguments.state_directory.empty()) options.configured_hosts = ReadConfiguredHosts(arguments.state_directory);
+  const RestoredCatalog restored = archiver.Restore(backup, options);
   for (const std::string& note : restored.notes) fmt::print("{}\n", note);
   const Epoch epoch = restored.catalog.GetHeadEpoch();
   fmt::print("{} epoch {} as epoch {} (generation {})\n",
@@ -70,6 +86,7 @@ int RunProgram(int argc, char** argv) {
   CLI::App app("Saves or restores the policy in etcd. See `epochwall backup` and `epochwall restore`.");
   Arguments arguments;
   app.add_option("--config", arguments.config_file, "A controller's configuration file")->required();
+  app.add_option("--state-dir", arguments.state_directory, "The cluster directory, for its hosts");
   app.add_option("action", arguments.action)->required()->check(CLI::IsMember({"backup", "restore"}));
   app.add_option("file", arguments.backup_file)->required();
   app.add_option("--min-generation", arguments.restore.min_generation)->check(CLI::Range(0, 511));

@@ -136,6 +136,8 @@ class CatalogBuilder {
     Recovery& recovery = *record_.mutable_fleet_recovery();
     const bool is_backup_newer = is_from_catalog && IsBackupNewerThan(recovery);
     if (IsAsNewAsBackup(live_fleet.epoch)) fleet_.SetLiveFleet(live_fleet);
+    if (IsForeign() && live_fleet.epoch == 0 && live_.configured_hosts)
+      fleet_.UseConfiguredHosts(*live_.configured_hosts);
     if (!IsForeign()) fleet_.InferMissingFingerprints();
     const std::optional<Epoch> import_epoch = is_from_catalog ? FindOutdatedImportEpoch() : std::nullopt;
     // Other restores only keep the epochs of the edits that a later one may ask for.

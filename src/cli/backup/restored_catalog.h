@@ -27,6 +27,7 @@ struct LiveCluster {
   // The last versions of the projects that were edited after `catalog`, or after the backup if that is newer. Absent
   // unless every acknowledged edit is known.
   std::optional<std::vector<proto::Resource>> later_projects;
+  std::optional<std::vector<proto::Host>> configured_hosts;  // Of the cluster directory, without numbers.
 };
 
 struct RestoredCatalog {

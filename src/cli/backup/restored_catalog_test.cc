@@ -249,11 +249,40 @@ TEST(RestoredCatalogTest, DiscardedEpochsAndRevisionsAreRefused) {
   EXPECT_EQ(cluster.Send(cluster.token, kEdit, {{"if-match", condition}}).status, 412);
 }
 
+TEST(RestoredCatalogTest, APortThatKeepsALaterBindingHasANewRevision) {
+  TestCluster cluster("own");
+  const proto::Backup backup = cluster.CreateBackup();
+  cluster.MigratePort(1);
+  const uint64_t revision = cluster.GetPort().revision_number();
+  cluster.Restore(backup);
+  EXPECT_EQ(cluster.GetPortHost(), "host-1");
+  const uint64_t restored_revision = cluster.GetPort().revision_number();
+  EXPECT_GT(restored_revision, revision);
+  cluster.MigratePort(2);
+  EXPECT_GT(cluster.GetPort().revision_number(), restored_revision);
+}
+
 TEST(RestoredCatalogTest, NotesListDeletedPortsThatReturn) {
   TestCluster cluster("own");
   const proto::Backup backup = cluster.CreateBackup();
   cluster.Call("DELETE /v2.0/ports/$2");
   EXPECT_THAT(cluster.Restore(backup), Contains(HasSubstr("and return (1): " + api::MakeTestId(2))));
+}
+
+TEST(RestoredCatalogTest, APlanFromBeforeARestoreDoesNotCommit) {
+  TestCluster cluster("own");
+  const auto commit_plan = [&](Epoch epoch) {
+    constexpr std::string_view kRequest = R"(POST /v1/transactions {{"operations": [],
+        "if_unchanged": {{"epoch": {}, "project_id": "{}", "security_groups": {{"ids": []}}}}}})";
+    return cluster.Send(cluster.token, fmt::format(kRequest, epoch, cluster.project_id)).status;
+  };
+  const proto::Backup backup = cluster.CreateBackup();
+  cluster.Send(cluster.token, R"(POST /v2.0/security-groups {"security_group": {}})");
+  const Epoch epoch = cluster.catalog.GetHeadEpoch();
+  cluster.Restore(backup);
+  EXPECT_EQ(commit_plan(epoch), 412);
+  EXPECT_EQ(commit_plan(backup.epoch()), 200);
+  EXPECT_EQ(commit_plan(cluster.catalog.GetHeadEpoch()), 200);
 }
 
 TEST(RestoredCatalogTest, RevokedTokensStayRevoked) {
@@ -410,6 +439,21 @@ TEST(RestoredCatalogTest, FailbackSuspendsTheTokensOfAProjectThatItRemoves) {
   cluster.Restore(other.CreateBackup());
   cluster.Restore(backup);
   EXPECT_FALSE(cluster.IsValidToken(cluster.token));
+}
+
+TEST(RestoredCatalogTest, ImportKeepsATokenThatIsNewerThanTheLastRevocation) {
+  TestCluster cluster("own");
+  TestCluster other("other");
+  cluster.keeps_tokens = true;
+  cluster.Restore(other.CreateBackup());
+  cluster.Call(fmt::format("DELETE /v1/projects/{}/tokens/{}", other.project_id, other.token_id));
+  other.time += 1h;
+  const std::string remote_token = other.CreateToken(other.project_id);
+  cluster.time += 2h;
+  cluster.CreateToken(other.project_id);
+  cluster.Restore(other.CreateBackup());
+  EXPECT_TRUE(cluster.IsValidToken(remote_token));
+  EXPECT_FALSE(cluster.IsValidToken(other.token));
 }
 
 TEST(RestoredCatalogTest, LocalEditsSurviveImportsFromALaterGeneration) {

@@ -5,6 +5,7 @@
 
 #include "cli/backup/catalog_rows.h"
 #include "cli/backup/edit_epochs.h"
+#include "control/api/store/edit.h"
 #include "control/api/store/resource_ids.h"
 
 namespace epochwall::backup {
@@ -28,6 +29,25 @@ void RestoredFleet::AddSavedResource(const Resource& resource) {
   saved_ids_[resource.number()] = resource.id();
   if (resource.has_host()) hosts_[resource.id()] = resource;
   if (resource.has_port()) ports_.push_back(resource);
+}
+
+void RestoredFleet::UseConfiguredHosts(const std::vector<proto::Host>& hosts) {
+  std::map<std::string, Resource> saved_hosts = std::exchange(hosts_, {});
+  for (const proto::Host& configured : hosts) {
+    auto saved = saved_hosts.extract(configured.host_id());
+    if (!saved) continue;
+    proto::Host& host = *saved.mapped().mutable_host();
+    host.set_tunnel_address(configured.tunnel_address());
+    host.set_machine(configured.machine());
+    hosts_.insert(std::move(saved));
+  }
+  const auto removed_ids = std::views::keys(saved_hosts);
+  AddListNote(notes_, "Hosts that are not in this cluster directory, and are removed",
+              {removed_ids.begin(), removed_ids.end()});
+}
+
+void RestoredFleet::AdvanceRevision(Resource& resource) const {
+  resource.set_revision_number(api::GetFirstRevision(GetGeneration(epoch_)));
 }
 
 void RestoredFleet::InferMissingFingerprints() {
@@ -146,7 +166,10 @@ void RestoredFleet::MatchPorts(uint64_t min_unused_number) {
       number = match.mapped();
       KeepEditEpochs(number, port);
       needs_new_number = !IsNumberAvailable(number, port.id());
-      if (KeepBinding(live_.ports.at(number), *port.mutable_port())) moved_ids.push_back(port.id());
+      if (KeepBinding(live_.ports.at(number), *port.mutable_port())) {
+        moved_ids.push_back(port.id());
+        AdvanceRevision(port);
+      }
     } else {
       needs_new_number = live_.ports.contains(number) || (number < min_unused_number && !live_.hosts.contains(number));
       if (live_.epoch != 0) {
@@ -157,6 +180,7 @@ void RestoredFleet::MatchPorts(uint64_t min_unused_number) {
     if (needs_new_number) {
       number = next_number_++;
       renumbered_ids.push_back(port.id());
+      AdvanceRevision(port);
     }
     if (number != port.number()) new_port_numbers_[port.number()] = number;
     port.set_number(number);
@@ -197,6 +221,7 @@ void RestoredFleet::ResolvePortHosts() {
     } else if (port.has_host()) {
       port.clear_host();
       unbound_ids.push_back(resource.id());
+      AdvanceRevision(resource);
     }
   }
   AddListNote(notes_, "Ports whose host no longer exists, and that are unbound", unbound_ids);

@@ -18,6 +18,8 @@ class RestoredFleet {
   void AddSavedResource(const proto::Resource& resource);
   // Optional: without it, the backup's hosts and bindings apply.
   void SetLiveFleet(FleetState fleet) { live_ = std::move(fleet); }
+  // For another cluster's backup without a live fleet. Its hosts get the addresses of `hosts`, or are removed.
+  void UseConfiguredHosts(const std::vector<proto::Host>& hosts);
   // For a backup of this cluster. A relay has no fingerprints for the ports that it copied from version 0.2.0. Their
   // numbers identify them, unless one shows that the live fleet has another history than the backup.
   void InferMissingFingerprints();
@@ -54,6 +56,8 @@ class RestoredFleet {
   // Returns whether the port has moved since the backup.
   bool KeepBinding(const FleetState::PortBinding& live_port, proto::PortResource& port) const;
   void ResolvePortHosts();
+  // For a resource that differs from the backup's, so that no If-Match of either state holds.
+  void AdvanceRevision(proto::Resource& resource) const;
 
   Epoch epoch_;
   uint64_t next_number_;

@@ -21,10 +21,18 @@ bool HasTokens(const Resource& project) {
   return !project.project_settings().tokens().empty() || !project.project_settings().suspended_tokens().empty();
 }
 
-// Whether `project` lacks `token` after a later revocation. Versions before 0.3.0 record neither of these epochs.
+// Whether `project` lacks `token` after a later revocation. Versions before 0.3.0 record neither the token's epoch nor
+// a revocation, so for their tokens any later edit counts as one.
 bool HasRevoked(const Resource& project, const api::Token& token) {
-  return !HasToken(project, token.id()) && token.created_at() <= project.updated_at() &&
-         token.creation_epoch() <= project.project_settings().revocation_epoch();
+  const proto::ProjectResource& settings = project.project_settings();
+  const int64_t revocation_time = token.creation_epoch() == 0 ? project.updated_at() : settings.revocation_time();
+  return !HasToken(project, token.id()) && token.created_at() <= revocation_time &&
+         token.creation_epoch() <= settings.revocation_epoch();
+}
+
+void MergeLastRevocation(const proto::ProjectResource& live, proto::ProjectResource& settings) {
+  settings.set_revocation_epoch(std::max(live.revocation_epoch(), settings.revocation_epoch()));
+  settings.set_revocation_time(std::max(live.revocation_time(), settings.revocation_time()));
 }
 
 // Returns `project` with only the valid tokens that were created after `epoch`.
@@ -57,7 +65,7 @@ bool MergeForeignTokens(const Resource& live, Resource& project) {
   settings.mutable_tokens()->Swap(merged.mutable_tokens());
   settings.mutable_suspended_tokens()->Swap(merged.mutable_suspended_tokens());
   if (GetEditEpoch(live) > GetEditEpoch(project)) project.set_kept_edit_epoch(GetEditEpoch(live));
-  settings.set_revocation_epoch(std::max(live.project_settings().revocation_epoch(), settings.revocation_epoch()));
+  MergeLastRevocation(live.project_settings(), settings);
   // A later merge compares it with the tokens' creation times.
   project.set_updated_at(std::max(live.updated_at(), project.updated_at()));
   return has_deleted_token;
@@ -116,6 +124,7 @@ void RestoredTokens::UpdateProject(Resource& project) {
     project.mutable_project_settings()->clear_tokens();
     project.mutable_project_settings()->clear_suspended_tokens();
     project.mutable_project_settings()->set_revocation_epoch(live_epoch_);
+    project.mutable_project_settings()->set_revocation_time(project.updated_at());
     project.set_kept_edit_epoch(live_epoch_);
   }
   if (had_tokens && !HasTokens(project)) ids_without_tokens_.push_back(project.id());
@@ -149,7 +158,7 @@ void RestoredTokens::AdoptLiveTokens(const Resource& live, Resource& project) co
   }
   settings.mutable_tokens()->Swap(kept.mutable_tokens());
   settings.mutable_suspended_tokens()->Swap(kept.mutable_suspended_tokens());
-  settings.set_revocation_epoch(std::max(revocation_epoch, settings.revocation_epoch()));
+  MergeLastRevocation(live.project_settings(), settings);
 }
 
 bool RestoredTokens::SuspendTokens(const Resource& current, Resource& project) const {

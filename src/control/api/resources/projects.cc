@@ -76,6 +76,11 @@ proto::OperationResult CreateToken(Edit& edit, const TokenAuthority& authority, 
   return result;
 }
 
+void RecordRevocation(const Edit& edit, Resource& project) {
+  project.mutable_project_settings()->set_revocation_epoch(edit.GetEpoch());
+  project.mutable_project_settings()->set_revocation_time(edit.GetTime());
+}
+
 // In one write, because a token that outlived another could issue a successor.
 void RevokeOtherTokens(Edit& edit, const Call& call, Resource project) {
   AuthorizeTokenChange(edit, project);
@@ -86,7 +91,7 @@ void RevokeOtherTokens(Edit& edit, const Call& call, Resource project) {
   RemoveTokens(project,
                [&](const Token& token) { return token.id() != kept_id && token.id() != edit.GetCaller().token_id; });
   project.mutable_project_settings()->clear_suspended_tokens();
-  project.mutable_project_settings()->set_revocation_epoch(edit.GetEpoch());
+  RecordRevocation(edit, project);
   edit.Put(project);
 }
 
@@ -154,7 +159,7 @@ void DeleteToken(Edit& edit, const std::string& token_id, Resource project) {
   AuthorizeTokenChange(edit, project);
   GetToken(project, token_id);
   RemoveTokens(project, [&](const Token& token) { return token.id() == token_id; });
-  project.mutable_project_settings()->set_revocation_epoch(edit.GetEpoch());
+  RecordRevocation(edit, project);
   edit.Put(project);
 }
 

@@ -1,0 +1,13 @@
+# An import into a new deployment kept the other cluster's addresses
+
+**Found by** an independent tester (a model).
+
+**Symptom.** After `restore --other-cluster` into an empty store, with no relay that knew a host, the hosts had the other cluster's tunnel addresses.
+
+**Cause.** Without a live fleet, the restore used the backup's hosts, also from another cluster.
+
+**Fix.** It takes addresses and machines from the cluster directory, removes the hosts that the directory lacks, and unbinds their ports.
+
+**Cost.** None.
+
+**Test.** `test_an_import_into_an_empty_store_keeps_this_clusters_addresses`.

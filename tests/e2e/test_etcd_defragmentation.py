@@ -1,10 +1,12 @@
 """etcd members that defragment their databases during a snapshot or a backup."""
 
+import json
 import os
 import re
 import subprocess
+import time
 from collections.abc import Callable, Iterator
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
 import pytest
@@ -88,6 +90,28 @@ def test_a_full_database_is_defragmented_during_backups_and_a_rejoin(start_clust
     for backup_name in ("overlapping-backup", "backup"):
         cluster.run_command("restore", tmp_path / backup_name)
         assert cluster.admin.call("GET", "/v2.0/address-groups?fields=name") == groups
+
+
+def test_space_that_is_freed_during_a_read_ends_the_alarm(start_cluster: Callable[..., Cluster],
+                                                          tmp_path: Path) -> None:
+    cluster = start_cluster(0)
+    # etcd then maps 128 MiB. Growing beyond the mapping would wait for the read.
+    assert write_filler(cluster, "etcd-0", 36)
+    cluster.kill_nodes(*cluster.get_node_names("controller"))  # Their retries cause a Raft snapshot, which commits.
+    edit_configs(cluster, "etcd", lambda config: config["etcd"].update(quota_bytes=8 * FILLER_BYTES))
+
+    def run_etcdctl(*arguments: object) -> bytes:
+        return subprocess.check_output(make_etcdctl_command(cluster, "etcd-0", *arguments))
+
+    with ExitStack() as snapshots:
+        for name in MEMBERS:
+            wait_for_log(cluster, name, "alarm raised")
+            snapshots.enter_context(hold_snapshot(cluster, name, tmp_path))
+        revision = json.loads(run_etcdctl("del", "--prefix", "filler/", "--write-out=json"))["header"]["revision"]
+        run_etcdctl("compact", "--physical", revision)
+        time.sleep(1)  # etcd commits its last batch.
+    wait_until(lambda: b"NOSPACE" not in run_etcdctl("alarm", "list"), "the alarm is cleared")
+    assert write_filler(cluster, "etcd-0", 1)
 
 
 def test_a_member_that_installs_a_snapshot_while_defragmenting_recovers(

@@ -184,7 +184,17 @@ class Maintenance {
       ClearSpaceAlarms(member_id);
     } else if (status.db_size_in_use() < resume_bytes && free_bytes > status.db_size_in_use() + kAlarmFreeBytes) {
       Defragment(status);
+    } else if (HasOwnSpaceAlarm(status)) {
+      RefreshSizeInUse();
     }
+  }
+
+  // etcd counts freed pages only at a later commit, and during an alarm only alarms can be written. Beside this
+  // member's alarm, another one changes nothing.
+  void RefreshSizeInUse() {
+    constexpr uint64_t kUnusedMemberId = 1;
+    SetSpaceAlarm(rpc::AlarmRequest::ACTIVATE, kUnusedMemberId);
+    SetSpaceAlarm(rpc::AlarmRequest::DEACTIVATE, kUnusedMemberId);
   }
 
   bool HasOwnSpaceAlarm(const rpc::StatusResponse& status) {

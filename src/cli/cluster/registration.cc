@@ -8,8 +8,10 @@
 #include <set>
 #include <thread>
 
+#include "absl/strings/escaping.h"
 #include "cli/cluster/node_monitor.h"
 #include "common/command_error.h"
+#include "common/crypto.h"
 #include "common/http_client.h"
 
 namespace epochwall::cluster {
@@ -20,6 +22,7 @@ namespace json = boost::json;
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr size_t kHostsPerRequest = 2500;
+constexpr size_t kKeyBytes = 16;
 
 void CheckSuccess(const HttpResponse& response, const std::string& operation) {
   if (response.status / 100 == 2) return;
@@ -194,10 +197,12 @@ void RegistrationClient::ReplaceRelays(const json::array& relays) {
 }
 
 HttpResponse RegistrationClient::Send(const std::string& method, const std::string& target, const json::value& body) {
-  const HttpRequest request{method,
-                            target,
-                            {{"X-Auth-Token", directory_.ReadAdminToken()}, {"Content-Type", "application/json"}},
-                            body.is_null() ? "" : json::serialize(body)};
+  HttpRequest request{method,
+                      target,
+                      {{"X-Auth-Token", directory_.ReadAdminToken()}, {"Content-Type", "application/json"}},
+                      body.is_null() ? "" : json::serialize(body)};
+  // An attempt that timed out may run later, and must not undo the following requests.
+  if (method != "GET") request.headers["Idempotency-Key"] = absl::BytesToHexString(GenerateRandomBytes(kKeyBytes));
   const std::vector<Endpoint> servers = directory_.GetApiEndpoints();
   for (size_t attempt = 0;; ++attempt) {
     const Endpoint server = servers[attempt % servers.size()];

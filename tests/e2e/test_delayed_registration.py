@@ -1,0 +1,59 @@
+"""A cluster command's request that a paused controller executes after the command has ended."""
+
+import itertools
+import socket
+import threading
+import time
+from collections.abc import Callable
+from contextlib import suppress
+from socketserver import BaseRequestHandler, ThreadingTCPServer
+
+from support.cluster import Cluster
+from support.network import PrivateNetwork
+
+PROXY_ADDRESS = "127.0.0.2"
+
+
+def forward_stream(source: socket.socket, destination: socket.socket, on_second_chunk: Callable[[], None]) -> None:
+    with suppress(OSError):
+        for index, chunk in enumerate(iter(lambda: source.recv(65536), b"")):
+            if index == 1:
+                on_second_chunk()
+            destination.sendall(chunk)
+        destination.shutdown(socket.SHUT_WR)
+
+
+def test_a_delayed_request_does_not_unregister_an_added_relay(private_network: PrivateNetwork,
+                                                              start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    address, port = cluster.get_node("controller-0")["service_address"].split(":")
+    cluster.admin.urls.pop(0)
+    connection_indexes = itertools.count()
+    was_paused = threading.Event()
+
+    class ProxyHandler(BaseRequestHandler):
+        def handle(self) -> None:
+            is_first_write = next(connection_indexes) == 1  # After GET /v1/relays.
+
+            def pause_after_handshake() -> None:
+                if is_first_write:
+                    cluster.pause_nodes("controller-0")
+                    was_paused.set()
+
+            with socket.create_connection((address, int(port)), source_address=(PROXY_ADDRESS, 0)) as server:
+                responses = threading.Thread(target=forward_stream, args=(server, self.request, lambda: None))
+                responses.start()
+                forward_stream(self.request, server, pause_after_handshake)
+                responses.join()
+
+    with ThreadingTCPServer((PROXY_ADDRESS, 0), ProxyHandler) as proxy:
+        private_network.redirect_connections(address, int(port), PROXY_ADDRESS, proxy.server_address[1])
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            cluster.run_command("node", "add", "relay")
+        finally:
+            cluster.resume_nodes("controller-0")
+            proxy.shutdown()
+        assert was_paused.is_set()
+        time.sleep(3)  # controller-0 forwards the request to the active controller.
+    assert "relay-3" in [relay["name"] for relay in cluster.admin.call("GET", "/v1/relays")["relays"]]

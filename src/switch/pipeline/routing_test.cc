@@ -162,6 +162,7 @@ TEST_P(LostOwnerTest, RepliesReachTheLastOfManyOwners) {
 TEST_P(LostOwnerTest, RepliesReachAnOwnerInAnyBatchOfAQuery) {
   constexpr uint32_t kOwnerCount = 2100;
   std::vector<proto::Change> changes;
+  changes.reserve(kOwnerCount);
   for (uint32_t index = 0; index < kOwnerCount; ++index)
     changes.push_back(Vm{1000 + index, 3, server.address}.PutPort());
   fleet.Commit(1, changes);

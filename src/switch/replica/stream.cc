@@ -65,6 +65,10 @@ bool Stream::Run(bool may_scan) {
     StartOpen();
     return true;
   }
+  if (AwaitsRequestedAnswer() && IsRead() && !partition_.header->is_restored) {
+    StartProbe();
+    return true;
+  }
   needs_probe_ |= deadline_ <= context_.now || AwaitsRequestedAnswer();
   // Aligned, so that the probes of all ports share datagrams.
   deadline_ = context_.now + kProbeInterval - context_.now.time_since_epoch() % kProbeInterval;
@@ -103,6 +107,13 @@ void Stream::StartLookup() {
     AddRequest(request);
   }
   BeginRound(Round::kLookup, false);
+}
+
+void Stream::StartProbe() {
+  MessageWriter request(MessageType::kLookup, {GetPortNumber(), token_, ++round_number_, 0});
+  WriteKey(request, conntrack::Key());
+  AddRequest(request);
+  BeginRound(Round::kProbe, false);
 }
 
 void Stream::StartRead() {
@@ -229,6 +240,7 @@ bool Stream::HandleMessage(MessageType type, packet::Reader body) {
   if (token_ == 0 || token != token_) return true;
   if (type == MessageType::kPushAck) return round_ != Round::kPush || HandlePushAck(body);
   if (type == MessageType::kReadAnswer) return round_ != Round::kRead || HandleReadAnswer(body);
+  if (type == MessageType::kLookupAnswer && round_ == Round::kProbe) return HandleProbeAnswer(body);
   if (type == MessageType::kLookupAnswer) return round_ != Round::kLookup || HandleLookupAnswer(body);
   attempt_count_ = 0;
   Close();
@@ -335,6 +347,15 @@ bool Stream::HandleLookupAnswer(packet::Reader body) {
   if (can_look_up_ && !std::all_of(requests_.rbegin(), requests_.rend(), std::mem_fn(&packet::Bytes::empty)))
     return true;
   if (can_look_up_) answered_lookup_end_ += requests_.size();
+  ++progress_count_;
+  EndAnsweredRound();
+  return true;
+}
+
+bool Stream::HandleProbeAnswer(packet::Reader body) {
+  const auto round = body.Read<uint64_t>();
+  if (!body.is_valid() || round != round_number_) return body.is_valid();
+  RecordAnswer();
   ++progress_count_;
   EndAnsweredRound();
   return true;

@@ -6,6 +6,7 @@
 //
 //   open     takes the holder's token, and learns up to which version the holder is filled
 //   lookup   during a restore, fetches the entries for which packets wait
+//   probe    during a restore, shows with a lookup that the token is still valid. It does not depend on a write.
 //   read     during a restore, fetches the next part of the replica
 //   push     sends the changes since the open from the partition's log, and fills in older ones by a scan
 //
@@ -88,7 +89,7 @@ class Stream {
   bool needs_read() const { return needs_read_; }
   uint64_t filled_version() const { return filled_version_; }
 
-  // Of a replica that a ReplicaRefill has opened: PartitionHeader::known_listing.
+  // Of a replica that a ReplicaRefill has opened: the newest listing that may copy it.
   Epoch source_known_listing() const { return source_known_listing_; }
 
   policy::Listing listing;
@@ -99,10 +100,11 @@ class Stream {
   bool is_departing = false;                      // A placement that is not known to be committed ends this listing.
 
  private:
-  enum class Round : uint8_t { kNone, kOpen, kLookup, kRead, kPush };
+  enum class Round : uint8_t { kNone, kOpen, kLookup, kProbe, kRead, kPush };
 
   void StartOpen();
   void StartLookup();
+  void StartProbe();
   void StartRead();
   void SetReadRequest();
   void StartPush(bool scans);
@@ -121,6 +123,7 @@ class Stream {
   bool HandlePushAck(packet::Reader body);
   bool HandleReadAnswer(packet::Reader body);
   bool HandleLookupAnswer(packet::Reader body);
+  bool HandleProbeAnswer(packet::Reader body);
   bool MergeRecords(packet::Reader& body);
   uint64_t GetPortNumber() const { return ToNumber(partition_.header->port); }
 

@@ -136,12 +136,7 @@ TEST_P(TwoHostFaultTest, CutOffEndReceivesFromAnEndWithoutAnEntry) {
   ASSERT_TRUE(Connect());
   fleet.SetRelay(client.host_index, false);
   Allow();
-  fleet.Wipe(server.host_index);
-  fleet.Run(5ms);
-  CutTunnels({});  // A restore ends only after each holder has acknowledged an empty push.
-  fleet.Start(server.host_index);
-  fleet.Run(100ms);
-  LoseMessages(IsPush);
+  WipeAndStart({server.host_index});
   fleet.Run(3s);
   ASSERT_EQ(CountEntries(), 1);
   EXPECT_TRUE(PassesToClient());

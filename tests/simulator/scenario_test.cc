@@ -400,6 +400,31 @@ TEST_P(ScenarioTest, WipedEndRepliesOnlyToTheOwnerThatOpenedTheFlow) {
   EXPECT_FALSE(SendAndReceive(flow, kServer));
 }
 
+// The oracle must not require the sender's switch to know of that delivery.
+TEST_P(ScenarioTest, DuplicateFromBeforeTheSendersWipeSelectsNoOwner) {
+  const auto set_enabled = [&](bool is_enabled) {
+    editor.EditTenant(kTenant,
+                      [=](TenantPolicy& policy) { policy.slots[kVirtualSlots[0]].port.is_enabled = is_enabled; });
+    world.RunFor(3s);
+  };
+  set_enabled(false);
+  const size_t flow = Connect(Protocol::kUdp, 0, kVirtualAddress);
+  editor.SetDenials([](size_t, size_t responder) { return responder == kVirtualSlots[0]; });
+  set_enabled(true);
+  RecordingWire wire(vms);
+  fleet.switches[0].Attach(wire);
+  EXPECT_TRUE(SendAndReceive(flow, kClient));
+  fleet.switches[0].Attach(vms);
+  DamageSwitches({0, 1, 2, 3, 4});
+  world.RunFor(3s);
+  const size_t delivery_count = vms.record().delivery_count;
+  SwitchNode& receiver = fleet.switches[kVirtualSlots[1]];
+  receiver.Execute([&] { receiver.ReceiveFromPeer(fleet.switches[0].GetTunnelAddress(), wire.datagrams().at(0)); });
+  world.RunFor(1s);
+  EXPECT_EQ(vms.record().delivery_count, delivery_count + 1);
+  EXPECT_FALSE(SendAndReceive(flow, kClient));
+}
+
 TEST_P(ScenarioTest, NewConnectionToStandbyOwnerSurvivesFailback) {
   const auto set_enabled = [&](bool is_enabled) {
     editor.EditTenant(kTenant,

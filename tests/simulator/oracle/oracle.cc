@@ -184,9 +184,12 @@ Openers Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId po
   }
   End& end = connection.ends[receiver];
   if (segment.kind == PacketKind::kDatagram) {
-    for (End& each : connection.ends) {
+    for (const Side side : kSides) {
+      End& each = connection.ends[side];
       each.datagram_passed_at = std::max(each.datagram_passed_at, sent.time);
-      if (!each.is_retained) each.passed_without_entry_at = context_.world.now();
+      // The sender's table knows nothing of a datagram from before its wipe or binding.
+      const bool is_known = side == receiver || sent.time >= replicas_.GetState(sent.port).restore_started_at;
+      if (!each.is_retained && is_known) each.passed_without_entry_at = context_.world.now();
     }
   }
   if (segment.kind == PacketKind::kSyn || segment.kind == PacketKind::kRefusal || !end.HadEntryAtDelivery(node))

@@ -190,6 +190,20 @@ TEST_P(ReplicaRetentionTest, RestoreReadsAgainAHolderThatHasCopiedAnUnreadReplic
   ExpectOpener(client);
 }
 
+TEST_P(ReplicaRetentionTest, RestoreDoesNotWaitForANewHolderThatLacksItsListing) {
+  const std::vector<size_t> holders = ListHolders(0);
+  const size_t spare = 1 + 2 + 3 + 4 - holders[0] - holders[1] - holders[2];
+  fleet.SetRelay(spare, false);
+  CutFromHost({holders[0], holders[1]});
+  WipeAndStart({0});
+  fleet.Run(1s);
+  ASSERT_EQ(std::ranges::count(ListHolders(0), spare), 1);
+  fleet.has_controller = false;
+  CutFromHost({});
+  fleet.Run(500ms);
+  EXPECT_FALSE(GetStatus(0).is_restoring);
+}
+
 TEST_P(ReplicaRetentionTest, HoldersThatChangeWhileTheTenantLoadsGetItsEntries) {
   fleet.Wipe(0);
   StartWithoutTenant();

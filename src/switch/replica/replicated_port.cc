@@ -30,7 +30,7 @@ bool ReplicatedPort::AwaitRestore(const conntrack::Key& key) {
   const uint64_t number = *lookups_.FindNumber(key);
   return has_placement_ && imported_records_.empty() &&
          CountStreams([&](const Stream& stream) { return !stream.HasAnsweredLookup(number); }) == 0 &&
-         (!had_earlier_table_ || AwaitCurrentAnswers());
+         AwaitCurrentAnswers();
 }
 
 bool ReplicatedPort::AwaitReplication(Slot slot) {
@@ -72,7 +72,7 @@ bool ReplicatedPort::IsDeletedEverywhere(const Entry& tombstone) const {
 }
 
 bool ReplicatedPort::IsAnswerCurrent(const Stream& stream) const {
-  return stream.answered_round_time() >= std::max(delisting_time_, context_.now - kAnswerLifetime);
+  return !MayCopy(stream) || stream.answered_round_time() >= std::max(delisting_time_, context_.now - kAnswerLifetime);
 }
 
 bool ReplicatedPort::AreAnswersCurrent() const {
@@ -84,7 +84,7 @@ bool ReplicatedPort::AwaitCurrentAnswers(Duration duration) {
   if (AreAnswersCurrent()) return true;
   const bool is_requested = CountStreams(&Stream::AwaitsRequestedAnswer) > 0;
   for (auto& [host, stream] : streams_) {
-    if (!is_requested) stream.RequestAnswer();
+    if (!is_requested && MayCopy(stream)) stream.RequestAnswer();
     if (!IsAnswerCurrent(stream)) MarkAwaited(stream, duration);
   }
   if (!is_requested) ScheduleRun(context_.now);
@@ -157,9 +157,6 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
                              listing, had_other_writer && !IsRestored());
     position->second.listing = listing;
   }
-  // An earlier table cannot have allowed copies by holders that were listed after it.
-  had_earlier_table_ =
-      GetFirstBinding(placement) <= context_.pages.progress().start_epoch && CountStreams(&Stream::needs_read) > 0;
   has_placement_ = is_committed;
   if (is_committed) AnnounceListings();
   scheduler_.needs_plan = true;
@@ -225,7 +222,7 @@ void ReplicatedPort::HandleReadProgress() {
 
 void ReplicatedPort::FinishRestoreIfRead() {
   if (IsRestored() || !has_placement_ || CountStreams(&Stream::IsRead) < streams_.size()) return;
-  if (had_earlier_table_ && !AwaitCurrentAnswers(kRestoreAwaitDuration)) return;
+  if (!AwaitCurrentAnswers(kRestoreAwaitDuration)) return;
   for (auto& [host, stream] : streams_) stream.RestartScan();
   scheduler_.needs_plan = true;
   if (CountCompleteReplicas() == 0) {

@@ -75,6 +75,8 @@ class ReplicatedPort {
   }
   size_t CountCompleteReplicas() const;
   size_t GetRequiredAckCount() const { return std::min<size_t>(streams_.size(), 2); }
+  // Only this table can allow copies by a holder that it need not read, and it does so only once it is restored.
+  bool MayCopy(const Stream& stream) const { return IsRestored() || stream.needs_read(); }
   // No holder has copied entries since its last answer, or can copy those of a delisted holder.
   bool AreAnswersCurrent() const;
   bool IsAnswerCurrent(const Stream& stream) const;
@@ -95,7 +97,6 @@ class ReplicatedPort {
   std::map<HostNumber, Stream> streams_;  // One for each holder but this switch.
   bool has_placement_ = false;
   std::optional<policy::Listing> own_listing_;
-  bool had_earlier_table_ = false;  // A table that this host has lost may have made the replicas copyable.
   Instant delisting_time_ = Instant::min() + 1ns;  // When a stream was last removed. Later than any missing answer.
   uint64_t deleted_version_ = 0;                   // No holder has or can copy a connection that was deleted by then.
   bool awaits_window_ = false;

@@ -130,7 +130,7 @@ MUTANTS = [
     Mutant("no_background_replication", "default",
            [Edit(REPLICATED_PORT, "void ReplicatedPort::HandleChange() {", "ORIGINAL if (ACTIVE) return;")]),
     Mutant("restore_never_delists", "recovery",
-           [Edit(REPLICATED_PORT, "CountCompleteReplicas() >= (holder_count > 2 ? 2 : 1)", ALWAYS_FALSE)]),
+           [Edit(REPLICATED_PORT, "CountCompleteReplicas() >= GetRequiredCompleteCount()", ALWAYS_FALSE)]),
     Mutant("previous_host_discards_table", "recovery",
            [Edit("switch/replica/replicator.cc", "partition->header->listing = listing;", """
                if (ACTIVE && partition->IsTable()) {

@@ -204,6 +204,22 @@ TEST_P(ReplicaRetentionTest, RestoreDoesNotWaitForANewHolderThatLacksItsListing)
   EXPECT_FALSE(GetStatus(0).is_restoring);
 }
 
+TEST_P(ReplicaRetentionTest, RestoreAbandonsOneOfTwoHoldersThatFailsAfterItsRead) {
+  fleet.Commit(0, {PutHost(4, /*is_draining=*/true)});
+  fleet.Run(3s);
+  fleet.Commit(0, {PutHost(4)});
+  fleet.Kill(4);
+  fleet.has_controller = false;
+  fleet.Kill(3);
+  WipeAndStart({0});
+  fleet.Run(100ms);
+  fleet.Kill(2);
+  fleet.has_controller = true;
+  fleet.Run(2s);
+  EXPECT_FALSE(GetStatus(0).is_restoring);
+  ExpectOpener(client);
+}
+
 TEST_P(ReplicaRetentionTest, HoldersThatChangeWhileTheTenantLoadsGetItsEntries) {
   fleet.Wipe(0);
   StartWithoutTenant();

@@ -22,6 +22,11 @@ constexpr Duration kPingInterval = 1s;
 constexpr Duration kAvoidanceTime = 3s;
 constexpr size_t kMaxDelistingsPerRequest = 256;
 
+// Whether the rules for a holder that a restore has yet to read apply to the holder of `stream`.
+bool CountsAsUnread(const ReplicatedPort& port, const Stream& stream) {
+  return !stream.IsRead() || port.CanAbandonReadHolder(stream);
+}
+
 }  // namespace
 
 void HolderPlanner::SetCandidates(std::vector<HostNumber> candidates) {
@@ -65,7 +70,7 @@ size_t HolderPlanner::GetMinHolderCount() const {
 
 // Whether `port` can do without the holder of `stream`.
 bool HolderPlanner::IsDispensable(const ReplicatedPort& port, const Stream& stream) const {
-  if (!stream.IsRead()) return port.CanAbandonHolder();
+  if (CountsAsUnread(port, stream)) return port.CanAbandonHolder();
   const size_t other_count = std::ranges::count_if(port.streams() | std::views::values, [&](const Stream& other) {
     return &other != &stream && !silent_hosts_.contains(other.listing.host) && (other.IsFilled() || !port.IsRestored());
   });
@@ -90,9 +95,9 @@ HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPl
       state.is_lagging |= stream.IsLagging();
       state.has_failed |= HasFailed(stream);
       state.is_filled &= stream.IsFilled() || !port.IsRestored();
-      if (stream.listing.is_exception && !stream.IsRead()) continue;
+      if (stream.listing.is_exception && CountsAsUnread(port, stream)) continue;
       if (IsDispensable(port, stream)) {
-        state.blocks_restore |= HasFailed(stream) && !stream.IsRead();
+        state.blocks_restore |= HasFailed(stream) && CountsAsUnread(port, stream);
         state.blocks_other_port |= HasFailed(stream);
       } else {
         state.dependent_ports.push_back(id);
@@ -187,7 +192,7 @@ void HolderPlanner::PlanDelistings(const ReplicatedPort& port, const HolderState
     if (!stream.listing.is_exception || request.delistings.size() == kMaxDelistingsPerRequest) continue;
     // Delisting the exception of one of the host's holders would only make it discard a good replica.
     const bool remains_holder = std::ranges::count(*request.holders, host) != 0;
-    if (HasFailed(stream) ? IsDispensable(port, stream) && !(stream.IsRead() && remains_holder)
+    if (HasFailed(stream) ? IsDispensable(port, stream) && (CountsAsUnread(port, stream) || !remains_holder)
                           : is_replaced && !listed.contains(host)) {
       request.delistings.push_back({header.port, header.binding, stream.listing, port.IsRestored()});
     }

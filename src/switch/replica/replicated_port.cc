@@ -209,9 +209,20 @@ size_t ReplicatedPort::CountCompleteReplicas() const {
   return CountStreams(&Stream::HasReadCompleteReplica) + (partition_.header->is_complete ? 1 : 0);
 }
 
-bool ReplicatedPort::CanAbandonHolder() const {
+size_t ReplicatedPort::GetRequiredCompleteCount() const {
   const size_t holder_count = CountStreams(&Stream::needs_read) + (own_listing_ ? 1 : 0);
-  return has_placement_ && CountCompleteReplicas() >= (holder_count > 2 ? 2 : 1);
+  return holder_count > 2 ? 2 : 1;
+}
+
+bool ReplicatedPort::CanAbandonHolder() const {
+  return has_placement_ && CountCompleteReplicas() >= GetRequiredCompleteCount();
+}
+
+bool ReplicatedPort::CanAbandonReadHolder(const Stream& stream) const {
+  if (IsRestored() || !has_placement_ || !stream.IsSilent() || IsAnswerCurrent(stream)) return false;
+  const size_t silent_count =
+      CountStreams([](const Stream& other) { return other.IsSilent() && other.HasReadCompleteReplica(); });
+  return CountCompleteReplicas() - silent_count >= GetRequiredCompleteCount();
 }
 
 void ReplicatedPort::HandleReadProgress() {

@@ -65,6 +65,8 @@ class ReplicatedPort {
   bool has_placement() const { return has_placement_; }
   // Enough complete replicas have been read to do without a silent holder's.
   bool CanAbandonHolder() const;
+  // The restore needs a further answer from this silent holder, and enough of the answering ones were complete.
+  bool CanAbandonReadHolder(const Stream& stream) const;
   const std::map<HostNumber, Stream>& streams() const { return streams_; }
   Partition& partition() const { return partition_; }
 
@@ -74,6 +76,7 @@ class ReplicatedPort {
     return std::ranges::count_if(streams_, [&](const auto& item) { return std::invoke(predicate, item.second); });
   }
   size_t CountCompleteReplicas() const;
+  size_t GetRequiredCompleteCount() const;
   size_t GetRequiredAckCount() const { return std::min<size_t>(streams_.size(), 2); }
   // Only this table can allow copies by a holder that it need not read, and it does so only once it is restored.
   bool MayCopy(const Stream& stream) const { return IsRestored() || stream.needs_read(); }

@@ -8,6 +8,9 @@
 
 **Fix.** A switch that starts with a replica that is not copyable sends fill requests until the host pushes.
 
-**Cost.** An empty push for each such replica, or a request every 250 ms while its host is down. A host that dies before that exchange still leaves the replica uncopyable.
+**Cost.** An empty push for each such replica, or a request every 250 ms while its host is down.
 
-**Test.** `test_holders_refill_each_other_soon_after_the_upgrade`.
+**Remainder.** A host that died before its holders' upgrade still left the replica uncopyable. Its [`known_listing` in the log](bug-replicas-not-refilled-after-migration.md) now allows the copy.
+A holder of version 0.2.0 keeps that field in its policy cache, unless it compacts the cache before its own upgrade. It then needs the push, as does a host that dies before its request commits.
+
+**Test.** `test_holders_refill_each_other_soon_after_the_upgrade`, with `host_fails_first` for the remainder.

@@ -25,8 +25,8 @@ fetch the entries (`collisions` seed 7101).
 **Cost.** A reversal or a restore takes one more round trip if it waited for a delisting, or for over 2 s. Each new stream or holder costs one more empty
 push. A wiped holder of a dead host's ports is healthy after 2 to 3.5 s instead of 1 s. With round trips of 2 s or more, reversals and restores after a wipe do not finish.
 
-**Open.** A port whose host has never restored it is not copied, because no holder can know that this host follows the rule. Keeping the previous host's
-permission would let a host of version 0.2.0 reverse a tuple beside a stale copy. It is a known issue.
+**Remainder.** A port whose host had never restored it was not copied. That is [fixed too](bug-replicas-not-refilled-after-migration.md). The ports of a host that runs 0.2.0 cannot be copied:
+it trusts an answer for ever, so it could reverse a tuple beside a stale copy.
 
 **Tests.** `test_replicas_are_refilled_while_their_ports_host_is_down`. In `ReplicaRetentionTest`: `PortOfADeadHostSurvivesWipesOfItsHoldersInTurn`,
 `HolderWithoutALeaseCopiesNothing`, `HolderThatTheHostDoesNotKnowCopiesNothing`, `ReversalWaitsForAHolderThatHasCopiedTheDeletedEntry` and

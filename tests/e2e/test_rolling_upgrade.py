@@ -130,14 +130,19 @@ def test_an_earlier_switch_restores_its_table_instead_of_reading_it(start_cluste
     assert cluster.read_log("switch-0").count("ms after the request") == 1, "only the upgrade is a handover"
 
 
-def test_holders_refill_each_other_soon_after_the_upgrade(cluster: Cluster) -> None:
+@pytest.mark.parametrize("host_fails_first", [False, True])
+def test_holders_refill_each_other_soon_after_the_upgrade(cluster: Cluster, host_fails_first: bool) -> None:
     connection = open_replicated_connection(Tenant(cluster), 0)
+    holders = cluster.get_node_names("switch")[1:]
     cluster.build_directory = BUILD_DIRECTORY
-    cluster.run_command("node", "restart")
+    first_nodes = [*cluster.get_node_names("relay", "controller", "leaf"), "switch-0"] if host_fails_first else []
+    cluster.run_command("node", "restart", *first_nodes)
     time.sleep(3)  # Less than the 10 s between an idle port's probes.
     cluster.wait_until_replicated()
     cluster.kill_nodes("switch-0")
-    for name in cluster.get_node_names("switch")[1:]:
+    if host_fails_first:
+        cluster.run_command("node", "restart", *holders)
+    for name in holders:
         cluster.restart_nodes(name, wipe=True)
         cluster.wait_until_healthy(name)
     cluster.wipe_nodes("switch-0")

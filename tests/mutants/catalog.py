@@ -116,7 +116,7 @@ MUTANTS = [
            [Edit(REPLICATED_PORT, "bool ReplicatedPort::IsAnswerCurrent(const Stream& stream) const {",
                  "ORIGINAL if (ACTIVE) return true;")], "pipeline_test", "ReplicaRetentionTest.*"),
     Mutant("unknown_holder_copies", None,
-           [Edit("switch/replica/holder.cc", "reader_listing > header.known_listing", ALWAYS_FALSE)],
+           [Edit("switch/replica/holder.cc", "reader_listing > known_listing", ALWAYS_FALSE)],
            "pipeline_test", "ReplicaRetentionTest.*"),
     Mutant("deliver_before_replication", "recovery",
            [Edit(INBOUND, "port.replicas->AwaitReplication(slot)", ALWAYS_TRUE)]),

@@ -26,6 +26,9 @@ Placement ResolvePlacement(const PlacementRecord& record, const HostPlacement& h
   if (!record.is_bound) return placement;
   placement.host = record.host;
   placement.epoch = std::max(record.epoch, host_placement.epoch);
+  // Each table reads the holders from before its binding. A host without a list has never run version 0.2.0.
+  if (host_placement.known_listing != 0 || host_placement.epoch == 0)
+    placement.known_listing = std::max(host_placement.known_listing, record.binding - 1);
   for (const Listing& holder : host_placement.holders) {
     InsertIfAbsent(placement.holders, {holder.host, std::max(holder.since, record.binding)});
   }
@@ -59,8 +62,10 @@ bool SetHolders(HostPlacement& host_placement, HostNumber requester, const Place
     const Listing* const kept = FindListing(host_placement.holders, host);
     InsertIfAbsent(holders, kept ? *kept : Listing{host, epoch});
   }
-  if (holders == host_placement.holders && host_placement.epoch != 0) return false;
-  host_placement = {epoch, std::move(holders)};
+  if (holders == host_placement.holders && request.known_listing == host_placement.known_listing &&
+      host_placement.epoch != 0)
+    return false;
+  host_placement = {epoch, std::move(holders), request.known_listing};
   return true;
 }
 

@@ -32,6 +32,9 @@ struct HostPlacement {
 
   Epoch epoch = 0;               // Of the last change; 0 if never written.
   std::vector<Listing> holders;  // Sorted by host.
+  // Nonzero if the host's switch lets holders copy from each other, which version 0.2.0 does not. Each port that was
+  // bound to it by this epoch has had a restored table that awaited the holders listed by then.
+  Epoch known_listing = 0;
 };
 
 // What the log stores for a port that has ever been bound.
@@ -57,6 +60,7 @@ struct Placement {
   Epoch epoch = 0;               // Of the last change to the record or, if bound, to its host's holders.
   std::vector<Listing> holders;  // Effective, sorted by host.
   Epoch first_binding = 0;
+  Epoch known_listing = 0;  // Holders that were listed by this epoch may copy from each other, also if `host` is down.
 };
 
 // What a switch asks the controller to change.
@@ -72,6 +76,7 @@ struct PlacementRequest {
   Epoch holders_epoch = 0;  // The HostPlacement::epoch that `holders` replaces.
   std::vector<Delisting> delistings;
   std::vector<PortId> exempt_ports;  // These keep the holders that `holders` removes, as exceptions.
+  Epoch known_listing = 0;           // Set together with `holders`.
 };
 
 constexpr ScopeId GetPlacementScope(HostNumber host) { return ScopeId{ToNumber(host)}; }

@@ -32,13 +32,14 @@ std::vector<Listing> DecodeListings(std::string_view field, const ListingMessage
 proto::HostPlacement EncodeHostPlacement(const HostPlacement& host_placement) {
   proto::HostPlacement message;
   message.set_epoch(host_placement.epoch);
+  message.set_known_listing(host_placement.known_listing);
   for (const Listing& holder : host_placement.holders) EncodeListing(holder, *message.add_holders());
   return message;
 }
 
 HostPlacement DecodeHostPlacement(const proto::HostPlacement& message) {
   if (message.epoch() == 0) throw InvalidDelta("host_placement.epoch is 0");
-  return {message.epoch(), DecodeListings("host_placement.holders", message.holders(), false)};
+  return {message.epoch(), DecodeListings("host_placement.holders", message.holders(), false), message.known_listing()};
 }
 
 proto::PlacementRecord EncodePlacementRecord(PortId port, const PlacementRecord& record) {
@@ -72,6 +73,7 @@ proto::PlacementRequest EncodePlacementRequest(const PlacementRequest& request) 
   proto::PlacementRequest message;
   if (request.holders) {
     message.set_holders_epoch(request.holders_epoch);
+    message.set_known_listing(request.known_listing);
     for (const HostNumber host : *request.holders) message.add_holders(ToNumber(host));
     for (const PortId port : request.exempt_ports) message.add_exempt_ports(ToNumber(port));
   }
@@ -86,7 +88,7 @@ proto::PlacementRequest EncodePlacementRequest(const PlacementRequest& request) 
 }
 
 PlacementRequest DecodePlacementRequest(const proto::PlacementRequest& message) {
-  PlacementRequest request{.holders_epoch = message.holders_epoch()};
+  PlacementRequest request{.holders_epoch = message.holders_epoch(), .known_listing = message.known_listing()};
   if (message.has_holders_epoch()) {
     request.holders.emplace();
     for (const uint64_t host : message.holders()) request.holders->push_back(HostNumber{host});

@@ -66,7 +66,20 @@ TEST_F(PlacementTest, UnboundPortKeepsItsHoldersWhenItsLastHostReplacesThem) {
   const std::vector<Listing> expected = {{kA, 3, true}, {kB, 3, true}, {kC, 3, true}};
   EXPECT_EQ(GetPlacement(), (Placement{kTenant, {}, 4, 4, expected}));
   SetHost(kD);
-  EXPECT_EQ(GetPlacement(), (Placement{kTenant, kD, 6, 6, expected}));
+  EXPECT_EQ(GetPlacement(), (Placement{kTenant, kD, 6, 6, expected, 0, 5}));
+}
+
+TEST_F(PlacementTest, HoldersMayCopyOnlyWhileTheirHostRequestsAKnownListing) {
+  const auto request_known_listing = [&](Epoch known_listing) {
+    const Epoch holders_epoch = store_.GetHostPlacement(kA).epoch;
+    log_.ExecuteRequest(GetNextEpoch(), kA,
+                        {.holders = {{kB, kC}}, .holders_epoch = holders_epoch, .known_listing = known_listing});
+    Commit();
+    return store_.FindPlacement(kPort).value().known_listing;
+  };
+  EXPECT_EQ(request_known_listing(kInitialBinding), 2);  // The port's binding is 3.
+  EXPECT_EQ(request_known_listing(4), 4);
+  EXPECT_EQ(request_known_listing(0), 0);  // As version 0.2.0 does.
 }
 
 TEST_F(PlacementTest, OutdatedOrInvalidRequestsChangeNothing) {

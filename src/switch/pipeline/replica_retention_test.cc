@@ -220,6 +220,53 @@ TEST_P(ReplicaRetentionTest, RestoreAbandonsOneOfTwoHoldersThatFailsAfterItsRead
   ExpectOpener(client);
 }
 
+TEST_P(ReplicaRetentionTest, PortThatMigratesToADeadHostSurvivesWipesOfItsHoldersInTurn) {
+  fleet.Wipe(1);
+  BindPorts(1);
+  for (const size_t index : {0, 2, 3, 4}) {
+    WipeAndStart({index});
+    fleet.Run(3s);
+  }
+  fleet.Start(1);
+  fleet.Run(200ms);
+  ExpectOpener(client);
+}
+
+TEST_P(ReplicaRetentionTest, NewHostReadsAgainAHolderThatHasCopiedAnUnreadReplica) {
+  const std::vector<size_t> holders = ListHolders(0);
+  const size_t new_host = holders[0];
+  const auto cut_from_new_host = [&](const std::set<size_t>& hosts) {
+    fleet.filter = [=](const TunnelSend& send) { return send.source != new_host || !hosts.contains(send.destination); };
+  };
+  fleet.has_controller = false;
+  for (const size_t index : holders) fleet.Wipe(index);
+  cut_from_new_host({0});
+  BindPorts(new_host);
+  for (const size_t index : holders) fleet.Start(index);
+  fleet.Run(100ms);
+  cut_from_new_host({0, holders[1]});
+  fleet.Run(4s);
+  ASSERT_EQ(CountReplicaEntries(holders[1]), 1);
+  fleet.DelistHost(0);
+  fleet.Run(1s);
+  EXPECT_TRUE(GetStatus(new_host).is_restoring);
+  cut_from_new_host({});
+  fleet.Run(1s);
+  ExpectOpener(client);
+}
+
+TEST_P(ReplicaRetentionTest, HolderThatTheNewHostWillNotReadCopiesNothing) {
+  const std::vector<size_t> holders = ListHolders(0);
+  const size_t spare = 1 + 2 + 3 + 4 - holders[0] - holders[1] - holders[2];
+  const auto new_host =
+      std::ranges::find_if(holders, [&](size_t host) { return std::ranges::count(ListHolders(host), spare) != 0; });
+  ASSERT_NE(new_host, holders.end());
+  fleet.Kill(*new_host);
+  BindPorts(*new_host);
+  fleet.Run(4s);
+  EXPECT_EQ(CountReplicaEntries(spare), 0);
+}
+
 TEST_P(ReplicaRetentionTest, HoldersThatChangeWhileTheTenantLoadsGetItsEntries) {
   fleet.Wipe(0);
   StartWithoutTenant();

@@ -54,6 +54,7 @@ void Holder::PutReplica(Partition& partition, const policy::Placement& placement
       fill_request_interval_ = kMinFillRequestInterval;
     }
   }
+  replica.logged_known_listing = placement.known_listing;
   if (placement.host == HostNumber{}) UpdateRefill(replica, placement);
 }
 
@@ -196,19 +197,20 @@ bool Holder::HandleCopyRequest(Endpoint peer, MessageType type, Replica& replica
   const Partition& partition = *replica.partition;
   const conntrack::PartitionHeader& header = *partition.header;
   const bool is_bound = replica.host != HostNumber{};
-  if (is_bound && !header.is_copyable) return true;
+  const Epoch known_listing = std::max(replica.logged_known_listing, header.is_copyable ? header.known_listing : 0);
+  if (is_bound && (known_listing == 0 || replica.is_host_outdated)) return true;
   if (std::exchange(replica.copy_layout_version, partition.layout_version) != partition.layout_version)
     replica.copy_token = 0;
   if (type == MessageType::kOpen) {
     const Epoch reader_listing = ReadReaderListing(body).value_or(0);
-    if (is_bound && (reader_listing == 0 || reader_listing > header.known_listing)) return true;
+    if (is_bound && (reader_listing == 0 || reader_listing > known_listing)) return true;
     const auto [binding, listing, writer] = ReadFields<3>(body);
     if (!body.is_valid() || token == 0) return false;
     if (binding != replica.binding || listing != replica.listing) return true;
     if (replica.copy_token == 0) replica.copy_token = context_.GenerateNonzero();
-    context_.outbox.Add(peer, MessageWriter(MessageType::kOpened,
-                                            {ToNumber(header.port), token, replica.copy_token, 0, header.is_complete,
-                                             partition.usage.entry_count, header.known_listing}));
+    context_.outbox.Add(
+        peer, MessageWriter(MessageType::kOpened, {ToNumber(header.port), token, replica.copy_token, 0,
+                                                   header.is_complete, partition.usage.entry_count, known_listing}));
     return true;
   }
   if (type != MessageType::kRead) return true;
@@ -243,7 +245,8 @@ bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t n
   }
   conntrack::PartitionHeader& header = *partition.header;
   const uint64_t version = header.source_writer == writer ? header.source_version : 0;
-  if (!reader_listing) header.is_copyable = false;
+  replica.is_host_outdated = !reader_listing;
+  if (replica.is_host_outdated) header.is_copyable = false;
   context_.outbox.Add(peer, MessageWriter(MessageType::kOpened, {ToNumber(port), nonce, replica.token, version,
                                                                  header.is_complete, partition.usage.entry_count}));
   return true;

@@ -68,6 +68,20 @@ size_t HolderPlanner::GetMinHolderCount() const {
   return are_candidates_current_ && candidates_.size() <= kHolderCount ? 1 : kHolderCount - 1;
 }
 
+bool HolderPlanner::ArePortsRestored() const {
+  return std::ranges::all_of(ports_, [](const auto& item) { return item.second.IsRestored(); });
+}
+
+// It is set once: with the first list, or after the upgrade from version 0.2.0. Pushes announce later listings.
+Epoch HolderPlanner::GetKnownListing(const policy::HostPlacement& placement) const {
+  if (placement.known_listing != 0) return placement.known_listing;
+  if (placement.epoch == 0) return policy::kInitialBinding;
+  const Epoch epoch = std::max(placement.epoch, context_.pages.progress().placement_epoch);
+  const bool awaits_all_holders =
+      !placement.holders.empty() && unallocated_ports_.empty() && ArePortsRestored() && context_.IsCommitted(epoch);
+  return awaits_all_holders ? epoch : 0;
+}
+
 // Whether `port` can do without the holder of `stream`.
 bool HolderPlanner::IsDispensable(const ReplicatedPort& port, const Stream& stream) const {
   if (CountsAsUnread(port, stream)) return port.CanAbandonHolder();
@@ -154,10 +168,8 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
 std::vector<HostNumber> HolderPlanner::PlanHolders(const HolderStates& listed, bool is_first_choice) {
   const std::vector<HostNumber> chosen = ChooseHolders(listed, is_first_choice);
   const bool is_choice_final = chosen.size() == kHolderCount || ping_count_ == kQuickPingCount;
-  const bool are_ports_restored =
-      std::ranges::all_of(ports_, [](const auto& item) { return item.second.IsRestored(); });
   const bool is_choice_filled =
-      are_candidates_current_ && is_choice_final && are_ports_restored && chosen.size() >= GetMinHolderCount() &&
+      are_candidates_current_ && is_choice_final && ArePortsRestored() && chosen.size() >= GetMinHolderCount() &&
       std::ranges::all_of(chosen, [&](HostNumber host) { return listed.contains(host) && listed.at(host).is_filled; });
   const auto is_chosen = [&](HostNumber host) { return std::ranges::count(chosen, host) != 0; };
   const size_t working_count = chosen.size() + std::ranges::count_if(listed, [&](const auto& item) {
@@ -221,7 +233,8 @@ void HolderPlanner::Tick() {
 
   const HolderStates listed = SummarizeHolders(placement);
   policy::PlacementRequest request{.holders = PlanHolders(listed, placement.epoch == 0),
-                                   .holders_epoch = placement.epoch};
+                                   .holders_epoch = placement.epoch,
+                                   .known_listing = GetKnownListing(placement)};
   for (const auto& [host, state] : listed) {
     if (std::ranges::count(*request.holders, host) != 0) continue;
     std::ranges::copy(state.dependent_ports, std::back_inserter(request.exempt_ports));
@@ -232,7 +245,9 @@ void HolderPlanner::Tick() {
     if (!port.own_listing() || !port.IsRestored() || request.delistings.size() == kMaxDelistingsPerRequest) continue;
     request.delistings.push_back({id, port.partition().header->binding, *port.own_listing(), /*is_restored=*/true});
   }
-  if (std::ranges::equal(*request.holders, placement.holders, {}, {}, &policy::Listing::host)) request.holders.reset();
+  const bool announces_upgrade = placement.epoch != 0 && request.known_listing != placement.known_listing;
+  if (!announces_upgrade && std::ranges::equal(*request.holders, placement.holders, {}, {}, &policy::Listing::host))
+    request.holders.reset();
   if (!request.holders && request.delistings.empty()) return;
   const std::pair key(placement.epoch, request.delistings.empty() ? PortId{} : request.delistings.front().port);
   if (std::exchange(last_request_key_, key) != key || next_request_ <= now) {

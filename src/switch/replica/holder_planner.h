@@ -58,6 +58,8 @@ class HolderPlanner {
   std::vector<HostNumber> PlanHolders(const HolderStates& listed, bool is_first_choice);
   void FindSilentHosts();
   size_t GetMinHolderCount() const;
+  bool ArePortsRestored() const;
+  Epoch GetKnownListing(const policy::HostPlacement& placement) const;
   bool IsDispensable(const ReplicatedPort& port, const Stream& stream) const;
   void PlanDelistings(const ReplicatedPort& port, const HolderStates& listed, policy::PlacementRequest& request) const;
 

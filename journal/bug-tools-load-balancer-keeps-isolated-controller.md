@@ -11,6 +11,6 @@ any that runs, so that clients still get the cause.
 
 **Alternative.** `/healthz` also fails for a full etcd, when reads still work.
 
-**Limit.** A controller notices the loss of etcd after 2 s. A request that reached it meanwhile fails.
+**Limit.** A controller notices the loss of etcd after 2 s. [A later fix](bug-load-balancer-chooses-failed-controller.md) keeps new connections from it meanwhile.
 
 **Test.** `test_a_cut_off_standby_reports_it_and_gets_no_requests` in `tests/e2e/test_load_balancer.py`.

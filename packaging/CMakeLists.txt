@@ -1,7 +1,7 @@
 # What `cmake --install` and the Debian package hold besides the programs.
 install(DIRECTORY prometheus ${PROJECT_SOURCE_DIR}/bench/workloads ${PROJECT_SOURCE_DIR}/tools/wireshark
         DESTINATION ${CMAKE_INSTALL_DATADIR}/epochwall OPTIONAL)
-install(FILES haproxy.cfg DESTINATION ${CMAKE_INSTALL_DATADIR}/epochwall)
+install(FILES haproxy.cfg haproxy_probe.lua DESTINATION ${CMAKE_INSTALL_DATADIR}/epochwall)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)

@@ -182,7 +182,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void Respond(HttpResponse response) {
     if (server_ == nullptr) return;
-    if (server_->IsDraining()) keep_alive_ = false;
+    // After a 503, a load balancer may have a better server for the client's next connection.
+    if (server_->IsDraining() || response.status == 503) keep_alive_ = false;
     WaitForClient();
     SetBufferedBytes(response.body.size());
     // Copying a large body would delay the other connections.

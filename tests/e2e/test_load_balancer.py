@@ -16,11 +16,20 @@ from support.network import PrivateNetwork
 from support.waiting import wait_until
 
 REQUEST_COUNT = 9
+PREFERRED_CONTROLLER = "controller-0"  # The first in haproxy.cfg.
 
 
 def find_standby(cluster: Cluster) -> str:
     active = find_active_controller(cluster)
     return next(name for name in cluster.get_node_names("controller") if name != active)
+
+
+def demote_preferred_controller(cluster: Cluster) -> list[str]:
+    """Return the other controllers and the etcd members."""
+    while find_active_controller(cluster) == PREFERRED_CONTROLLER:
+        cluster.restart_nodes(PREFERRED_CONTROLLER)
+    time.sleep(1)  # In which the periodic check finds it ready again.
+    return [name for name in cluster.get_node_names("controller", "etcd") if name != PREFERRED_CONTROLLER]
 
 
 def send_requests(cluster: Cluster, url: str) -> set[int]:
@@ -47,6 +56,23 @@ def test_a_paused_standby_leaves_no_client_hanging(start_cluster: Callable[..., 
             wait_until(lambda: send_requests(cluster, url) == {200}, "the other controllers get every request")
 
 
+def test_the_load_balancer_loses_no_request_when_a_controller_pauses(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    with run_load_balancer(cluster) as url:
+        wait_until(lambda: send_requests(cluster, url) == {200}, "the load balancer serves requests")
+        with cluster.keep_paused(PREFERRED_CONTROLLER):
+            assert send_requests(cluster, url) == {200}
+
+
+def test_the_load_balancer_loses_no_request_when_a_standby_is_cut_off(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    with run_load_balancer(cluster) as url:
+        others = demote_preferred_controller(cluster)
+        with private_network.partition(cluster, [PREFERRED_CONTROLLER], others):
+            assert send_requests(cluster, url) == {200}
+
+
 @pytest.mark.parametrize("unreachable_roles", [["controller"], ["controller", "etcd", "relay"]])
 def test_a_cut_off_standby_reports_it_and_gets_no_requests(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], unreachable_roles: list[str]) -> None:
@@ -56,6 +82,17 @@ def test_a_cut_off_standby_reports_it_and_gets_no_requests(
         with private_network.partition(cluster, [standby], cluster.get_node_names(*unreachable_roles)):
             wait_until(lambda: not cluster.is_healthy(standby), "the standby reports a problem")
             wait_until(lambda: send_requests(cluster, url) == {200}, "the other controllers get every request")
+
+
+def test_a_kept_connection_leaves_a_cut_off_standby(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    with run_load_balancer(cluster) as url:
+        others = demote_preferred_controller(cluster)
+        assert cluster.admin.send("GET", "/v2.0/networks", url=url).status == 200
+        with private_network.partition(cluster, [PREFERRED_CONTROLLER], others):
+            cluster.admin.send("GET", "/v2.0/networks", url=url)
+            assert cluster.admin.send("GET", "/v2.0/networks", url=url).status == 200
 
 
 def test_requests_are_answered_while_no_controller_is_ready(start_cluster: Callable[..., Cluster]) -> None:

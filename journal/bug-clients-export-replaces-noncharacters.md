@@ -10,5 +10,4 @@
 
 **Test.** `InputFileTest.UnusualCharactersSurviveFormatting`.
 
-**Related leads.** A description of only a line feed survives in that test. At an exact quota, `apply` of a file that moves rules between groups can get a 409,
-depending on the groups' order; it then changes nothing, and was left alone.
+**Related leads.** A description of only a line feed survives in that test. The 409 of `apply` at an exact quota is [fixed](bug-apply-fails-at-exact-quota.md).

@@ -144,6 +144,25 @@ def test_steps_that_would_exceed_a_quota_are_refused_before_the_first(cli: Cli, 
     assert "rules_per_security_group reaches 10400" in error
 
 
+def test_a_file_that_fits_exact_quotas_is_applied(tenant: Tenant, cli: Cli, tmp_path: Path) -> None:
+    def write_groups(filled_name: str, *empty_names: str) -> Path:
+        counts = {name: int(name == filled_name) for name in sorted((filled_name, *empty_names))}
+        return write_policy(
+            tmp_path / "policy.json",
+            address_groups={name: {"addresses": ["10.0.0.1"] * count} for name, count in counts.items()},
+            security_groups={name: {"rules": make_deny_rules("10.0.0.1", count)} for name, count in counts.items()})
+
+    cli.run("apply", "-f", write_groups("b", "a"))
+    path = f"/v2.0/quotas/{tenant.api.call('GET', '/v2.0/quotas/tenant')['tenant']['tenant_id']}"
+    usage = {name: quota["used"] for name, quota in tenant.api.call("GET", path + "/details")["quota"].items()}
+    tenant.cluster.admin.call("PUT", path, {"quota": usage})
+    for names in (("a", "b"), ("b", "a"), ("c", "d")):
+        cli.run("apply", "-f", write_groups(*names), "--prune")
+        rules = tenant.api.call("GET", f"/v2.0/security-groups?name={names[0]}")["security_groups"][0]
+        assert len(rules["security_group_rules"]) == 1
+    assert "Quota exceeded" in cli.run_failing(1, "apply", "-f", write_groups("c", "d", "e")).stderr
+
+
 def test_a_refusal_after_the_first_step_exits_with_3(tenant: Tenant, cli: Cli, tmp_path: Path) -> None:
     tenant.create_vm(0, [tenant.create_security_group("in-use")])
     path = write_policy(tmp_path / "policy.json",

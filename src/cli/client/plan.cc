@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
 #include <set>
 
+#include "absl/strings/match.h"
 #include "cli/client/output.h"
 #include "control/api/resources/quotas.h"
 
@@ -13,6 +15,7 @@ namespace {
 using Remote = RuleSpec::Remote;
 
 constexpr std::string_view kDefaultGroupName = "default";
+constexpr char kRemoveAddresses[] = "/remove_addresses";
 
 [[noreturn]] void FailAt(const std::string& origin, std::string_view problem) {
   throw CommandError(ExitCode::kUsage, EscapeText(fmt::format("{}: {}", origin, problem)));
@@ -39,6 +42,10 @@ json::array SubtractAddresses(const std::vector<IpPrefix>& left, const std::vect
   return texts;
 }
 
+bool IsRemoval(const json::value& operation) {
+  return GetText(operation, "method") == "DELETE" || absl::StrContains(GetText(operation, "path"), kRemoveAddresses);
+}
+
 class Planner {
  public:
   Planner(const PolicyDocument& declared, const ProjectPolicy& current)
@@ -55,7 +62,7 @@ class Planner {
     }
   }
 
-  // Groups come before the rules that name them, and are deleted after.
+  // Groups are created before the rules that name them, and deleted after those are.
   Plan Make(bool prunes) && {
     plan_.precondition = {{"epoch", current_.epoch}, {"project_id", current_.project_id}};
     AddPrecondition(kAddressGroups, Remote::kAddressGroup, declared_.address_groups, current_.document.address_groups,
@@ -69,6 +76,7 @@ class Planner {
     for (size_t index = 0; index < old_groups.size(); ++index)
       PlanRules(declared_.security_groups[index], old_groups[index]);
     if (prunes) Prune();
+    MoveRemovalsFirst();
     return std::move(plan_);
   }
 
@@ -136,8 +144,7 @@ class Planner {
       if (added.empty() && removed.empty() && group.description == old_group->description) return;
       UpdateGroup(kAddressGroups, group, *old_group);
       const std::string path = JoinPath(kAddressGroups.path, old_group->origin);
-      if (!removed.empty())
-        plan_.AddOperation("PUT", path + "/remove_addresses", {{"addresses", removed}}, group.origin);
+      if (!removed.empty()) plan_.AddOperation("PUT", path + kRemoveAddresses, {{"addresses", removed}}, group.origin);
       if (!added.empty()) plan_.AddOperation("PUT", path + "/add_addresses", {{"addresses", added}}, group.origin);
     }
     json::object& change = plan_.changes.back().as_object();
@@ -191,6 +198,19 @@ class Planner {
     }
     plan_.changes.push_back(MakeChange("delete", collection, id, name, {{"id", id}, {"name", name}}, nullptr));
     plan_.AddOperation("DELETE", JoinPath(collection.path, id), nullptr, "--prune");
+  }
+
+  // The API checks quotas at each operation. In this order, no usage exceeds both its old and its new value.
+  void MoveRemovalsFirst() {
+    json::array operations = std::exchange(plan_.operations, {});
+    std::vector<std::string> origins = std::exchange(plan_.origins, {});
+    std::vector<size_t> indexes(operations.size());
+    std::iota(indexes.begin(), indexes.end(), 0);
+    std::ranges::stable_partition(indexes, [&](size_t index) { return IsRemoval(operations[index]); });
+    for (const size_t index : indexes) {
+      plan_.operations.push_back(std::move(operations[index]));
+      plan_.origins.push_back(std::move(origins[index]));
+    }
   }
 
   const PolicyDocument& declared_;

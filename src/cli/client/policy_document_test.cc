@@ -142,6 +142,19 @@ TEST_F(InputFileTest, JsonMayHaveSurrogatePairs) {
   EXPECT_EQ(document.security_groups.at(0).description, "\U0001F600 \\ud83d\\ude00");
 }
 
+TEST_F(InputFileTest, NoBreakSpaceAndNextLineEscapesAreDecodedOnlyInDoubleQuotes) {
+  const PolicyDocument document =
+      ReadPolicyFile(WriteInput("\ufeff"
+                                R"(security_groups:  # "\_
+  "\_\"\\_\N": {description: &anchor "\N", rules: []}
+  '"\_': {description: a"\N, rules: []}
+)"));
+  EXPECT_EQ(document.security_groups.at(0).name, "\u00a0\"\\_\u0085");
+  EXPECT_EQ(document.security_groups.at(0).description, "\u0085");
+  EXPECT_EQ(document.security_groups.at(1).name, R"("\_)");
+  EXPECT_EQ(document.security_groups.at(1).description, R"(a"\N)");
+}
+
 TEST_F(InputFileTest, Utf16IsReadInBothByteOrders) {
   for (const int first_shift : {0, 8}) {
     std::string bytes;

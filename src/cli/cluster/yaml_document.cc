@@ -7,15 +7,17 @@
 #include <boost/json/parse.hpp>
 #include <boost/locale/encoding_utf.hpp>
 #include <regex>
+#include <set>
 #include <sstream>
 
 #include "absl/strings/match.h"
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
-#include "absl/strings/strip.h"
 
 namespace epochwall::cluster {
 namespace {
+
+constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
 
 // The parser's message does not name a character that an editor shows as a space, and its line may be a later one.
 std::string FindSyntaxHint(const std::string& text, int error_line_index) {
@@ -53,7 +55,7 @@ std::string DecodeUtf16(const std::string& text) {
 void DecodeSurrogatePairs(std::string& text) {
   if (!absl::StrContains(text, "\\ud") && !absl::StrContains(text, "\\uD")) return;
   boost::system::error_code error;
-  boost::json::parse(std::string(absl::StripPrefix(text, "\xef\xbb\xbf")), error);
+  boost::json::parse(text, error);
   if (error) return;
   const std::regex escape(R"(\\\\|(\\ud[89ab][0-9a-f]{2}\\ud[c-f][0-9a-f]{2}))", std::regex::icase);
   std::string decoded;
@@ -108,8 +110,10 @@ class ProgressChecker : public YAML::EventHandler {
   }
   void OnScalar(const YAML::Mark& mark, const std::string&, YAML::anchor_t, const std::string&) override {
     last_scalar_mark_ = mark;
-    if (HasUnderindentedLine(text_, SkipProperties(text_, mark), block_columns_.back()))
+    const size_t start = SkipProperties(text_, mark);
+    if (HasUnderindentedLine(text_, start, block_columns_.back()))
       throw YAML::Exception(mark, YAML::ErrorMsg::DOC_IN_SCALAR);
+    if (text_.substr(start).starts_with('"')) double_quote_offsets_.insert(start);
   }
   void OnDocumentEnd() override {}
   void OnNull(const YAML::Mark&, YAML::anchor_t) override {}
@@ -126,6 +130,7 @@ class ProgressChecker : public YAML::EventHandler {
   void OnMapEnd() override { block_columns_.pop_back(); }
 
   const YAML::Mark& last_scalar_mark() const { return last_scalar_mark_; }
+  const std::set<size_t>& double_quote_offsets() const { return double_quote_offsets_; }
 
  private:
   void BeginCollection(const YAML::Mark& mark, YAML::EmitterStyle::value style) {
@@ -135,17 +140,19 @@ class ProgressChecker : public YAML::EventHandler {
   }
 
   std::vector<int> block_columns_{-1};
-  std::string_view text_;  // As the parser's positions count it.
+  std::string_view text_;
   int document_position_ = -1;
   YAML::Mark last_scalar_mark_;
+  std::set<size_t> double_quote_offsets_;  // Where values begin.
 };
 
 // Refuses the invalid YAML that YAML::LoadAll accepts or loops on (journal/bug-clients-unclosed-quote-drops-rules.md).
-void CheckSyntax(const std::string& text) {
+// Returns the offsets of the double-quoted values.
+std::set<size_t> CheckSyntax(const std::string& text) {
   // The parser lets the end of the input close a quoted value, but not a document's end marker.
   std::istringstream stream(text + "\n...\n");
   YAML::Parser parser(stream);
-  ProgressChecker checker(std::string_view(text).substr(text.starts_with("\xef\xbb\xbf") ? 3 : 0));
+  ProgressChecker checker(text);
   try {
     while (parser.HandleNextDocument(checker)) continue;
   } catch (const YAML::Exception& error) {
@@ -156,6 +163,23 @@ void CheckSyntax(const std::string& text) {
     }
     throw YAML::Exception(checker.last_scalar_mark(), "a quoted value on or after this line has no closing quote");
   }
+  return checker.double_quote_offsets();
+}
+
+// The parser decodes the escapes \_ and \N as single bytes, which are not UTF-8.
+std::string ReplaceLatin1Escapes(std::string_view text, const std::set<size_t>& double_quote_offsets) {
+  std::string result;
+  size_t copied_size = 0;
+  for (const size_t start : double_quote_offsets) {
+    for (size_t offset = start + 1; offset + 1 < text.size() && text[offset] != '"'; ++offset) {
+      if (text[offset] != '\\') continue;
+      const char escape = text[++offset];
+      if (escape != '_' && escape != 'N') continue;
+      result.append(text, copied_size, offset - copied_size).append(escape == '_' ? "xA0" : "x85");
+      copied_size = offset + 1;
+    }
+  }
+  return result.append(text, copied_size);
 }
 
 }  // namespace
@@ -164,9 +188,10 @@ void NormalizeLineEnds(std::string& text) { absl::StrReplaceAll({{"\r\n", "\n"},
 
 YAML::Node ParseYamlDocument(std::string text) {
   if (absl::StrContains(text, '\0')) text = DecodeUtf16(text);
+  if (text.starts_with(kByteOrderMark)) text.erase(0, kByteOrderMark.size());  // The parser's positions omit it.
   NormalizeLineEnds(text);
   DecodeSurrogatePairs(text);
-  CheckSyntax(text);
+  text = ReplaceLatin1Escapes(text, CheckSyntax(text));
   // Assigning to a YAML::Node changes what it refers to, so the vector is only appended to.
   std::vector<YAML::Node> documents;
   std::ranges::copy_if(YAML::LoadAll(text), std::back_inserter(documents),

@@ -7,6 +7,7 @@ import subprocess
 import threading
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -14,8 +15,10 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.control_plane import find_active_controller
 from support.programs import run_epochwall
 from support.vm import Tenant
+from support.waiting import wait_until
 
 
 def test_repeated_deletion_spares_newer_connections(tenant: Tenant) -> None:
@@ -43,6 +46,30 @@ def test_deletion_without_a_stored_response_counts_its_earlier_attempt(start_clu
     retry = tenant.api.request(*deletion)
     assert "Idempotent-Replayed" not in retry.headers
     assert (retry.body["initiator_count"], retry.body["responder_count"]) == (1, 1)
+
+
+@pytest.mark.parametrize("parameter, kind", [("rule", "security_group_rule"), ("port", "port")])
+def test_interrupted_deletion_is_completed_after_its_resource_is_deleted(start_cluster: Callable[..., Cluster],
+                                                                         parameter: str, kind: str) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_security_group(allow_egress=False)
+    rule_id = tenant.create_rule(group_id, direction="egress", protocol="tcp")
+    client = tenant.create_vm(0, [group_id])
+    Connection(client, tenant.create_vm(1, [tenant.create_open_security_group()])).open()
+    resource_id = rule_id if parameter == "rule" else client.id
+    deletion = ("DELETE", f"/v1/connections?{parameter}={resource_id}", None, {"Idempotency-Key": "key"})
+    active = find_active_controller(cluster)
+    # The paused holder keeps the deletion waiting.
+    with ThreadPoolExecutor(1) as pool, cluster.keep_paused("switch-1"):
+        attempt = pool.submit(tenant.api.send, *deletion, url=f"https://{cluster.get_node(active)['service_address']}")
+        wait_until(lambda: tenant.api.call("GET", "/v1/connections?host_id=host-0")["count"] == 0,
+                   "the deletion has reached the client's host")
+        cluster.kill_nodes(active)
+        assert attempt.exception() is not None
+    tenant.api.delete_resource(kind, resource_id)
+    retry = tenant.api.request(*deletion)
+    assert retry.status == 200, retry.body
 
 
 def test_refused_deletion_stays_refused(tenant: Tenant) -> None:

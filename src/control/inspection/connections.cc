@@ -57,6 +57,30 @@ HostIds SelectHostsWithMoreRecords(const Answers& answers, uint32_t limit) {
   return hosts;
 }
 
+proto::SwitchQuery ReadDeletionQuery(const Inspection& inspection, const HttpRequest& request) {
+  const proto::SwitchQuery listing = ReadQuery(inspection, "all");
+  const TenantId tenant{listing.tenant()};
+  if (tenant == TenantId{}) throw api::ApiError(400, "BadRequest", "Deleting connections requires project_id.");
+  proto::SwitchQuery query;
+  query.set_tenant(listing.tenant());
+  proto::DeletionQuery& deletion = *query.mutable_deletion();
+  *deletion.mutable_filter() = listing.connections().filter();
+  if (inspection.call().FindParameter("host_id")) {
+    const policy::Host* const host =
+        inspection.replicator().store().FindHostById(inspection.SelectHosts(tenant).front());
+    deletion.set_initiator_host(ToNumber(host->number));
+  }
+  const bool has_filter = deletion.filter().ByteSizeLong() > 0 || deletion.initiator_host() != 0;
+  if (has_filter == api::ReadBoolean("all", json::value(inspection.call().FindParameter("all").value_or("false")))) {
+    throw api::ApiError(400, "BadRequest", "Deleting connections requires either a filter or all=true.");
+  }
+  if (api::IsKeyedWrite(request)) {
+    deletion.set_request_id(api::ReadNumber(ComputeSha256(fmt::format(
+        "{} {} {}", inspection.caller().project_id, request.target, request.headers.at("idempotency-key")))));
+  }
+  return query;
+}
+
 void RespondToDeletion(const Inspection& inspection, const proto::SwitchQuery& query, Answers answers) {
   uint64_t initiator_count = 0;
   uint64_t responder_count = 0;
@@ -83,6 +107,18 @@ void SendDeletion(Inspection& inspection, const proto::SwitchQuery& query, Answe
     RespondToDeletion(inspection, query, std::move(answers));
   };
   inspection.SendQuery(hosts, query, std::move(respond), replication::kDeletionQueryTimeout, options);
+}
+
+void AnnounceDeletion(Inspection& inspection, proto::SwitchQuery query) {
+  query.set_nonce(GenerateNonce());
+  proto::SwitchQuery announcement;
+  announcement.set_tenant(query.tenant());
+  announcement.set_announced_deletion(query.nonce());
+  announcement.mutable_drops();  // A kind that every release answers at once.
+  inspection.SendQuery(
+      inspection.ListHosts(TenantId{query.tenant()}), announcement,
+      [&inspection, query](Answers announced) { SendDeletion(inspection, query, std::move(announced)); },
+      replication::kDeletionAnnouncementTimeout);
 }
 
 class Listing : public std::enable_shared_from_this<Listing> {
@@ -147,36 +183,12 @@ void ListConnections(Inspection& inspection) {
   });
 }
 
-void DeleteConnections(Inspection& inspection, const HttpRequest& request, const api::RequestTime& /*time*/) {
-  const proto::SwitchQuery listing = ReadQuery(inspection, "all");
-  const TenantId tenant{listing.tenant()};
-  if (tenant == TenantId{}) throw api::ApiError(400, "BadRequest", "Deleting connections requires project_id.");
-  proto::SwitchQuery query;
-  query.set_tenant(listing.tenant());
-  proto::DeletionQuery& deletion = *query.mutable_deletion();
-  *deletion.mutable_filter() = listing.connections().filter();
-  if (inspection.call().FindParameter("host_id")) {
-    const policy::Host* const host =
-        inspection.replicator().store().FindHostById(inspection.SelectHosts(tenant).front());
-    deletion.set_initiator_host(ToNumber(host->number));
-  }
-  const bool has_filter = deletion.filter().ByteSizeLong() > 0 || deletion.initiator_host() != 0;
-  if (has_filter == api::ReadBoolean("all", json::value(inspection.call().FindParameter("all").value_or("false")))) {
-    throw api::ApiError(400, "BadRequest", "Deleting connections requires either a filter or all=true.");
-  }
-  if (api::IsKeyedWrite(request)) {
-    deletion.set_request_id(api::ReadNumber(ComputeSha256(fmt::format(
-        "{} {} {}", inspection.caller().project_id, request.target, request.headers.at("idempotency-key")))));
-  }
-  query.set_nonce(GenerateNonce());
-  proto::SwitchQuery announcement;
-  announcement.set_tenant(query.tenant());
-  announcement.set_announced_deletion(query.nonce());
-  announcement.mutable_drops();  // A kind that every release answers at once.
-  inspection.SendQuery(
-      inspection.ListHosts(tenant), announcement,
-      [&inspection, query](Answers announced) { SendDeletion(inspection, query, std::move(announced)); },
-      replication::kDeletionAnnouncementTimeout);
+void DeleteConnections(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time) {
+  inspection.ResolveOnce(
+      request, time, [&] { return ReadDeletionQuery(inspection, request).SerializeAsString(); },
+      [&inspection](const std::string& query) {
+        AnnounceDeletion(inspection, api::ParseRow<proto::SwitchQuery>(query));
+      });
 }
 
 }  // namespace epochwall::inspection

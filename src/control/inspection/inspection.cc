@@ -5,7 +5,9 @@
 #include <random>
 
 #include "absl/cleanup/cleanup.h"
+#include "absl/strings/escaping.h"
 #include "common/cpu_time.h"
+#include "common/crypto.h"
 #include "control/api/protocols.h"
 #include "control/api/store/resource_ids.h"
 #include "control/api/store/resource_names.h"
@@ -163,6 +165,31 @@ void Inspection::RunDetached(bool is_large, std::function<void()> task, std::fun
       std::move(task), [self = shared_from_this(), next = std::move(next)](Instant, Duration cpu_time) {
         self->environment_->cpu_limiter.Charge(self->caller_.tenant, cpu_time / 1us);
         self->RunCharged(next);
+      });
+}
+
+void Inspection::ResolveOnce(const HttpRequest& request, const api::RequestTime& time,
+                             absl::FunctionRef<std::string()> resolve, std::function<void(const std::string&)> handle) {
+  if (!api::IsKeyedWrite(request)) return handle(resolve());
+  // It is stored as the response under a second key. No client's key has a line feed.
+  const auto write = std::make_shared<api::ParsedRequest>(request);
+  std::string& key = write->headers.at("idempotency-key");
+  key = "\n" + ComputeSha256(key + "\n" + request.target);
+  HttpResponse own_result;
+  try {
+    own_result = api::MakeJsonResponse(200, absl::BytesToHexString(resolve()));
+    write->response_to_store = own_result;
+  } catch (const api::ApiError& error) {
+    own_result = api::MakeErrorResponse(error.status, error.type, error.what());
+    write->is_key_lookup = true;
+  }
+  environment_->sequencer.Submit(
+      time, write, [self = shared_from_this(), own_result, handle = std::move(handle)](Instant, HttpResponse result) {
+        // A full etcd must not prevent the request.
+        if (result.status == api::kUnusedKeyStatus || result.status == sequencer::kOutOfSpaceStatus)
+          result = own_result;
+        if (result.status != 200) return self->Respond(std::move(result));
+        self->RunCharged([&] { handle(absl::HexStringToBytes(result.body)); });
       });
 }
 

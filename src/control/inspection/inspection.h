@@ -72,6 +72,10 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
                  Duration timeout = replication::kQueryTimeout, replication::QueryOptions options = {});
   // Executes and undoes `write`. Calls `handle` with its deltas, or answers with its error.
   void ExecuteDryRun(HttpRequest write, const api::RequestTime& time, std::function<void(api::Deltas)> handle);
+  // Calls `handle` with the result of `resolve`. For a keyed `request` that result is stored, and every later attempt
+  // gets the same one, also if `resolve` would now throw because a resource that the request names is gone.
+  void ResolveOnce(const HttpRequest& request, const api::RequestTime& time, absl::FunctionRef<std::string()> resolve,
+                   std::function<void(const std::string&)> handle);
   // Runs `task` now, and charges its CPU time to the caller's project. What it throws fails the request.
   void RunCharged(absl::FunctionRef<void()> task);
   // The same in a later turn of the event loop.

@@ -26,6 +26,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "No majority of etcd members has a leader, so edits are refused."
+      - alert: EpochwallEtcdMemberWithoutLeader
+        expr: etcd_server_has_leader{job="epochwall"} == 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has no etcd leader, so it does not count toward the quorum."
       - alert: EpochwallRelayQuorumLost
         expr: avg(up{job="epochwall", role="relay"}) <= 0.5 or avg(epochwall_controller_relay_up) <= 0.5
         for: 10s

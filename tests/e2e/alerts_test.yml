@@ -55,3 +55,16 @@ tests:
         exp_alerts:
           - exp_labels: {severity: critical}
             exp_annotations: {summary: "More than 5% of the switches are unhealthy."}
+  # One etcd member of three is cut off from its peers.
+  - interval: 1m
+    input_series:
+      - {series: 'etcd_server_has_leader{job="epochwall", node="etcd-0"}', values: 1 1 1}
+      - {series: 'etcd_server_has_leader{job="epochwall", node="etcd-1"}', values: 1 1 1}
+      - {series: 'etcd_server_has_leader{job="epochwall", node="etcd-2"}', values: 1 0 0}
+    alert_rule_test:
+      - {eval_time: 30s, alertname: EpochwallEtcdMemberWithoutLeader}
+      - eval_time: 2m
+        alertname: EpochwallEtcdMemberWithoutLeader
+        exp_alerts:
+          - exp_labels: {job: epochwall, node: etcd-2, severity: warning}
+            exp_annotations: {summary: "etcd-2 has no etcd leader, so it does not count toward the quorum."}

@@ -9,7 +9,10 @@ import pytest
 from support.cli import Cli
 from support.cluster import Cluster
 from support.deployment import Deployment
+from support.etcd import bind_source_addresses
 from support.network import PrivateNetwork
+from support.programs import run_epochwall
+from support.waiting import wait_until
 
 NOBODY_USER_ID = 65534
 
@@ -19,6 +22,17 @@ def test_status_names_dead_leaves(start_cluster: Callable[..., Cluster]) -> None
     cluster.kill_nodes("leaf-0", "leaf-1")
     output = Cli(cluster).run_failing(1, "status").stdout
     assert "leaf-0: fails its health check" in output and "leaf-1: fails its health check" in output
+
+
+def test_status_without_a_directory_names_an_etcd_member_without_a_leader(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    bind_source_addresses(cluster)
+    environment = {**cluster.get_environment(), "EPOCHWALL_STATE_DIR": "", "OS_ENDPOINT": ",".join(cluster.admin.urls)}
+    with private_network.partition(cluster, ["etcd-2"], ["etcd-0", "etcd-1"]):
+        wait_until(lambda: not cluster.fetch_metrics("etcd-2")["etcd_server_has_leader"], "etcd-2 has no leader")
+        result = run_epochwall("status", check=False, environment=environment)
+    assert result.returncode == 1 and "etcd-2: etcd member has no leader" in result.stdout, result.stdout
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing a directory's owner needs root")

@@ -36,6 +36,7 @@ class StatusReport {
     for (const json::value& member : health.at("etcd_members").as_array()) {
       etcd_members_[GetText(member, "name")] |= member.at("reachable").as_bool();
       if (GetText(member, "learner") == "true") learners_.insert(GetText(member, "name"));
+      if (GetText(member, "has_leader") == "false") leaderless_members_.insert(GetText(member, "name"));
     }
     if (!health.at("active").as_bool()) return;
     active_controller_ = name;
@@ -63,6 +64,7 @@ class StatusReport {
       }
     }
     for (const std::string& name : learners_) AddProblem(name, "control_plane", "is catching up and does not vote yet");
+    for (const std::string& name : leaderless_members_) AddProblem(name, "control_plane", "etcd member has no leader");
   }
 
   void QuerySwitches(ApiClient& client) {
@@ -161,6 +163,7 @@ class StatusReport {
   Reachability etcd_members_;
   Reachability relays_;
   std::set<std::string> learners_;
+  std::set<std::string> leaderless_members_;
   std::string active_controller_;
   bool can_query_switches_ = false;
   json::value switches_;

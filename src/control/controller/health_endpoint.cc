@@ -24,6 +24,7 @@ json::array ListEtcdMembers(const proto::ControllerConfig& config, const EtcdSto
         {"name", name}, {"reachable", status.has_value()}, {"certificate_expiry", RenderExpiry(certificates, name)}};
     if (status) {
       member["leader"] = etcd::IsLeader(*status);
+      member["has_leader"] = status->leader() != 0;
       member["learner"] = status->is_learner();
       member["database_bytes"] = status->db_size();
       member["used_database_bytes"] = status->db_size_in_use();

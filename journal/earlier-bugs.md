@@ -37,7 +37,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K29 | Single stalls of 0.5 to 1.2 s, a takeover without a fault, and packets missing after large wipes. | **Open,** untraced and not measured again. [One cause](bug-control-takeover-backoff.md) of slow failovers is fixed, but was not shown to be theirs. |
 | K30 | In a large dry run, 7 of 500 hosts did not answer. | **Open,** untraced. [A likely cause](bug-tools-query-lost-at-relay-change.md) is fixed, but the run was not repeated. |
 | K31 | `apply` kept a rule that was added while it ran. | **[Fixed](bug-clients-concurrent-apply-duplicates-groups.md).** |
-| K32 | Requests within quota failed or applied in part. | **[Fixed](bug-replay-gets-permanent-500.md):** a retry's permanent 500. A large deletion still takes several epochs, but its [remainder is inert](bug-control-deletion-remainder-allows-more.md). **[Open](leads-api.md),** not attempted: the 413 for a large network's `admin_state_up`, a known issue. |
+| K32 | Requests within quota failed or applied in part. | **[Fixed](bug-replay-gets-permanent-500.md):** a retry's permanent 500. A large deletion still takes several epochs, but its [remainder is inert](bug-control-deletion-remainder-allows-more.md). [Also fixed](bug-api-large-network-cannot-be-disabled.md): the 413 for a large network's `admin_state_up`. |
 | K33 | Loss reports can be estimates, or late. | **[Impossible](leads-inspection.md#limits-of-the-loss-reports)** for `receive_overflow` and for a closing socket. **Open,** but narrowed: `tunnel_loss` is an estimate that [some duplicates lower](bug-duplicates-hide-tunnel-loss.md), and late with hundreds of peers. |
 | K34 | A closed connection can hold its entry for 3 hours. | **[Fixed](leads-forwarding.md#fixed)** after a keepalive probe. Otherwise unchanged and documented, so that a stray RST cannot end a live connection. |
 | K35 | Clients' conformance. | **[Fixed](bug-json-surrogate-pairs-refused.md):** surrogate pairs. **Open,** not attempted: [6 Identity tests and 7 plugin tests fail](openstack-clients.md), 5 quota tests never ran, and `import aws` omits port 0 with a warning. |
@@ -68,7 +68,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | Terraform's second plan replaces rules written as `10.0.0.1`, `FD00:0:0::/48`, ports 1-65535, or `icmp` with IPv6. | Fixed, but open for Ansible: [bug-connectors-ansible-rerun-drops-packets.md](bug-connectors-ansible-rerun-drops-packets.md). |
 | `openstack project cleanup` gets 404 for `/compute/v2.1/servers/detail`. | No bug. Reproduced: it also stops at `/v2.0/floatingips`, before it deletes anything, and would then list routers. The manual has always excluded all three and never promised the command. It now names it. |
 | 0.2.0 prints its version as 0.1.0. | Real. 0.3.0 prints its own, but `status` cannot tell those two apart. |
-| A rollback gets 409 if another project has taken an ID. | [Fixed](bug-clients-ids-cross-projects.md) for shared groups, and otherwise a known issue. |
+| A rollback gets 409 if another project has taken an ID. | [Fixed](bug-clients-ids-cross-projects.md) for shared groups, and [for all others](bug-api-deleted-id-blocks-rollback.md). |
 | Older kernels pass another tenant's packet through a TUN read. | [Fixed](bug-tun-read-buffer-crosses-tenants.md), but never run on such a kernel. |
 
 Each of the other suspicions became a `bug-*.md`. The first testers had also listed what they did not try, and this review found no record of these:

@@ -95,6 +95,10 @@ def check_rerun_keeps_rule(tenant: Tenant, directory: Path, **fields: Any) -> No
     check_promise(rule_ids[0] == rule_ids[1], "the rule was replaced")
 
 
+def test_a_rerun_keeps_a_rule_with_the_full_port_range(tenant: Tenant, tmp_path: Path) -> None:
+    check_rerun_keeps_rule(tenant, tmp_path, port_range_min=1, port_range_max=65535)
+
+
 @known_issue
 def test_a_rerun_keeps_a_rule_without_a_prefix_length(tenant: Tenant, tmp_path: Path) -> None:
     check_rerun_keeps_rule(tenant, tmp_path, remote_ip_prefix="10.0.0.9")

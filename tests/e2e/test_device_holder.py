@@ -3,6 +3,7 @@
 import fcntl
 import os
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -66,6 +67,21 @@ def test_holder_outlives_the_terminal_session(cluster: Cluster, vm: NamespaceVm,
                        stdin=terminal, check=True)
     wait_for_ping(vm, peer.address)
     assert list_holder_processes(vm)
+
+
+def test_switch_restarts_while_a_holder_is_stopped(cluster: Cluster, vm: NamespaceVm, peer: NamespaceVm) -> None:
+    attach_port(cluster, vm.id, vm)
+    wait_for_ping(vm, peer.address)
+    [holder] = list_holder_processes(vm)
+    os.kill(holder, signal.SIGSTOP)
+    try:
+        cluster.run_command("node", "restart", "switch-0")
+        wait_for_ping(vm, peer.address)
+        cluster.restart_nodes("switch-0")
+        cluster.run_command("node", "restart", "switch-0")
+    finally:
+        os.kill(holder, signal.SIGCONT)
+    wait_for_ping(vm, peer.address)
 
 
 def test_holder_keeps_no_descriptor_of_its_caller(cluster: Cluster, vm: NamespaceVm, tmp_path: Path) -> None:

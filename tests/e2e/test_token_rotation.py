@@ -48,6 +48,7 @@ def test_a_projects_only_token_is_rotated_within_its_lifetime(cluster: Cluster) 
     first = Cli(cluster, cluster.admin.create_project().token).run_json("token", "rotate", "--expires-in", 3600)
     second = Cli(cluster, first["token"]).run_json("token", "rotate", "--expires-in", 86400)
     assert second["expires_at"] == first["expires_at"]
+    assert Cli(cluster, second["token"]).run_json("token", "rotate")["expires_at"] == first["expires_at"]
 
 
 def test_the_new_token_of_an_interrupted_rotation_repeats_it(cluster: Cluster) -> None:

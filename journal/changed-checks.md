@@ -1,0 +1,15 @@
+# Checks that changed between 0.2.0 and 0.3.0
+
+A second reader (a model), who wrote none of these changes, compared each with the check that it replaced.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 340e86c | The oracle no longer reads the sender's mark of a previous owner, and its doubt after a delivered packet lasts 20 ms, not 2 s. | **Stricter.** A wrong mark no longer excuses itself, and more packets must reach one certain owner. |
+| 340e86c | Where the VMs' packets do not show the newer of two owners, a packet is required only if both connections must work. | **Looser,** rightly: either owner is then a correct choice, and one of them need not receive. Only the switch's own mark had decided it. [Its author counted](bug-oracle-trusts-previous-owner-mark.md) 145 such packets of 1,335. |
+| 340e86c | A packet to a shared address, from an end that has lost or restored its entry, is judged over 400 ms. | **Looser,** rightly: it may [wait 250 ms](../docs/connections.md#what-waits) for a silent owner. The excuse is wider than that wait, since it also covers later packets of a restored entry. They must still arrive. |
+| 01efde7 | In audits of up to four hosts, a loss is excused only while no other switch is up. | **Stricter.** Larger clusters are unchanged, and six cases bound the excuse. |
+| 078a0a5 | A restore awaits no answer from holders that were listed after its table's start. | **As strict.** It changes the switch and adds a test. No check changed. |
+| 3af420a | `test_ansible.py` lost a rerun with five spellings, when their fix was undone. | **Restored** for `tcp` ports 1 to 65535, which work without that fix: `test_a_rerun_keeps_a_rule_with_the_full_port_range`. The others are one [known issue](bug-connectors-ansible-rerun-drops-packets.md), whose test is expected to fail. |
+| f75a28f | That file's skip without Ansible moved from its one test to the module. | **As strict.** |
+| 08a0905, 18a4de5 | `test_virtual_addresses.py` got two cases that were expected to fail, and `check_promise` in place of `assert`. | **As strict.** The four earlier cases kept their sequence numbers, and failed on that error too. db41bdd removed both marks. |
+| 6dbb70e | `test_token_rotation.py` no longer expects a refusal when a project's only token is rotated with a longer `--expires-in`. | **Changed with the command,** rightly: [that refusal was a bug](bug-clients-token-rotate-keeps-old-expiry.md), and the test now checks the unchanged expiry. **Restored:** the same check without the option, which had gone too. |

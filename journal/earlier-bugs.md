@@ -24,7 +24,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K16 | After a restart, reopening a 5-tuple in reverse waited for a whole relay outage. | **[Fixed](bug-reversal-stalls-after-restart.md).** [Also fixed](bug-reversal-waits-for-holder-without-replica.md) after the departing holder's wipe, for a port with over 14 listings, and if two changes of holders arrive together. |
 | K17 | A reversal waited until another tenant's replica was filled. | **[Fixed](bug-review-last-holder-delisted.md).** |
 | K18 | New connections waited for a silent holder, for minutes or without end. | **[Fixed](bug-silent-host-timer-never-runs.md):** the timer that never ran. The wait itself is **[impossible](leads-connection-state.md#impossible-to-fix)** to avoid, and a failover still restarts its 10 minutes. |
-| K19 | Other exceptions to P2. | **Fixed:** a loading tenant's packets [wait](leads-connection-state.md) for up to 2 s, and a private table [returns to shared memory](bug-underlay-rolling-restart-loses-connections.md). **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 3, 5 and 6, a killed switch's packets, stalls without a lease, and Terraform's two edits. **Open,** not attempted: a preload that [lasts a whole partition](simulator.md), a known issue without a test. |
+| K19 | Other exceptions to P2. | **Fixed:** a loading tenant's packets [wait](leads-connection-state.md) for up to 2 s, and a private table [returns to shared memory](bug-underlay-rolling-restart-loses-connections.md). **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 3, 5 and 6, a killed switch's packets, stalls without a lease, and Terraform's two edits. A preload [finishes during a partition](bug-relays-preload-stalls-during-partition.md), except after a large uncommitted edit of its tenant, which is **open**. |
 | K20 | Under CPU overload, packets were lost, leases lapsed and edits stopped. | **Open,** [partly untraced](audit.md), and not attempted: a known issue. |
 | K21 | Packets of a new same-host flow were reordered. | **[Fixed](bug-history-restart-reorders-established-connection.md).** So are [those that a previous host redirects](bug-redirected-packet-overtaken.md). |
 | K22 | One tenant costs a neighbour packets or time. | **Open,** as known issues. Loss in a shared queue is [narrowed](bug-flood-in-the-shared-queue.md), also for [interleaved ports](bug-flood-among-interleaved-ports.md), but remains beyond the switch's capacity, and [during a pause](leads-isolation.md#open). Of the delays, only [revalidation's](bug-switch-revalidation-storm.md) was fixed or attempted. A full link is **impossible** to help. |
@@ -54,7 +54,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | 95da319 | No stray SYN on migrating pairs before the upgrade. | **Restored.** The audit of an upgrade from 0.1.0 [now fails](bug-upgrade-gives-wrong-verdicts.md), on that version's faults. |
 | 211c4b3 | A cut-off former host may pass a new connection's segments on an old entry. | **Still looser,** rightly: other hosts admitted the connection, and a segment does not show which one it is in. Eight cases bound the excuse. |
 | d5a3b25 | An entry that expires at its lookup counts as none. A former host may delete an entry for a SYN-ACK that it got. | **Still looser,** rightly: the first is limit 2, and that host cannot know of the later handshake. Each has a scenario test. |
-| a17508f, 5daa639 | A packet is required only if lost messages and pauses left time. A preload may stall. | **Still looser.** The first is right, since no deadline survives arbitrary loss. The second excuses K19's open part, and must go when that is fixed. |
+| a17508f, 5daa639 | A packet is required only if lost messages and pauses left time. A preload may stall. | **Still looser** in the first, which is right, since no deadline survives arbitrary loss. The second is **[restored](bug-relays-preload-stalls-during-partition.md).** |
 | d18b831, 0560c70 | The least share of required packets fell from 16% to 14% in `leases`, and to 15% in `recovery`. | **Restored.** CI's seeds require 24.5% in `leases`, and 18.5 to 19.2% in `recovery` and the two profiles derived from it. |
 | 4cea157 | Two tests of the benchmark have an outage of 2.5 s. | **As strict.** They need a loss to report, and their assertions are the same. |
 | 843bec2 | A switch is paused between two renewals. | **As strict** since 3938a7b, whose `PausedRenewalTest` has the original timing. |

@@ -375,7 +375,7 @@ Nine seeds of `cff296c`, and the four of `91b041e` that were left (in italics), 
 | --- | --- | --- |
 | `collisions` 3111399, 3223808, 3270682 | Once an owner of a virtual IP had challenged a SYN, it got every bare RST on the tuple for 120 s, also those of a connection with the other owner. The previous sweep's fix had caused this. | The note records the challenge's acknowledgement number, and takes only a RST with that number. |
 | `default` 3172200 | A full etcd stops the heartbeat, so both controllers became active. When space returned, one counted a demotion and doubled its grace period. After two of those a real failover took 2.07 s, and without a relay majority every lease expired. | That is no demotion. |
-| `recovery` 3223764, *2139525*; `collisions` 3175144 | A switch that was preloading a tenant had an uncommitted epoch, and moved to a relay without it. That relay sends nothing, so the migrated VM was down until the partition ended. | The switch moves to a relay that has its epoch, also after a restart. It may reach none, so the oracle expects the tenant only once a majority has the epoch. |
+| `recovery` 3223764, *2139525*; `collisions` 3175144 | A switch that was preloading a tenant had an uncommitted epoch, and moved to a relay without it. That relay sends nothing, so the migrated VM was down until the partition ended. | The switch moves to a relay that has its epoch, also after a restart. It may reach none, which [a later fix](bug-relays-preload-stalls-during-partition.md) covers. |
 | `recovery` 3123265, *2019390*; `collisions` 3183268, 3226805, *2015576* | The oracle was wrong. One epoch had delisted a holder and listed it again, which discards its replica. The oracle still counted that as complete, and demanded a delisting that the specification forbids. | A new listing is incomplete. |
 | `collisions` *2031061* | The oracle was wrong: random loss exceeds any fixed time at some rate. Here the host had paused while its backoff for a silent holder was 500 ms. | It counts the messages that each pair of switches lost, and requires an exchange only if one retry interval for each, and one more, fit the bound. No bound grew. |
 

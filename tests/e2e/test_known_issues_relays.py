@@ -1,11 +1,11 @@
 """Known issues of the path from the relays to the switches."""
 
-import subprocess
 from collections.abc import Callable
 
 from support.cluster import Cluster
 from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
+from support.preload import build_addresses, is_loaded_from_lagging_relays, limit_control_link
 from support.vm import Tenant
 
 
@@ -17,14 +17,17 @@ def test_a_rule_with_a_large_shared_group_delays_no_neighbour_on_a_slow_link(
     group_id, neighbour_group_id = tenant.create_security_group(), neighbour.create_security_group()
     tenant.create_vm(0, [group_id])
     neighbour.create_vm(0, [neighbour_group_id])
-    addresses = [f"100.{index >> 15}.{index >> 7 & 255}.{index % 128 * 2}/32" for index in range(200_000)]
+    addresses = build_addresses(200_000)
     shared_group = cluster.admin.create_resource("address_group", name="list", shared=True, addresses=addresses)
-    for command in ("qdisc add dev lo root handle 1: htb",
-                    "class add dev lo parent 1: classid 1:1 htb rate 1mbit quantum 65536",
-                    "filter add dev lo parent 1: protocol ip u32 match ip protocol 6 0xff "
-                    f"match ip dst {cluster.get_node('switch-0')['address']}/32 flowid 1:1"):
-        subprocess.run(["tc", *command.split()], check=True)
+    limit_control_link(cluster, "switch-0")
     tenant.api.create_resource("security_group_rule", security_group_id=group_id, direction="ingress",
                                remote_address_group_id=shared_group["id"])
     neighbour.api.create_resource("security_group_rule", security_group_id=neighbour_group_id, direction="ingress")
     check_promise(not neighbour.api.wait_until_enforced()["fenced_hosts"], "the neighbour's edit took over 2 s")
+
+
+@known_issue
+def test_a_switch_loads_a_tenant_from_relays_that_lack_its_large_edit(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    check_promise(is_loaded_from_lagging_relays(start_cluster(2), private_network, edit_address_count=3000),
+                  "the migrated port's connection stalled until the partition ended")

@@ -9,6 +9,7 @@ import pytest
 from support.cluster import Cluster
 from support.connection import Connection
 from support.network import PrivateNetwork
+from support.preload import is_loaded_from_lagging_relays
 from support.traffic import BackgroundTask, Traffic, edit_continuously
 from support.vm import Tenant
 from support.waiting import wait_until
@@ -214,3 +215,9 @@ def test_a_host_whose_only_relay_has_no_controller_is_not_called_fenced(
     fenced_hosts = tenant.api.wait_until_enforced()["fenced_hosts"]
     Connection(client, server, "udp").wait_until_flowing()
     assert "host-0" not in fenced_hosts
+
+
+@pytest.mark.parametrize("restarts_switch", [False, True])
+def test_a_switch_loads_a_tenant_from_relays_that_lack_its_epoch(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], restarts_switch: bool) -> None:
+    assert is_loaded_from_lagging_relays(start_cluster(2), private_network, 1, restarts_switch)

@@ -84,10 +84,6 @@ void Fleet::UpdateSyncTimes() {
     Sync sync = FindSync(node, now);
     // A switch that lost state may need an uncommitted epoch, which its relay may lack.
     if (sync.applied_until == RealTime::min() && (!has_quorum || commits_stalled_at_ >= now - kRecoveryTime)) continue;
-    // Only a relay that has the switch's epoch can send it a tenant.
-    RealTime& stall_end = preload_stall_ends_[node.index()];
-    if (!IsHeldByMajority(node.GetAppliedEpoch()) && node.IsPreloading()) stall_end = now + kRecoveryTime;
-    if (now < stall_end && node.IsPreloading()) continue;
     if (AreAllRelaysAvailable({now, now}, node)) {
       sync.applied_until = sync.committed_until = now - kExchangeTime;
     } else if (ReachesWorkingRelay(recent, node)) {

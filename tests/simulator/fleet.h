@@ -86,7 +86,6 @@ class Fleet {
   RealTime commits_stalled_at_ = RealTime::min();
   RealTime etcd_full_until_ = RealTime::min();
   std::array<std::vector<Sync>, kSwitchCount> syncs_;
-  std::array<RealTime, kSwitchCount> preload_stall_ends_{};
 };
 
 }  // namespace epochwall::simulator

@@ -66,15 +66,6 @@ void SwitchNode::ReplacePolicyCache(std::string contents) {
   policy_lost_at_ = world().now();
 }
 
-bool SwitchNode::IsPreloading() const {
-  const policy::Host* const host = core_ ? core_->store().FindHostById(GetHostId()) : nullptr;
-  if (host == nullptr) return false;
-  const policy::Store& store = core_->store();
-  return std::ranges::any_of(store.ListPlacedPorts(), [&](PortId port) {
-    return store.FindPort(port) == nullptr && store.FindPlacement(port)->host == host->number;
-  });
-}
-
 RealTime SwitchNode::GetRelayContactTime() const {
   return transport_ ? std::max(earlier_contact_time_, transport_->received_at()) : earlier_contact_time_;
 }

@@ -71,8 +71,6 @@ class SwitchNode final : public Node,
   std::string GetHostId() const { return fmt::format("host-{}", index_); }
   Endpoint GetTunnelAddress() const { return {static_cast<uint32_t>(0x7f010001 + index_), 6081}; }
   Epoch GetAppliedEpoch() const { return core_ ? core_->store().applied_epoch() : 0; }
-  // Whether its applied epoch places a port here whose tenant it has yet to load.
-  bool IsPreloading() const;
   // The last time that any process of this switch heard from a relay.
   RealTime GetRelayContactTime() const;
   replication::LinkEndpoint* GetLinkEndpoint() override { return &*core_; }

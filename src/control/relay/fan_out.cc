@@ -145,11 +145,11 @@ bool FanOut::ContinueSnapshots(Instant now) {
   if (snapshot_queue_.empty()) return false;
   if (Stream* stream = FindStream(snapshot_queue_.front())) {
     std::vector<ScopeId> missing_scopes;
-    std::optional<absl::Cord> update = stream->state.BuildUpdate(replica_, true, missing_scopes);
+    std::optional<absl::Cord> update = stream->state.BuildUpdate(replica_, committed_epoch_, true, missing_scopes);
     if (!update) {
       if (!replica_.GetPolicy().CacheSnapshots(missing_scopes)) return true;
       missing_scopes.clear();
-      update = stream->state.BuildUpdate(replica_, true, missing_scopes);
+      update = stream->state.BuildUpdate(replica_, committed_epoch_, true, missing_scopes);
     }
     stream->awaits_snapshots = false;
     SendBuiltUpdate(now, *stream, *std::move(update));
@@ -298,7 +298,8 @@ bool FanOut::SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, 
     if (listing != Listing::kNeedsBuildUpdate) return listing == Listing::kListed;
   }
   std::vector<ScopeId> missing_scopes;
-  std::optional<absl::Cord> update = stream.state.BuildUpdate(replica_, sends_watermark, missing_scopes);
+  std::optional<absl::Cord> update =
+      stream.state.BuildUpdate(replica_, committed_epoch_, sends_watermark, missing_scopes);
   if (!update) {
     stream.awaits_snapshots = true;
     // A running switch that gained a tenant has edits waiting behind it, so it passes those that are starting.

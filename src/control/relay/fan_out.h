@@ -47,6 +47,8 @@ class FanOut {
   void ResumeStream(Instant now, replication::LinkId link);
   // Sends the edits that the switch lacks now, or a watermark, if the stream can take an update.
   void FlushStream(Instant now, replication::LinkId link);
+  // A lower bound.
+  void SetCommittedEpoch(Epoch epoch) { committed_epoch_ = epoch; }
   void WatchEpoch(Instant now, replication::LinkId link, Epoch epoch);
   // Returns true if a controller is waiting for this report.
   bool HandleReport(Instant now, replication::LinkId link, const proto::SwitchReport& report);
@@ -125,6 +127,7 @@ class FanOut {
   std::deque<replication::LinkId> snapshot_queue_;
   std::deque<replication::LinkId> preload_queue_;
   replication::RateLimiter update_limiter_;
+  Epoch committed_epoch_ = 0;
 
   uint64_t update_count_ = 0;
   uint64_t update_byte_count_ = 0;

@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "control/relay/pending_deltas.h"
 #include "tests/fixtures/relay/virtual_cluster.h"
 
 namespace epochwall::relay::testing {
@@ -16,9 +17,11 @@ constexpr uint64_t kRule = 3000;
 // kNeighbour is on host 1, and kLargeTenant on no host yet.
 class PreloadTest : public VirtualCluster {
  protected:
-  void SetUp() override {
+  void SetUp() override { StartPreloadCluster(/*leaf_count=*/0); }
+
+  void StartPreloadCluster(size_t leaf_count) {
     log_limits.record_count = 50;
-    StartCluster(3, 3);
+    StartCluster(3, 3, leaf_count);
     Append({PutPort(kNeighbour, kPort + 100, 1), AddAddresses(kLargeTenant, 0, 100'000)});
     ASSERT_TRUE(WaitForConvergence(1s));
   }
@@ -81,39 +84,80 @@ TEST_F(PreloadTest, TenantThatLeavesAndReturnsWhileUpdatesAreMergedIsWhole) {
   EXPECT_TRUE(HasExpectedPolicy(1));
 }
 
-// The parameter says whether the switch restarts during the stall.
-class StalledPreloadTest : public PreloadTest, public ::testing::WithParamInterface<bool> {};
-INSTANTIATE_TEST_SUITE_P(Restart, StalledPreloadTest, ::testing::Bool());
+// The parameters are whether the switch restarts during the partition, and the number of leaves.
+class StalledPreloadTest : public PreloadTest, public ::testing::WithParamInterface<std::tuple<bool, size_t>> {
+ protected:
+  void SetUp() override {
+    StartPreloadCluster(std::get<1>(GetParam()));
+    std::vector<proto::Relay> ranking = configured_relays;
+    replication::SortByPreference("host-1", ranking);
+    minority_relay_ = ranking.back().name();
+  }
 
-TEST_P(StalledPreloadTest, ReturnsToTheOnlyRelayThatHasItsEpoch) {
-  std::vector<proto::Relay> ranking = configured_relays;
-  replication::SortByPreference("host-1", ranking);
-  const std::string minority_relay = ranking.back().name();
-  const auto cut_from_majority = [&](const std::string& node) {
+  // Gives the loading switch one uncommitted epoch for each of `edits`, and then only relays that lack them.
+  void StallPreload(const std::vector<std::vector<proto::ScopeDelta>>& edits) {
+    BindAndPausePreload();
+    for (const std::string& node : {minority_relay_, std::string("controller")}) CutFromMajority(node);
+    for (const char* node : {"switch-1", "leaf-0"}) CutFromMajority(node);
+    for (const std::vector<proto::ScopeDelta>& deltas : edits) Append(deltas);
+    ASSERT_TRUE(RunUntil(3s, [&] { return switches[1]->position == replicator().head(); }));
+    ReconnectSwitch();
+    for (const char* node : {"switch-1", "leaf-0"}) network.Cut(node, minority_relay_);
+    if (std::get<0>(GetParam())) StartSwitch(1, /*keeps_cache=*/true);
+    RunFor(3s);
+    ASSERT_NE(switches[1]->subscriber.GetRelayName(), minority_relay_);
+    ASSERT_LT(replicator().committed_epoch(), replicator().head().epoch);
+    switches[1]->is_preload_slow = false;
+  }
+
+  void CutFromMajority(const std::string& node) {
     for (const auto& [name, relay] : relays) {
-      if (name != minority_relay) network.Cut(node, name);
+      if (name != minority_relay_) network.Cut(node, name);
     }
-  };
-  BindAndPausePreload();
-  for (const std::string& node : {minority_relay, std::string("controller"), std::string("switch-1")})
-    cut_from_majority(node);
-  const Epoch uncommitted_epoch = Append({PutRule(kNeighbour, kRule, 1)});
-  ASSERT_TRUE(RunUntil(3s, [&] { return switches[1]->position.epoch == uncommitted_epoch; }));
+  }
 
-  const auto reconnect_switch = [&] {
+  void ReconnectSwitch() {
     network.Heal();
-    cut_from_majority(minority_relay);
-    cut_from_majority("controller");
-  };
-  reconnect_switch();
-  network.Cut("switch-1", minority_relay);
-  if (GetParam()) StartSwitch(1, /*keeps_cache=*/true);
-  RunFor(3s);
-  ASSERT_NE(switches[1]->subscriber.GetRelayName(), minority_relay);
-  switches[1]->is_preload_slow = false;
-  reconnect_switch();
-  EXPECT_TRUE(RunUntil(1s, [&] { return switches[1]->store.FindScope(ScopeId{kLargeTenant}) != nullptr; }));
-  EXPECT_LT(replicator().committed_epoch(), uncommitted_epoch);
+    CutFromMajority(minority_relay_);
+    CutFromMajority("controller");
+  }
+
+  bool HoldsTenant(uint64_t tenant) { return switches[1]->store.HasScope(ScopeId{tenant}); }
+
+  std::string minority_relay_;
+};
+INSTANTIATE_TEST_SUITE_P(RestartAndLeaves, StalledPreloadTest,
+                         ::testing::Combine(::testing::Bool(), ::testing::Values(0, 1)));
+
+TEST_P(StalledPreloadTest, FinishesWithARelayThatLacksItsEpoch) {
+  constexpr uint64_t kOldGroup = 1020;
+  constexpr uint64_t kNewGroup = 1021;
+  Append({AddAddresses(kOldGroup, 0, 5000)});
+  StallPreload({{PutRule(kNeighbour, kRule, 1)},
+                {PutRule(kLargeTenant, kRule + 1, 1, kOldGroup), AddAddresses(kOldGroup, 6000, 1)},
+                {AddAddresses(kNewGroup, 0, 10), PutRule(kLargeTenant, kRule + 2, 1, kNewGroup)}});
+  EXPECT_TRUE(HasExpectedPolicy(1));
+  network.Heal();
+  Append({PutRule(kLargeTenant, kRule + 1, 2)});
+  EXPECT_TRUE(WaitForConvergence(3s));
+}
+
+TEST_P(StalledPreloadTest, GetsNoTenantWhoseBindingTheRelayLacks) {
+  constexpr uint64_t kOtherTenant = 1030;
+  Append({AddAddresses(kOtherTenant, 0, 200'000), PutPort(kOtherTenant, kPort + 1, 2)});
+  StallPreload({{PutPort(kOtherTenant, kPort + 1, 1)}});
+  EXPECT_TRUE(HoldsTenant(kLargeTenant));
+  EXPECT_FALSE(HoldsTenant(kOtherTenant));
+  ReconnectSwitch();
+  EXPECT_TRUE(RunUntil(3s, [&] { return HasExpectedPolicy(1); }));
+}
+
+TEST_P(StalledPreloadTest, ReturnsToTheOnlyRelayThatHasALargeEdit) {
+  StallPreload({{AddAddresses(kLargeTenant, 100'000, kMaxPendingDeltaBytes)}, {PutRule(kNeighbour, kRule, 1)}});
+  EXPECT_FALSE(HoldsTenant(kLargeTenant));
+  ReconnectSwitch();
+  EXPECT_TRUE(RunUntil(1s, [&] { return HasExpectedPolicy(1); }));
+  EXPECT_LT(replicator().committed_epoch(), replicator().head().epoch);
 }
 
 TEST_F(PreloadTest, EditPassesLargeQueries) {

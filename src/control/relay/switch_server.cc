@@ -91,6 +91,7 @@ Instant SwitchServer::SendUpdates(Instant now) {
     notice.set_is_overloaded(true);
     transport_.SendToLeaves(notice);
   }
+  fan_out_.SetCommittedEpoch(quorum_leases_.committed_epoch());
   const uint64_t update_count = fan_out_.update_count();
   const Instant next = fan_out_.Poll(now, SerializeGrant(now));
   // Hedges wait for a turn with few other updates, so they delay none much, and an overloaded relay sends no hedges.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "control/relay/pending_deltas.h"
 #include "protocol/replication/messages.h"
 
 namespace epochwall::relay {
@@ -20,17 +21,45 @@ SwitchStream::SwitchStream(const proto::Subscription& subscription, bool support
       start_position_(replication::DecodePosition(subscription.position())) {
   for (const uint64_t scope : subscription.scopes()) scopes_.push_back(ScopeId{scope});
   std::ranges::sort(scopes_);
+  if (subscription.pending_deltas().epoch() == sent_epoch_) pending_deltas_ = subscription.pending_deltas();
 }
 
 bool SwitchStream::CanSend(const replication::Replica& replica) const {
   if (has_started_) return !awaited_epoch_;
-  using enum replication::Replica::Comparison;
-  const auto comparison = replica.Compare(start_position_);
-  return comparison == kMatches || comparison == kOlderThanLog;
+  return !replica.LacksPosition(start_position_) ||
+         (pending_deltas_.scopes_size() > 0 &&
+          !ListLoadableScopes(replica.GetPolicy(), pending_deltas_, ListScopes(replica)).empty());
 }
 
-std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& replica, bool sends_watermark,
-                                                    std::vector<ScopeId>& missing_scopes) {
+// No later epoch can wait behind this update while the relay lags, so it needs no preload.
+std::optional<absl::Cord> SwitchStream::BuildLoadingUpdate(const replication::Replica& replica,
+                                                           std::vector<ScopeId>& missing_scopes) {
+  const std::vector<ScopeId> loaded_scopes =
+      ListLoadableScopes(replica.GetPolicy(), pending_deltas_, ListScopes(replica));
+  absl::Cord message;
+  if (loaded_scopes.empty()) return message;
+  if (!AppendLoadableScopes(replica.GetPolicy(), loaded_scopes, pending_deltas_, message, missing_scopes))
+    return std::nullopt;
+  std::vector<ScopeId> held_scopes;
+  std::ranges::set_union(scopes_, loaded_scopes, std::back_inserter(held_scopes));
+  scopes_ = std::move(held_scopes);
+
+  proto::ControlMessage trailer;
+  proto::PolicyUpdate& update = *trailer.mutable_update();
+  *update.mutable_position() = replication::EncodePosition(start_position_);
+  update.set_base_epoch(sent_epoch_);
+  for (const ScopeId scope : scopes_) update.mutable_scope_list()->add_scopes(ToNumber(scope));
+  *update.mutable_scope_list()->mutable_pending_scopes() = pending_deltas_.scopes();
+  if (pending_deltas_.scopes_size() > 0) *update.mutable_pending_deltas() = pending_deltas_;
+  update.set_needs_report(true);
+  update.set_is_relay_behind(true);
+  message.Append(replication::SerializeToCord(trailer));
+  return message;
+}
+
+std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& replica, Epoch committed_epoch,
+                                                    bool sends_watermark, std::vector<ScopeId>& missing_scopes) {
+  if (!has_started_ && replica.LacksPosition(start_position_)) return BuildLoadingUpdate(replica, missing_scopes);
   std::vector<ScopeId> listed_scopes, pending_scopes;
   // A held tenant's new rule may name a pending shared group, which changes no subscription.
   if (!preloader_.pending_scopes().empty()) InvalidateScopes();
@@ -61,6 +90,8 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
     if (!std::ranges::includes(pending_scopes, preloader_.pending_scopes())) needs_report_ = true;
     preloader_.SetPendingScopes(std::move(pending_scopes));
   }
+  if (auto pending = CollectPendingDeltas(replica.GetPolicy(), preloader_.pending_scopes(), committed_epoch))
+    *update.mutable_pending_deltas() = *std::move(pending);
   update.set_needs_report(RecordUpdate(replica.head().epoch, message.size()));
   has_started_ = true;
   proto::ControlMessage trailer;

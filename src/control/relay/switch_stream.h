@@ -22,12 +22,13 @@ class SwitchStream {
  public:
   SwitchStream(const proto::Subscription& subscription, bool supports_placements);
 
-  // False while the switch is ahead of `replica` or diverged from it, or has yet to report a window's worth of updates.
+  // False while the switch is diverged from `replica`, or ahead of it with no loadable scope, or has yet to report a
+  // window's worth of updates.
   bool CanSend(const replication::Replica& replica) const;
   // Returns a serialized ControlMessage, empty if there is nothing to say, and counts it as sent. If snapshots must be
   // cached first, returns nothing and lists them in `missing_scopes`. `sends_watermark` sends even a bare watermark.
-  std::optional<absl::Cord> BuildUpdate(const replication::Replica& replica, bool sends_watermark,
-                                        std::vector<ScopeId>& missing_scopes);
+  std::optional<absl::Cord> BuildUpdate(const replication::Replica& replica, Epoch committed_epoch,
+                                        bool sends_watermark, std::vector<ScopeId>& missing_scopes);
   enum class Listing { kNothingToSend, kListed, kNeedsBuildUpdate };
   // With kListed, `update` counts as sent. Every change of the host's scopes must have been passed to AddChangedScope.
   Listing ListDeltas(const replication::Replica& replica, bool sends_watermark, DeltaUpdate& update);
@@ -48,6 +49,9 @@ class SwitchStream {
   bool has_started() const { return has_started_; }
 
  private:
+  // For a switch whose start position `replica` lacks. Returns what BuildUpdate does.
+  std::optional<absl::Cord> BuildLoadingUpdate(const replication::Replica& replica,
+                                               std::vector<ScopeId>& missing_scopes);
   std::vector<ScopeId> ListScopes(const replication::Replica& replica) const;
   bool AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes, absl::Cord& message,
                     proto::PolicyUpdate& trailer, std::vector<ScopeId>& missing_scopes) const;
@@ -67,6 +71,7 @@ class SwitchStream {
   std::vector<ScopeId> scopes_;  // Sorted. What the switch holds at sent_epoch_.
   std::string host_id_;
   replication::Position start_position_;
+  proto::PendingDeltas pending_deltas_;  // At `start_position_`.
 };
 
 }  // namespace epochwall::relay

@@ -39,6 +39,8 @@ class PolicyHistory {
   void TrimThrough(Epoch epoch);
 
   const policy::Store& store() const { return store_; }
+  // Every later delta is in the log.
+  Epoch GetBaseEpoch() const { return entries_.empty() ? store_.applied_epoch() : entries_.front().epoch - 1; }
   // Sorted. The hosts that had to apply something at `epoch`, or all hosts if it is older than the log.
   std::vector<HostNumber> ListAffectedHosts(Epoch epoch) const;
   std::vector<HostNumber> ListAllHosts() const;

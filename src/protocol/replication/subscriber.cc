@@ -67,6 +67,7 @@ void Subscriber::FailUpdate(Instant now) {
   const bool follows_restore =
       GetGeneration(updates_.received().position.epoch) > GetGeneration(updates_.applied_epoch());
   updates_.DiscardUpdates();
+  options_.pending_deltas.Clear();
   last_refusal_ = fmt::format("an update after epoch {} could not be applied", updates_.applied_epoch());
   if (subscribed_link_ != LinkId::kNone) CloseLink(now, subscribed_link_);
   next_attempt_ = now + lease::kRenewalInterval;  // The snapshots may fail too.
@@ -324,6 +325,7 @@ void Subscriber::AddSubscription(LinkId link, proto::ControlMessage& message) {
   subscription.set_host_id(options_.host_id);
   subscription.set_min_preload_item_count(options_.min_preload_item_count);
   subscription.set_can_suspend_preloads(true);
+  if (options_.pending_deltas.scopes_size() > 0) *subscription.mutable_pending_deltas() = options_.pending_deltas;
   *subscription.mutable_position() = EncodePosition(updates_.received().position);
   for (const ScopeId scope : updates_.received().scopes) subscription.add_scopes(ToNumber(scope));
 }
@@ -424,8 +426,10 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
     return false;
   }
   Link& link = links_.at(subscribed_link_);
-  link.has_sent_update = has_received_update_ = true;
-  link.is_behind = false;
+  has_received_update_ = true;
+  link.is_behind = update.is_relay_behind();
+  link.has_sent_update = !link.is_behind;
+  options_.pending_deltas = update.pending_deltas();
   options_.relays.resize(options_.relays.size() - std::exchange(fallback_count_, 0));
   const proto::RelaySet* relay_set = FindLastRelaySet(update);
   if (relay_set != nullptr && relay_set->relays_size() > 0) {

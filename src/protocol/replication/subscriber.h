@@ -4,7 +4,7 @@
 // leases, the subscriber opens a link to the next and then to all others without closing it, and moves the subscription
 // to the first that grants one. The new relay resumes from the epoch and scopes that the switch holds. The same
 // make-before-break step returns the switch to its preferred relay later. Leaves rank above all voting relays.
-// A preload overrides the ranking: it needs a relay that has the switch's epoch, which may be uncommitted.
+// A preload overrides the ranking: a relay that lacks the switch's epoch cannot finish every one.
 //
 // A standby link makes the usual failover faster: when its relay reports the serving one silent, and that one does not
 // answer a ping, the subscription moves at once. Every call is made on one thread.
@@ -69,6 +69,7 @@ class Subscriber final : public LinkEndpoint {
     bool needs_snapshots = false;       // The first update replaces all of `scopes`.
     size_t min_preload_item_count = 0;  // As in proto::Subscription.
     std::vector<proto::Relay> leaves;
+    proto::PendingDeltas pending_deltas;  // Of the last update.
   };
 
   Subscriber(Options options, LinkTransport& transport, Owner& owner);
@@ -98,7 +99,8 @@ class Subscriber final : public LinkEndpoint {
     Instant deadline;                       // Without a message by then, the link may be replaced.
     Instant lease_expiry = Instant::min();  // Of its last grant.
     MessageDecoder decoder;
-    // The relay has granted a lease, but has not shown that it has the switch's epoch. It sends no update until it has.
+    // The relay has granted a lease, but has not shown that it has the switch's epoch. It sends no later one until it
+    // has.
     bool is_behind = false;
     bool has_sent_update = false;
     bool has_fresh_lease = true;  // As of its last answer to a renewal, however late that arrived.

@@ -11,6 +11,7 @@ void MergeUpdate(proto::PolicyUpdate later, proto::PolicyUpdate& merged) {
   merged.mutable_position()->Swap(later.mutable_position());
   for (proto::ScopeDelta& delta : *later.mutable_deltas()) *merged.add_deltas() = std::move(delta);
   if (later.has_scope_list()) merged.mutable_scope_list()->Swap(later.mutable_scope_list());
+  merged.set_allocated_pending_deltas(later.release_pending_deltas());
   merged.set_needs_report(merged.needs_report() || later.needs_report());
 }
 

@@ -81,6 +81,7 @@ void CacheWriter::AppendNextSlice() {
   }
   proto::PolicyUpdate slice;
   *slice.mutable_position() = replication::EncodePosition(policy_.position);
+  *slice.mutable_pending_deltas() = policy_.pending_deltas;
   *slice.add_deltas() = policy_.store.ExportSlice(unexported_scopes_.back(), cursor_, kSliceBytes);
   if (cursor_.section == policy::ExportCursor::Section::kEnd) {
     unexported_scopes_.pop_back();

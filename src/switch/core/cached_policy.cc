@@ -35,13 +35,19 @@ bool CachedPolicy::LoadAppended() {
 }
 
 bool CachedPolicy::ApplyCachedUpdate(proto::PolicyUpdate update) try {
-  const replication::Position new_position = replication::DecodePosition(update.position());
-  store.Commit(new_position.epoch, PrepareDeltas({std::move(update)}, policy::WorkBudget()));
-  position = loaded_position = new_position;
+  const replication::QueuedUpdate queued{std::move(update)};
+  store.Commit(queued.update.position().epoch(), PrepareDeltas(queued, policy::WorkBudget()));
+  RecordUpdate(queued.update);
+  loaded_position = position;
   return true;
 } catch (const policy::InvalidDelta& error) {
   spdlog::warn("discarding the policy cache: {}", error.what());
   return false;
+}
+
+void CachedPolicy::RecordUpdate(const proto::PolicyUpdate& update) {
+  position = replication::DecodePosition(update.position());
+  pending_deltas = update.pending_deltas();
 }
 
 policy::PreparedUpdate CachedPolicy::PrepareDeltas(const replication::QueuedUpdate& queued,

@@ -18,12 +18,15 @@ struct CachedPolicy {
   // Applies what another process has appended to the cache. Returns false if this object must be replaced instead.
   bool LoadAppended();
   policy::PreparedUpdate PrepareDeltas(const replication::QueuedUpdate& queued, policy::WorkBudget budget) const;
+  // Takes `position` and `pending_deltas` from an applied update.
+  void RecordUpdate(const proto::PolicyUpdate& update);
 
   Environment& environment;
   policy::Store store;
   PolicyCache cache;
   replication::Position position;         // Of the applied epoch.
   replication::Position loaded_position;  // Of the last update that was read from the cache.
+  proto::PendingDeltas pending_deltas;
 
  private:
   bool ApplyCachedUpdate(proto::PolicyUpdate update);

@@ -52,18 +52,13 @@ size_t GetCompactionThreshold(std::string_view header, size_t base_size) {
 
 constexpr int kDeltasField = proto::PolicyUpdate::kDeltasFieldNumber;
 
-void AppendPosition(const proto::LogPosition& position, std::string& output) {
-  proto::PolicyUpdate update;
-  *update.mutable_position() = position;
-  update.AppendToString(&output);
-}
-
 // One update with the deltas of all of `updates` and the position of the last.
 std::optional<proto::PolicyUpdate> MergeUpdates(const std::vector<std::string_view>& updates) {
   if (updates.empty()) return std::nullopt;
   proto::PolicyUpdate merged;
   for (const std::string_view update : updates) {
     merged.clear_position();
+    merged.clear_pending_deltas();
     if (!replication::MergeWithDeferredDeltas(update, merged)) return std::nullopt;
   }
   return merged;
@@ -108,7 +103,7 @@ void AppendCompactedUpdate(const std::vector<std::string_view>& updates, std::st
       history.has_new_edits = history.deltas.size() > 1 && &encoded_update != &updates.front();
     }
   }
-  AppendPosition(update.position(), output);
+  AppendCachedFields(update, output);
   for (const auto& [scope, history] : histories) {
     if (history.has_new_edits) {
       AppendSnapshot(scope, history.deltas, output);
@@ -122,6 +117,13 @@ void AppendCompactedUpdate(const std::vector<std::string_view>& updates, std::st
 }
 
 }  // namespace
+
+void AppendCachedFields(const proto::PolicyUpdate& update, std::string& output) {
+  proto::PolicyUpdate fields;
+  *fields.mutable_position() = update.position();
+  if (update.pending_deltas().scopes_size() > 0) *fields.mutable_pending_deltas() = update.pending_deltas();
+  fields.AppendToString(&output);
+}
 
 PolicyCache::PolicyCache(CacheFile& file, std::string_view cluster_id, std::string_view host_id)
     : file_(file),
@@ -173,7 +175,7 @@ void PolicyCache::Clear() {
 bool PolicyCache::Append(const proto::PolicyUpdate& update) {
   if (is_lost_) return false;
   AddRecord([&](std::string& output) {
-    AppendPosition(update.position(), output);
+    AppendCachedFields(update, output);
     for (const proto::ScopeDelta& delta : update.deltas()) policy::AppendDeltaField(kDeltasField, delta, output);
   });
   if (base_size_ == 0) base_size_ = unwritten_.size();

@@ -19,6 +19,9 @@
 
 namespace epochwall::vswitch {
 
+// Serializes the fields of `update` that are cached, except for its `deltas`.
+void AppendCachedFields(const proto::PolicyUpdate& update, std::string& output);
+
 // A failed write returns false, and may have written a part.
 class CacheFile {
  public:

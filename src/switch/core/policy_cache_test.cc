@@ -58,6 +58,21 @@ TEST_F(PolicyCacheTest, TruncationOrCorruptionAtAnyByteLeavesAWholeEarlierEpoch)
   }
 }
 
+TEST_F(PolicyCacheTest, KeepsOnlyTheLastUpdatesPendingDeltasAlsoAcrossCompactions) {
+  for (Epoch epoch = 1; epoch <= 40; ++epoch) {
+    proto::PolicyUpdate update;
+    update.mutable_position()->set_epoch(epoch);
+    if (epoch % 5 != 0) {
+      update.mutable_pending_deltas()->add_scopes(epoch);
+      update.mutable_pending_deltas()->add_deltas()->set_message(std::string(10'000, 'd'));
+    }
+    ASSERT_TRUE(cache_->Append(update));
+    const proto::PolicyUpdate loaded = PolicyCache(file_, "cluster", "host").Load().value_or(proto::PolicyUpdate());
+    EXPECT_TRUE(loaded.SerializeAsString() == update.SerializeAsString()) << epoch;
+  }
+  EXPECT_LT(file_.contents.size(), 100'000);
+}
+
 std::string EncodeCacheFile(int version, const proto::PolicyUpdate& update) {
   std::string contents;
   uint32_t checksum = 0;

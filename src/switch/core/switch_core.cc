@@ -61,16 +61,16 @@ replication::Position SwitchCore::ReplayUpdateLog(Instant now) {
   if (policy_->cache.needs_snapshots() || policy_->position != policy_->loaded_position) return policy_->position;
   const ExclusiveAccess access(datapath_);
   update_log_.ReplayUpdates([&](proto::PolicyUpdate update) {
-    const replication::Position position = replication::DecodePosition(update.position());
+    const Epoch epoch = update.position().epoch();
     PendingUpdate pending{{std::move(update)}};
     if (pending.queued.update.deltas().empty()) {
-      store_.AdvanceTo(position.epoch);
+      store_.AdvanceTo(epoch);
     } else {
       pending.Prepare(*this, policy::WorkBudget());
       if (pending.error) return false;
-      datapath_.HandlePolicyChange(MakeTime(now), store_.Commit(position.epoch, std::move(pending.prepared)));
+      datapath_.HandlePolicyChange(MakeTime(now), store_.Commit(epoch, std::move(pending.prepared)));
     }
-    policy_->position = position;
+    policy_->RecordUpdate(pending.queued.update);
     AppendToCache(now, std::move(pending.queued));
     return true;
   });
@@ -94,7 +94,8 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .needs_start_epoch = datapath_.NeedsStartEpoch(),
           .needs_snapshots = policy_->cache.needs_snapshots(),
           .min_preload_item_count = options.min_preload_item_count,
-          .leaves = options.leaves};
+          .leaves = options.leaves,
+          .pending_deltas = policy_->pending_deltas};
 }
 
 void SwitchCore::ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames, size_t worker_index) {
@@ -160,10 +161,10 @@ void SwitchCore::ApplyWatermark(Instant now, proto::PolicyUpdate update) {
     const ExclusiveAccess access(datapath_);
     store_.AdvanceTo(update.position().epoch());
   }
-  policy_->position = replication::DecodePosition(update.position());
+  policy_->RecordUpdate(update);
   // The next process needs the epoch that activates the table too, and may not reach a relay.
   const bool is_due = !datapath_.IsActive() || now - last_cache_time_ >= kWatermarkCacheInterval;
-  if (advances && is_due) {
+  if ((advances && is_due) || update.has_pending_deltas()) {
     replication::QueuedUpdate queued{std::move(update)};
     update_log_.Append(queued);
     AppendToCache(now, std::move(queued));
@@ -190,7 +191,7 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
     unsent_epochs_.push_back({output_.StartTenantBarrier(is_affected), previous_epoch});
     if (!result.port_changes.empty()) environment_.CheckAttachedDevices();
     datapath_.HandlePolicyChange(MakeTime(now), result);
-    policy_->position = replication::DecodePosition(pending.queued.update.position());
+    policy_->RecordUpdate(pending.queued.update);
     update_log_.Append(pending.queued);  // Before any worker serves a port that the update has added.
   }
   AppendToCache(now, std::move(pending.queued));

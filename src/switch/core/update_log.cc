@@ -119,9 +119,7 @@ void UpdateLog::Append(const replication::QueuedUpdate& queued) {
     if (update_size > kMaxUpdateSize) return;
   }
   std::string record = std::string(sizeof(RecordHeader), '\0') + old_digest + digest_;
-  proto::PolicyUpdate update;
-  *update.mutable_position() = queued.update.position();
-  update.AppendToString(&record);
+  AppendCachedFields(queued.update, record);
   for (const proto::ScopeDelta* delta : deltas)
     policy::AppendDeltaField(proto::PolicyUpdate::kDeltasFieldNumber, *delta, record);
   const std::string_view payload = std::string_view(record).substr(sizeof(RecordHeader));

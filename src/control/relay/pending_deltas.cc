@@ -1,0 +1,101 @@
+#include "control/relay/pending_deltas.h"
+
+#include <algorithm>
+#include <ranges>
+#include <set>
+
+namespace epochwall::relay {
+namespace {
+
+using replication::PolicyHistory;
+
+// An uncommitted rule may name a shared group that the host does not need at the relay's head.
+bool IsPublicScope(const policy::Store& store, ScopeId id) {
+  const policy::Scope* const scope = store.FindScope(id);
+  if (scope == nullptr) return !store.HasScope(id);
+  return scope->GetItemCount() == 0 || (scope->port_item_count() == 0 && scope->GetSharedAddresses() != nullptr);
+}
+
+}  // namespace
+
+std::optional<proto::PendingDeltas> CollectPendingDeltas(const PolicyHistory& policy,
+                                                         const std::vector<ScopeId>& pending_scopes,
+                                                         Epoch committed_epoch) {
+  const Epoch head_epoch = policy.store().applied_epoch();
+  Epoch base_epoch = std::max(committed_epoch, policy.GetBaseEpoch());
+  std::vector<std::pair<ScopeId, const PolicyHistory::Delta*>> deltas;
+  for (const ScopeId scope : pending_scopes) {
+    std::vector<const PolicyHistory::Delta*> scope_deltas;
+    if (!policy.AppendDeltas(scope, base_epoch, scope_deltas)) return std::nullopt;
+    for (const PolicyHistory::Delta* delta : scope_deltas) deltas.emplace_back(scope, delta);
+  }
+  std::ranges::stable_sort(deltas, {}, [](const auto& entry) { return entry.second->epoch; });
+  size_t byte_count = 0;
+  for (const auto& [scope, delta] : std::views::reverse(deltas)) {
+    byte_count += delta->message.size();
+    if (byte_count > kMaxPendingDeltaBytes) base_epoch = std::max(base_epoch, delta->epoch);
+  }
+  if (pending_scopes.empty() || base_epoch >= head_epoch) return std::nullopt;
+
+  proto::PendingDeltas pending;
+  for (const ScopeId scope : pending_scopes) pending.add_scopes(ToNumber(scope));
+  pending.set_base_epoch(base_epoch);
+  pending.set_epoch(head_epoch);
+  for (const auto& [scope, delta] : deltas) {
+    if (delta->epoch <= base_epoch) continue;
+    proto::PendingDeltas::Delta& encoded = *pending.add_deltas();
+    encoded.set_epoch(delta->epoch);
+    encoded.set_scope(ToNumber(scope));
+    absl::CopyCordToString(delta->message, encoded.mutable_message());
+  }
+  return pending;
+}
+
+std::vector<ScopeId> ListLoadableScopes(const PolicyHistory& policy, const proto::PendingDeltas& pending,
+                                        const std::vector<ScopeId>& host_scopes) {
+  const Epoch head_epoch = policy.store().applied_epoch();
+  // A restore may have abandoned the end of the relay's generation.
+  if (head_epoch < pending.base_epoch() || head_epoch >= pending.epoch() ||
+      GetGeneration(head_epoch) != GetGeneration(pending.epoch())) {
+    return {};
+  }
+  std::set<ScopeId> scopes;
+  for (const uint64_t number : pending.scopes()) {
+    const ScopeId scope{number};
+    if (std::ranges::binary_search(host_scopes, scope) || IsPublicScope(policy.store(), scope)) scopes.insert(scope);
+  }
+  return {scopes.begin(), scopes.end()};
+}
+
+bool AppendLoadableScopes(const PolicyHistory& policy, const std::vector<ScopeId>& scopes,
+                          proto::PendingDeltas& pending, absl::Cord& message, std::vector<ScopeId>& missing_scopes) {
+  absl::Cord snapshots;
+  for (const ScopeId scope : scopes) {
+    if (!policy.store().HasScope(scope)) continue;  // Its deltas create it.
+    if (const absl::Cord* snapshot = policy.FindSnapshot(scope)) {
+      snapshots.Append(*snapshot);
+    } else {
+      missing_scopes.push_back(scope);
+    }
+  }
+  if (!missing_scopes.empty()) return false;
+  message.Append(std::move(snapshots));
+
+  const auto is_loaded = [&](uint64_t scope) { return std::ranges::binary_search(scopes, ScopeId{scope}); };
+  const proto::PendingDeltas previous = pending;
+  pending.clear_scopes();
+  pending.clear_deltas();
+  for (const uint64_t scope : previous.scopes()) {
+    if (!is_loaded(scope)) pending.add_scopes(scope);
+  }
+  for (const proto::PendingDeltas::Delta& delta : previous.deltas()) {
+    if (!is_loaded(delta.scope())) {
+      *pending.add_deltas() = delta;
+    } else if (delta.epoch() > policy.store().applied_epoch()) {
+      message.Append(delta.message());
+    }
+  }
+  return true;
+}
+
+}  // namespace epochwall::relay

@@ -9,7 +9,6 @@ drop nothing. The queue holds 32,768 messages or 32 MiB.
 
 **Cost.** Four times the memory for a flooded slow tenant.
 
-**Still open.** The tenant's own edit, any deletion of connections on the host or a handover still drops what has waited 250 ms, and a message expires with its lease.
-That needs queued messages to be judged again. `test_backlog_of_a_slow_vm_survives_an_edit` is expected to fail.
+An edit of the tenant still dropped the backlog, until queued messages were [judged again](bug-slow-vm-backlog-dropped-by-edit.md).
 
 **Test.** `SlowTunWritersTest.OldMessageIsWrittenIfNoBarrierWaitsForIt`.

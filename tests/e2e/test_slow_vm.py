@@ -1,12 +1,15 @@
 """A write to a TUN device runs the VM's own firewall, which must delay only that VM's tenant."""
 
 import json
+import time
+
+import pytest
 
 from support.connection import Connection
 from support.known_issues import check_promise, known_issue
 from support.namespace_vm import AttachVm, NamespaceVm
 from support.packets import build_udp
-from support.vm import Tenant, assert_delivered
+from support.vm import Tenant, Vm, assert_delivered
 from support.waiting import wait_until
 
 BURST_PACKET_COUNT = 4096
@@ -48,19 +51,63 @@ def test_slow_firewall_neither_stalls_a_neighbour_nor_loses_packets_uncounted(
         assert_delivered(victim.client, victim.server, victim.build_packet(from_client=True))
     assert read_received_count(slow_vm) < BURST_PACKET_COUNT // 4
 
-    wait_until(lambda: read_received_count(slow_vm) + fetch_drop_count(tenant) == 1 + BURST_PACKET_COUNT,
-               "every packet is counted")
+    wait_until_counted(tenant, slow_vm, 1 + BURST_PACKET_COUNT)
     peer.run("ping", "-c", 1, "-w", 30, slow_vm.address)
 
 
-@known_issue
-def test_backlog_of_a_slow_vm_survives_an_edit(tenant: Tenant, attach_vm: AttachVm) -> None:
+def send_backlog(tenant: Tenant, attach_vm: AttachVm) -> tuple[Vm, NamespaceVm]:
     group = tenant.create_open_security_group()
-    sender, slow_vm = tenant.create_vm(0, [group]), attach_vm(0, [group])
+    sender, peer, slow_vm = tenant.create_vm(0, [group]), tenant.create_vm(0, [group]), attach_vm(0, [group])
     slow_vm.run("nft", SLOW_RULESET)
     for _ in range(BURST_PACKET_COUNT // 64):
         sender.send_burst([build_udp(sender.address, slow_vm.address, 1000, 9)] * 64)
-    tenant.create_rule(group, protocol="tcp", dst_port=22)
-    wait_until(lambda: read_received_count(slow_vm) + fetch_drop_count(tenant) >= BURST_PACKET_COUNT,
-               "every packet is counted")
-    check_promise(fetch_drop_count(tenant) == 0, "the switch dropped packets of the backlog")
+    # The switch has read the burst once a later datagram arrives.
+    assert_delivered(sender, peer, build_udp(sender.address, peer.address, 1000, 9))
+    return sender, slow_vm
+
+
+def wait_until_counted(tenant: Tenant, slow_vm: NamespaceVm, packet_count: int = BURST_PACKET_COUNT) -> None:
+    """The VM's speed depends on the machine's load, so the timeout applies to each packet."""
+    def count_packets() -> int:
+        return read_received_count(slow_vm) + fetch_drop_count(tenant)
+
+    while (count := count_packets()) < packet_count:
+        wait_until(lambda: count_packets() > count, "a further packet is counted")
+    assert count == packet_count
+
+
+def test_backlog_of_a_slow_vm_survives_an_edit(tenant: Tenant, attach_vm: AttachVm) -> None:
+    sender, slow_vm = send_backlog(tenant, attach_vm)
+    tenant.create_rule(sender.port["security_groups"][0], protocol="tcp", dst_port=22)
+    tenant.api.call("DELETE", "/v1/connections?protocol=tcp")
+    time.sleep(2)  # The backlog's leases end.
+    received_count = min(read_received_count(slow_vm) + 1, BURST_PACKET_COUNT)
+    wait_until(lambda: read_received_count(slow_vm) >= received_count or fetch_drop_count(tenant),
+               "a further packet is counted")
+    assert fetch_drop_count(tenant) == 0
+
+
+@pytest.mark.parametrize("action", ["deny", "delete"])
+def test_backlog_of_an_ended_flow_is_not_delivered(tenant: Tenant, attach_vm: AttachVm, action: str) -> None:
+    sender, slow_vm = send_backlog(tenant, attach_vm)
+    wait_until(lambda: read_received_count(slow_vm) > 64, "the switch has queued the backlog")
+    if action == "deny":
+        tenant.api.update_resource("port", slow_vm.id, security_groups=[])
+        tenant.api.wait_until_enforced()
+    else:
+        tenant.api.call("DELETE", "/v1/connections?protocol=udp")
+    received_count = read_received_count(slow_vm)
+    sender.send(build_udp(sender.address, slow_vm.address, 1000, 9))  # After the deletion, this opens a new flow.
+    wait_until_counted(tenant, slow_vm, BURST_PACKET_COUNT + 1)
+    assert received_count < BURST_PACKET_COUNT
+    assert read_received_count(slow_vm) == received_count + (action == "delete")
+
+
+@known_issue
+def test_backlog_of_a_slow_vm_survives_a_planned_restart(tenant: Tenant, attach_vm: AttachVm) -> None:
+    _, slow_vm = send_backlog(tenant, attach_vm)
+    tenant.cluster.run_command("node", "restart", "switch-0")
+    received_count = read_received_count(slow_vm)
+    time.sleep(1)
+    check_promise(read_received_count(slow_vm) >= min(received_count + 2, BURST_PACKET_COUNT),
+                  "the switch dropped packets of the backlog")

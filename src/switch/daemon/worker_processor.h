@@ -22,6 +22,9 @@ class WorkerProcessor final : public PacketProcessor {
   Instant GetDeliveryExpiry(Epoch effective_epoch) const override {
     return core_->datapath().GetDeliveryExpiry(effective_epoch, worker_index_);
   }
+  datapath::Readmission Readmit(const datapath::Admission& admission) override {
+    return core_->datapath().Readmit(BootClock::now(), admission);
+  }
   void RecordSentPackets(std::span<const datapath::SentPackets> counts) override {
     core_->RecordSentPackets(counts, worker_index_);
   }

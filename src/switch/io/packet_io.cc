@@ -92,6 +92,7 @@ std::unique_ptr<LaneScheduler> PacketIo::MakeLaneScheduler() {
 }
 
 void PacketIo::StartThreads() {
+  tun_ports_.slow_writers().SetProcessor(processors_.front());
   for (size_t index = threads_.size() + 1; index < workers_.size(); ++index) {
     threads_.emplace_back([this, index] {
       pthread_setname_np(pthread_self(), fmt::format("worker-{}", index).c_str());
@@ -102,6 +103,7 @@ void PacketIo::StartThreads() {
 }
 
 void PacketIo::StopThreads() {
+  tun_ports_.slow_writers().SetProcessor(nullptr);
   for (size_t index = 0; index < threads_.size(); ++index) thread_loops_[index].Stop();
   threads_.clear();
 }
@@ -196,7 +198,9 @@ void PacketIo::Drain() {
   }
   Flush();
   first_worker_->Drain();
+  tun_ports_.slow_writers().SetProcessor(processors_.front());
   tun_ports_.slow_writers().WaitUntilEmpty();
+  tun_ports_.slow_writers().SetProcessor(nullptr);
   loop_.Post([this] { StartThreads(); });
 }
 

@@ -38,6 +38,10 @@ class PacketIo final : public datapath::Output {
   uint8_t* ReserveTunnel(TenantId tenant, Endpoint peer, size_t size, uint32_t flow_hash) override;
   uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
                      lease::Lease lease) override;
+  uint8_t* ReserveTun(TenantId tenant, size_t size, uint32_t flow_hash, lease::Lease lease,
+                      const datapath::Admission& admission) override {
+    return first_worker_->ReserveTun(tenant, size, flow_hash, lease, admission);
+  }
   void RequestOrderedSend() override { first_worker_->RequestOrderedSend(); }
   Output& GetWorkerOutput(size_t worker_index) override;
   void AddPort(TenantId tenant, NetworkId network, PortId port) override;

@@ -23,8 +23,11 @@ constexpr Duration kCpuReadInterval = 1ms;
 // A VM that alternates between slow and fast writes gets about one part in this many of a worker.
 constexpr int kWriterTimeFactor = 100;
 constexpr Duration kMaxWriterTime = 60s;
-// For messages that a delivery barrier or a handover waits for. Only its lease limits the wait of any other.
+// For messages that a handover waits for.
 constexpr Duration kMaxQueueTime = 250ms;
+// A message whose lease ends sooner gets a new one before its write.
+constexpr Duration kMinRemainingLeaseTime = 1s;
+constexpr Duration kVerdictRetryInterval = 1ms;
 // A worker moves its whole backlog here after a pause or a restart.
 constexpr size_t kMaxQueuedMessageCount = 32768;
 constexpr size_t kMaxQueuedByteCount = 32 << 20;
@@ -68,6 +71,11 @@ SlowTunWriters::~SlowTunWriters() {
   has_progress_.wait(lock, [&] { return writers_.empty(); });
 }
 
+void SlowTunWriters::SetProcessor(PacketProcessor* processor) {
+  const std::lock_guard lock(processor_mutex_);
+  processor_ = processor;
+}
+
 void SlowTunWriters::StartWriter(TenantId tenant, Duration write_time) {
   const std::lock_guard lock(mutex_);
   Writer& writer = writers_[tenant];
@@ -92,15 +100,39 @@ bool SlowTunWriters::TryEnqueue(TenantId tenant, absl::FunctionRef<Message()> ma
   if (found == writers_.end()) return false;
   Writer& writer = found->second;
   Message message = make_message();
-  writer.passed_barriers.insert(message.passed_barrier);
-  if (writer.messages.size() >= kMaxQueuedMessageCount || writer.byte_count >= kMaxQueuedByteCount) {
-    FinishMessage(writer, std::move(message));
+  DeviceQueue& queue =
+      writer.queues.try_emplace(message.device.get(), DeviceQueue{.virtual_time = writer.virtual_time}).first->second;
+  // A device that is below its equal share of a limit may exceed it.
+  const size_t queue_count = writer.queues.size();
+  if (std::min(writer.message_count, queue.messages.size() * queue_count) >= kMaxQueuedMessageCount ||
+      std::min(writer.byte_count, queue.byte_count * queue_count) >= kMaxQueuedByteCount) {
+    FinishMessage(std::move(message));
     return true;
   }
   message.enqueue_time = BootClock::now();
+  ++writer.message_count;
   writer.byte_count += message.bytes.size();
-  writer.messages.push_back(std::move(message));
+  queue.byte_count += message.bytes.size();
+  queue.messages.push_back(std::move(message));
   writer.has_work.notify_one();
+  return true;
+}
+
+bool SlowTunWriters::TryReadmit(Message& message) {
+  const std::shared_lock lock(processor_mutex_);
+  Instant expiry = Instant::max();
+  for (const datapath::Admission& admission : message.admissions) {
+    if (processor_ == nullptr) return false;
+    const datapath::Readmission readmission = processor_->Readmit(admission);
+    if (readmission.refusal) {
+      message.refusal = *readmission.refusal;
+      message.lease_expiry = Instant::min();
+      return true;
+    }
+    if (!readmission.expiry) return false;
+    expiry = std::min(expiry, *readmission.expiry);
+  }
+  if (!message.admissions.empty()) message.lease_expiry = expiry;
   return true;
 }
 
@@ -109,26 +141,48 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
   DeliveryGuard guard;
   SlowWriteDetector detector;
   std::unique_lock lock(mutex_);
-  const auto has_work = [&] { return is_stopping_ || !writer.messages.empty(); };
+  const auto has_work = [&] { return is_stopping_ || !writer.queues.empty(); };
   while (writer.has_work.wait_for(lock, writer.stop_time - BootClock::now(), has_work) && !is_stopping_) {
-    Message message = std::move(writer.messages.front());
-    writer.messages.pop_front();
-    writer.byte_count -= message.bytes.size();
-    const bool is_awaited = message.passed_barrier < writer.last_barrier || message.enqueue_time <= drain_time_;
+    const auto next =
+        std::ranges::min_element(writer.queues, {}, [](const auto& item) { return item.second.virtual_time; });
+    DeviceQueue& queue = next->second;
+    writer.virtual_time = queue.virtual_time;
+    Message& message = queue.messages.front();  // Other threads only append.
+    const Instant start_time = BootClock::now();
+    const bool needs_verdict =
+        message.passed_barrier < writer.last_barrier || message.lease_expiry < start_time + kMinRemainingLeaseTime;
+    const bool is_abandoned = message.enqueue_time <= drain_time_ && start_time >= message.enqueue_time + kMaxQueueTime;
+    writer.write_barrier = std::max(message.passed_barrier, writer.last_barrier);
     lock.unlock();
     Duration write_time{};
+    bool is_finished = true;
     if (message.device->is_detached) {
       message.result = SendResult::kNoDevice;
-    } else if (!is_awaited || BootClock::now() < message.enqueue_time + kMaxQueueTime) {
-      iovec buffer{message.bytes.data(), message.bytes.size()};
-      detector.StartWrite();
-      message.result = WriteTunMessage(*message.device, message.flow_hash, {&buffer, 1}, guard, message.lease_expiry);
-      write_time = detector.FinishWrite(tenant, message.packet_count);
+    } else if (!is_abandoned) {
+      is_finished = !needs_verdict || TryReadmit(message);
+      if (is_finished && message.lease_expiry != Instant::min()) {
+        iovec buffer{message.bytes.data(), message.bytes.size()};
+        detector.StartWrite();
+        message.result = WriteTunMessage(*message.device, message.flow_hash, {&buffer, 1}, guard, message.lease_expiry);
+        write_time = detector.FinishWrite(tenant, message.packet_count);
+      }
     }
-    message.device.reset();  // Closing a queue may block.
+    if (is_finished) message.device.reset();  // Closing a queue may block.
     lock.lock();
+    writer.write_barrier.reset();
+    queue.virtual_time += BootClock::now() - start_time;
+    if (!is_finished) {
+      writer.has_work.wait_for(lock, kVerdictRetryInterval, [&] { return is_stopping_; });
+      continue;
+    }
     if (write_time != Duration::zero()) writer.stop_time = std::max(writer.stop_time, GetStopTime(write_time));
-    FinishMessage(writer, std::move(message));
+    --writer.message_count;
+    writer.byte_count -= message.bytes.size();
+    queue.byte_count -= message.bytes.size();
+    FinishMessage(std::move(message));
+    queue.messages.pop_front();
+    if (queue.messages.empty()) writer.queues.erase(next);
+    if (writer.queues.empty()) has_progress_.notify_all();
   }
   const std::jthread previous_thread = std::exchange(stopped_thread_, std::move(writer.thread));
   writers_.erase(tenant);
@@ -137,9 +191,7 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
   lock.unlock();
 }
 
-void SlowTunWriters::FinishMessage(Writer& writer, Message message) {
-  writer.passed_barriers.erase(writer.passed_barriers.find(message.passed_barrier));
-  if (writer.passed_barriers.empty()) has_progress_.notify_all();
+void SlowTunWriters::FinishMessage(Message message) {
   finished_messages_.push_back(std::move(message));
   has_finished_messages_ = true;
 }
@@ -164,7 +216,7 @@ bool SlowTunWriters::HasPassedBarrier(uint64_t barrier) const {
   const std::lock_guard lock(mutex_);
   return std::ranges::all_of(writers_, [&](const auto& item) {
     const Writer& writer = item.second;
-    return writer.passed_barriers.empty() || *writer.passed_barriers.begin() >= std::min(barrier, writer.last_barrier);
+    return !writer.write_barrier || *writer.write_barrier >= std::min(barrier, writer.last_barrier);
   });
 }
 
@@ -172,7 +224,7 @@ void SlowTunWriters::WaitUntilEmpty() {
   std::unique_lock lock(mutex_);
   drain_time_ = BootClock::now();
   has_progress_.wait_for(lock, kMaxQueueTime, [&] {
-    return std::ranges::all_of(writers_, [](const auto& item) { return item.second.passed_barriers.empty(); });
+    return std::ranges::all_of(writers_, [](const auto& item) { return item.second.queues.empty(); });
   });
 }
 

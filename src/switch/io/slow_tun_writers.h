@@ -2,8 +2,11 @@
 //
 // A write runs the VM's receive path, including its firewall, on the calling thread, so the VM decides how long it
 // takes. A tenant whose writes are slow gets a queue and a thread of its own, until they have been fast for a while.
-// All workers then add to that queue, which keeps flows in order. See
-// journal/bug-guests-guest-firewall-hangs-switch.md.
+// All workers then add to that queue, which keeps flows in order. The tenant's devices share the thread's time equally.
+//
+// A message may wait for longer than an edit may take. One that a barrier or the end of its lease has overtaken is
+// therefore judged again just before its write, and a barrier waits only for the write in progress. See
+// journal/bug-guests-guest-firewall-hangs-switch.md and journal/bug-slow-vm-backlog-dropped-by-edit.md.
 #pragma once
 
 #include <condition_variable>
@@ -11,13 +14,14 @@
 #include <map>
 #include <mutex>
 #include <optional>
-#include <set>
+#include <shared_mutex>
 #include <thread>
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/functional/function_ref.h"
 #include "common/clock.h"
 #include "common/ids.h"
+#include "switch/io/packet_processor.h"
 #include "switch/io/send_counters.h"
 #include "switch/packet/bytes.h"
 
@@ -60,11 +64,15 @@ class SlowTunWriters {
     Instant lease_expiry{};
     uint64_t passed_barrier = 0;  // The last delivery barrier that started before the packets were reserved.
     Instant enqueue_time{};
-    std::optional<SendResult> result;  // Stays empty if the queue was too long.
+    std::vector<datapath::Admission> admissions;
+    std::optional<SendResult> result;
+    datapath::DropReason refusal = datapath::DropReason::kReceiveOverflow;  // If `result` stays empty.
   };
 
   ~SlowTunWriters();
 
+  // Waits for the calls of the previous one. While it is null, the messages that need a new verdict wait.
+  void SetProcessor(PacketProcessor* processor);
   // `write_time` is from a SlowWriteDetector. Does nothing if no thread can be created.
   void StartWriter(TenantId tenant, Duration write_time);
   // Returns false if the tenant has no writer, and then all of its earlier messages are finished.
@@ -77,21 +85,32 @@ class SlowTunWriters {
   void WaitUntilEmpty();
 
  private:
-  struct Writer {
+  struct DeviceQueue {
     std::deque<Message> messages;
     size_t byte_count = 0;
-    std::multiset<uint64_t> passed_barriers;  // Of the unfinished messages.
-    uint64_t last_barrier = 0;                // That may affect the tenant.
+    Duration virtual_time{};  // Of start-time fair queueing.
+  };
+  struct Writer {
+    std::map<const AttachedDevice*, DeviceQueue> queues;  // None is empty.
+    size_t message_count = 0;
+    size_t byte_count = 0;
+    Duration virtual_time{};
+    std::optional<uint64_t> write_barrier;  // The last barrier that the verdict of the message in progress follows.
+    uint64_t last_barrier = 0;              // That may affect the tenant.
     Instant stop_time{};
     std::condition_variable has_work;
     std::jthread thread;
   };
 
   void RunWriter(TenantId tenant, Writer& writer);
-  void FinishMessage(Writer& writer, Message message);
+  // Returns false if there is no verdict yet. A refused message gets no lease.
+  bool TryReadmit(Message& message);
+  void FinishMessage(Message message);
 
   std::atomic<size_t> writer_count_ = 0;
   std::atomic<uint64_t> last_barrier_ = 0;
+  std::shared_mutex processor_mutex_;
+  PacketProcessor* processor_ = nullptr;
   std::atomic<bool> has_finished_messages_ = false;
   mutable std::mutex mutex_;
   std::condition_variable has_progress_;

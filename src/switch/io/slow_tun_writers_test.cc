@@ -15,7 +15,7 @@ using testing::ElementsAre;
 constexpr TenantId kTenant{1};
 
 // A blocking socket stands in for the device. Writing kLargeSize bytes lasts until the test reads them.
-class SlowTunWritersTest : public testing::Test {
+class SlowTunWritersTest : public testing::Test, public PacketProcessor {
  protected:
   static constexpr size_t kLargeSize = 1 << 16;
 
@@ -28,14 +28,24 @@ class SlowTunWritersTest : public testing::Test {
     std::vector<FileDescriptor> queues;
     queues.emplace_back(descriptors[1]);
     device_ = std::make_shared<AttachedDevice>(PortId{1}, std::move(queues));
+    writers_.SetProcessor(this);
     writers_.StartWriter(kTenant, 1s);
   }
+  void TearDown() override { writers_.SetProcessor(nullptr); }
+
+  void ProcessVmFrames(Instant /*now*/, std::span<const datapath::Datagram> /*frames*/) override {}
+  void ProcessTunnelDatagrams(Instant /*now*/, std::span<const datapath::Datagram> /*datagrams*/) override {}
+  void FinishPass() override {}
+  datapath::Readmission Readmit(const datapath::Admission& /*admission*/) override { return readmission_; }
 
   bool Enqueue(TenantId tenant, size_t size, Instant lease_expiry = Instant::max()) {
     return writers_.TryEnqueue(tenant, [&] {
       ++enqueued_count_;
-      return SlowTunWriters::Message{
-          .device = device_, .bytes = packet::Bytes(size), .lease_expiry = lease_expiry, .passed_barrier = 4};
+      return SlowTunWriters::Message{.device = device_,
+                                     .bytes = packet::Bytes(size),
+                                     .lease_expiry = lease_expiry,
+                                     .passed_barrier = 4,
+                                     .admissions = {{}}};
     });
   }
   void StartBarrier(uint64_t barrier, TenantId affected_tenant = kTenant) {
@@ -57,6 +67,7 @@ class SlowTunWritersTest : public testing::Test {
   }
   bool HasUnreadBytes() { return WaitUntilReadable(vm_socket_, BootClock::now()); }
 
+  datapath::Readmission readmission_{.refusal = datapath::DropReason::kConnectionBlocked};
   size_t enqueued_count_ = 0;
   FileDescriptor vm_socket_;
   std::shared_ptr<AttachedDevice> device_;
@@ -76,6 +87,7 @@ TEST_F(SlowTunWritersTest, UnfinishedMessageDelaysOnlyLaterBarriersAndNoOtherTen
 }
 
 TEST_F(SlowTunWritersTest, MessageIsNotWrittenAfterItsLease) {
+  readmission_ = {.expiry = BootClock::now()};
   BlockWriter();
   Enqueue(kTenant, 1, BootClock::now());
   EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, testing::Ne(SendResult::kSent)));
@@ -108,19 +120,48 @@ TEST_F(SlowTunWritersTest, OldMessageIsWrittenIfNoBarrierWaitsForIt) {
   EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, SendResult::kSent));
 }
 
-TEST_F(SlowTunWritersTest, OldMessageIsDroppedIfABarrierWaitsForIt) {
+TEST_F(SlowTunWritersTest, MessageThatIsDeniedAfterABarrierIsDropped) {
   BlockWriter();
   Enqueue(kTenant, 1);
   StartBarrier(5);
-  std::this_thread::sleep_for(300ms);
   EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, std::nullopt));
+  EXPECT_FALSE(HasUnreadBytes());
+}
+
+TEST_F(SlowTunWritersTest, ReadmittedMessageOutlastsItsLeaseAndABarrier) {
+  readmission_ = {.expiry = Instant::max()};
+  BlockWriter();
+  Enqueue(kTenant, 1, BootClock::now());
+  StartBarrier(5);
+  EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, SendResult::kSent));
+}
+
+TEST_F(SlowTunWritersTest, MessageWaitsForItsVerdictAndDelaysNoBarrier) {
+  writers_.SetProcessor(nullptr);
+  StartBarrier(5);
+  Enqueue(kTenant, 1);
+  EXPECT_FALSE(WaitUntilReadable(vm_socket_, BootClock::now() + 50ms));
+  EXPECT_TRUE(writers_.HasPassedBarrier(5));
+  readmission_ = {.expiry = Instant::max()};
+  writers_.SetProcessor(this);
+  EXPECT_TRUE(WaitUntilReadable(vm_socket_, BootClock::now() + 30s));
+}
+
+TEST_F(SlowTunWritersTest, OtherDeviceIsServedBeforeAFullQueue) {
+  BlockWriter();
+  for (int count = 0; count < 40000; ++count) Enqueue(kTenant, 1, BootClock::now());
+  const size_t dropped_count = writers_.TakeFinishedMessages().size();
+  const auto slow_device = std::exchange(device_, std::make_shared<AttachedDevice>(PortId{2}));
+  device_->is_detached = true;
+  Enqueue(kTenant, 1);
+  EXPECT_EQ(UnblockWriter(dropped_count).at(1), SendResult::kNoDevice);
 }
 
 TEST_F(SlowTunWritersTest, FullQueueDropsAtOnce) {
   BlockWriter();
-  for (int count = 0; count < 40000; ++count) Enqueue(kTenant, 1, BootClock::now());
+  for (int count = 1; count < 40000; ++count) Enqueue(kTenant, 1, BootClock::now());
   EXPECT_EQ(writers_.TakeFinishedMessages().size(), 40000 - 32768);
-  EXPECT_EQ(UnblockWriter(40000 - 32768).size(), 1 + 32768);
+  EXPECT_EQ(UnblockWriter(40000 - 32768).size(), 32768);
 }
 
 TEST_F(SlowTunWritersTest, WriterStopsOnceTheWritesAreFast) {

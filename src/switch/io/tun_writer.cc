@@ -61,8 +61,12 @@ SlowTunWriters::Message TunWriter::CopyMessage(std::shared_ptr<const AttachedDev
                                   .packet_count = frames.size(),
                                   .lease_expiry = Instant::max(),
                                   .passed_barrier = passed_barrier};
-  for (const OutgoingPacket& frame : frames)
-    message.lease_expiry = std::min(message.lease_expiry, grants[frame.tag].lease.expiry);
+  for (const OutgoingPacket& frame : frames) {
+    const DeliveryGrant& grant = grants[frame.tag];
+    message.lease_expiry = std::min(message.lease_expiry, grant.lease.expiry);
+    if (grant.admission && (message.admissions.empty() || message.admissions.back() != *grant.admission))
+      message.admissions.push_back(*grant.admission);
+  }
   for (const iovec& buffer : builder_.GetBuffers()) {
     const auto* const bytes = static_cast<const uint8_t*>(buffer.iov_base);
     message.bytes.insert(message.bytes.end(), bytes, bytes + buffer.iov_len);

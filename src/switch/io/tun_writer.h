@@ -11,8 +11,11 @@ namespace epochwall::vswitch {
 
 // Shared by consecutive frames.
 struct DeliveryGrant {
+  bool operator==(const DeliveryGrant&) const = default;
+
   TenantId tenant{};
   lease::Lease lease;
+  std::optional<datapath::Admission> admission;  // Of TUN frames, except those that the switch itself has built.
 };
 
 SendResult WriteTunMessage(const AttachedDevice& device, uint32_t flow_hash, std::span<iovec> buffers,

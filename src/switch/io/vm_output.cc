@@ -32,6 +32,12 @@ VmOutput::VmOutput(const FileDescriptor& socket, const TunPorts& tun_ports, Fair
                       .has_receiver = [this](Endpoint address) { return listeners_.HasRecentListener(address); }}),
       tun_writer_(tun_ports) {}
 
+uint8_t* VmOutput::ReserveWithGrant(const DeliveryGrant& grant, Endpoint udp_address, size_t size, uint32_t flow_hash) {
+  if (grants_.empty() || grants_.back() != grant) grants_.push_back(grant);
+  deadline_ = std::min(deadline_, grant.lease.expiry);
+  return Reserve(grant.tenant, udp_address, size, flow_hash, grant.lease);
+}
+
 bool VmOutput::IsFull() const {
   return queue_.IsFull() || tun_writer_.IsFull() ||
          (frame_count_ >= kMinTimedFrameCount && EstimateFlushTime() >= kMaxFlushTime);
@@ -66,7 +72,7 @@ void VmOutput::CountSlowWrites() {
   for (const SlowTunWriters::Message& message : slow_writers_.TakeFinishedMessages()) {
     if (message.result) tun_counters_.CountMessage(*message.result, message.packet_count);
     if (message.result == SendResult::kSent) continue;
-    processor_.RecordIoDrop({.reason = message.result ? GetDropReason(*message.result) : DropReason::kReceiveOverflow,
+    processor_.RecordIoDrop({.reason = message.result ? GetDropReason(*message.result) : message.refusal,
                              .tenant = message.tenant,
                              .packet_count = message.packet_count,
                              .bytes = message.first_frame});
@@ -82,8 +88,8 @@ void VmOutput::SendFrames() {
     tun_writer_.Flush(guard_, deadline, grants_, passed_barrier_.load(std::memory_order_relaxed), *this);
     grants_.clear();
     for (const VoidedFrame& frame : std::exchange(voided_frames_, {})) {
-      std::ranges::copy(frame.bytes, Reserve(frame.grant.tenant, frame.udp_address, frame.bytes.size(), frame.flow_hash,
-                                             frame.grant.lease));
+      std::ranges::copy(frame.bytes,
+                        ReserveWithGrant(frame.grant, frame.udp_address, frame.bytes.size(), frame.flow_hash));
     }
   }
 }

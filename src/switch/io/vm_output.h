@@ -36,6 +36,11 @@ class VmOutput final : private SendListener {
     return udp_address == Endpoint{} ? tun_writer_.Reserve(size, flow_hash, tag)
                                      : queue_.Reserve(udp_address, size, flow_hash, tag);
   }
+  // As datapath::Output::ReserveTun.
+  uint8_t* ReserveTun(TenantId tenant, size_t size, uint32_t flow_hash, lease::Lease lease,
+                      const datapath::Admission& admission) {
+    return ReserveWithGrant({tenant, lease, admission}, {}, size, flow_hash);
+  }
   void Flush();
   bool IsFull() const;
   // As in datapath::Output, with rising numbers. Any thread may call these two.
@@ -71,6 +76,7 @@ class VmOutput final : private SendListener {
     packet::Bytes bytes;
   };
 
+  uint8_t* ReserveWithGrant(const DeliveryGrant& grant, Endpoint udp_address, size_t size, uint32_t flow_hash);
   void SendFrames();
   void CountSlowWrites();
   void HandleSent(uint32_t tag, Endpoint destination, size_t packet_count) override;

@@ -1,6 +1,7 @@
 // The parts that both directions of one shard's pipeline use.
 #pragma once
 
+#include "switch/pipeline/deletion_log.h"
 #include "switch/pipeline/entry_queries.h"
 #include "switch/pipeline/packet_kinds.h"
 #include "switch/pipeline/peer_exchange.h"
@@ -23,6 +24,7 @@ struct Core {
   const PeerOutages& outages;
   replica::Replicator& replicator;
   Tracker tracker;
+  DeletionLog deletions;
   DropLog drops{context, ports};
   PendingDrops pending_drops{context, ports, drops};
   HoldQueue held{context, ports};

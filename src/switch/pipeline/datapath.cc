@@ -75,6 +75,13 @@ Instant Datapath::GetDeliveryExpiry(Epoch effective_epoch, size_t worker_index) 
   return dispatcher_->host.context.leases.GetDeliveryExpiry(effective_epoch);
 }
 
+Readmission Datapath::Readmit(Instant now, const Admission& admission) const {
+  const auto shared_lock = dispatcher_->lock.LockFromOtherThread();
+  Core& core = dispatcher_->GetShard(admission.port).core;
+  const std::lock_guard shard_lock(core.context.mutex);
+  return datapath::Readmit(core, now, admission);
+}
+
 Instant Datapath::TakeWorkerDeadline(size_t worker_index) {
   return std::exchange(dispatcher_->workers[worker_index].deadline, Instant::max());
 }
@@ -240,13 +247,14 @@ ScanCursor Datapath::ScanConnections(TenantId tenant, ScanCursor cursor, uint32_
 ScanCursor Datapath::DeleteConnections(Time time, TenantId tenant, ScanCursor cursor, uint32_t slot_count,
                                        absl::FunctionRef<bool(const ConnectionView&)> should_delete) {
   return ScanSlots(dispatcher_->shared, tenant, std::move(cursor), slot_count, [&](LocalPort& port, Slot slot) {
-    dispatcher_->RunOnShard(port.id, time, [&](const Shard& shard) {
+    dispatcher_->RunOnShard(port.id, time, [&](Shard& shard) {
       const std::optional<ConnectionView> view = DescribeConnection(shard.core, port, slot);
       if (!view || !should_delete(*view)) return;
       // A note that the connection hid from the scan would let a repeated SYN-ACK create it again.
       conntrack::Table& table = dispatcher_->shared.table;
       const FlowSlots flow = table.FindFlow(*port.partition, table.Hash(*port.partition, table.GetKey(slot)),
                                             table.GetEntry(slot).remote_port);
+      shard.core.deletions.RecordDeletion(port.id, table.GetEntry(slot).remote_port, table.GetKey(slot));
       for (const EntryType type : {EntryType::kSentSyn, EntryType::kReceivedSyn, EntryType::kConnection}) {
         if (flow[type] != kNoSlot) table.Delete(*port.partition, flow[type]);
       }
@@ -273,12 +281,15 @@ std::vector<TableVersion> Datapath::ListTableVersions(Time time, TenantId tenant
   std::vector<TableVersion> versions;
   const Tenant* const state = dispatcher_->shared.ports.FindTenant(tenant);
   if (state == nullptr) return versions;
-  const uint64_t barrier = dispatcher_->workers.front().output.StartDeliveryBarrier();
   for (const LocalPort* port : state->ports) {
-    dispatcher_->RunOnShard(port->id, time, [&](const Shard&) {
-      versions.push_back({port->id, port->binding, port->partition->header->version, barrier});
+    dispatcher_->RunOnShard(port->id, time, [&](Shard& shard) {
+      shard.core.deletions.RecordScan(port->id);
+      versions.push_back({port->id, port->binding, port->partition->header->version});
     });
   }
+  // After RecordScan, so that a frame which is readmitted after the barrier sees it.
+  const uint64_t barrier = dispatcher_->workers.front().output.StartDeliveryBarrier();
+  for (TableVersion& version : versions) version.delivery_barrier = barrier;
   return versions;
 }
 

@@ -80,6 +80,8 @@ class Datapath {
   void RecordIoDrop(Time time, const IoDrop& drop, size_t worker_index = 0);
   // As LeaseSet::GetDeliveryExpiry.
   Instant GetDeliveryExpiry(Epoch effective_epoch, size_t worker_index = 0) const;
+  // As datapath::Readmit. For threads that are not workers.
+  Readmission Readmit(Instant now, const Admission& admission) const;
   // The worker's packets and messages since the last call have made Tick due at this time at the earliest.
   Instant TakeWorkerDeadline(size_t worker_index);
 

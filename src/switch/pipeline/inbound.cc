@@ -150,8 +150,9 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
     return false;
   core_.tracker.RecordPacket(*packet.port, slot, Sender::kRemote, packet.ip);
   // A newer stamp allows this packet too. On a cut-off host, the lease for `epoch` may expire before the frame is sent.
-  Deliver(packet, header.stamp > epoch ? lease::Lease{header.stamp, context.leases.GetDeliveryExpiry(header.stamp)}
-                                       : lease::Lease{epoch, expiry});
+  Deliver(packet, GetOrientation(entry), /*has_entry=*/true,
+          header.stamp > epoch ? lease::Lease{header.stamp, context.leases.GetDeliveryExpiry(header.stamp)}
+                               : lease::Lease{epoch, expiry});
   return true;
 }
 
@@ -220,7 +221,10 @@ std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlot
     RecordOwner(packet);
   }
   core_.entry_queries.ReportRefusedOpen(packet.header, packet.ip, /*is_senders_drop=*/false);
-  Deliver(packet, {epoch, core_.context.leases.GetDeliveryExpiry(epoch)});
+  // The entry of a host that the source port has left may have the wrong orientation.
+  const bool is_from_former_host = GetGateEpoch(packet.header, verdict) != verdict.epoch;
+  Deliver(packet, is_from_former_host ? GetPossibleOrientations(packet.ip) : requirement.orientations,
+          slot != kNoSlot || packet.ip.IsSyn(), {epoch, core_.context.leases.GetDeliveryExpiry(epoch)});
   return std::nullopt;
 }
 
@@ -418,16 +422,33 @@ std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowS
 }
 
 // Every packet that reaches a VM from another VM passes here, under the lease that opened the delivery gate.
-[[gnu::always_inline]] inline void Inbound::Deliver(const InboundPacket& packet, lease::Lease lease) {
-  if (packet.port->redirect_order) [[unlikely]]
-    packet.port->redirect_order->RecordDelivery(packet.header, HashFlow(packet));
-  WriteFrame(*packet.port, packet.ip.bytes, packet.key.hash, lease);
+[[gnu::always_inline]] inline void Inbound::Deliver(const InboundPacket& packet, Orientations orientations,
+                                                    bool has_entry, lease::Lease lease) {
+  const LocalPort& port = *packet.port;
+  if (port.redirect_order) [[unlikely]]
+    port.redirect_order->RecordDelivery(packet.header, HashFlow(packet));
+  std::optional<Admission> admission;
+  if (port.udp_address == Endpoint{}) {
+    admission = {.port = port.id,
+                 .binding = port.binding,
+                 .remote_port = packet.header.source_port,
+                 .key = packet.key.key,
+                 .orientations = orientations,
+                 .has_entry = has_entry,
+                 .epoch = lease.epoch,
+                 .time = core_.context.now,
+                 .deletion_sequence = core_.deletions.sequence()};
+  }
+  WriteFrame(*packet.port, packet.ip.bytes, packet.key.hash, lease, admission ? &*admission : nullptr);
 }
 
-void Inbound::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease) {
+void Inbound::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
+                         const Admission* admission) {
   const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();
-  packet::Writer writer(
-      core_.context.worker->output.ReserveVm(port.tenant->id, port.udp_address, size, flow_hash, lease));
+  Output& output = core_.context.worker->output;
+  packet::Writer writer(admission != nullptr
+                            ? output.ReserveTun(port.tenant->id, size, flow_hash, lease, *admission)
+                            : output.ReserveVm(port.tenant->id, port.udp_address, size, flow_hash, lease));
   writer.Write<uint64_t>(ToNumber(port.id));
   writer.WriteBytes(ip_packet);
 }

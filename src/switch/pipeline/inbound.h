@@ -31,7 +31,8 @@ class Inbound {
   void ProcessBatch(std::span<const packet::TunnelDatagram* const> datagrams);
   void ProcessPacket(const PacketHeader& header, const IpPacket& ip);
   // Writes a VM-link frame, which must leave before `lease` expires.
-  void WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease);
+  void WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
+                  const Admission* admission = nullptr);
 
  private:
   bool Locate(InboundPacket& packet);
@@ -50,7 +51,7 @@ class Inbound {
                                            const VersionedVerdict& verdict);
   std::optional<Refusal> UpdateEntries(const InboundPacket& packet, FlowSlots& flow, Requirement requirement,
                                        const VersionedVerdict& verdict);
-  void Deliver(const InboundPacket& packet, lease::Lease lease);
+  void Deliver(const InboundPacket& packet, Orientations orientations, bool has_entry, lease::Lease lease);
   void Refuse(const InboundPacket& packet, Refusal refusal);
 
   Core& core_;

@@ -8,6 +8,7 @@
 #include "common/ip_address.h"
 #include "protocol/lease/lease_set.h"
 #include "switch/packet/ecn.h"
+#include "switch/pipeline/admission.h"
 
 namespace epochwall::datapath {
 
@@ -46,6 +47,11 @@ class Output {
   // `lease`, which has the epoch at which it passed the delivery gate.
   virtual uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
                              lease::Lease lease) = 0;
+  // The same for a TUN port. Datapath::Readmit can replace the frame's lease.
+  virtual uint8_t* ReserveTun(TenantId tenant, size_t size, uint32_t flow_hash, lease::Lease lease,
+                              const Admission& /*admission*/) {
+    return ReserveVm(tenant, {}, size, flow_hash, lease);
+  }
 
   // Called under a shard's lock when a packet is held or replayed. What this worker has reserved at the end of the call
   // should leave before what others reserve from now on.
@@ -56,8 +62,8 @@ class Output {
   virtual void AddPort(TenantId /*tenant*/, NetworkId /*network*/, PortId /*port*/) {}
   virtual void RemovePort(PortId /*port*/) {}
   virtual DeviceState GetDeviceState(PortId /*port*/, Endpoint /*udp_address*/) { return DeviceState::kPresent; }
-  // A barrier has passed once the VM frames that any worker had reserved at its start are sent or dropped. All three
-  // are called only on worker 0's Output.
+  // A barrier has passed once the VM frames that any worker had reserved at its start are sent or dropped, or will be
+  // readmitted before they are sent. All three are called only on worker 0's Output.
   virtual uint64_t StartDeliveryBarrier() { return 0; }
   // A barrier that need only wait for the frames of tenants for which `is_affected` returns true.
   virtual uint64_t StartTenantBarrier(absl::FunctionRef<bool(TenantId)> /*is_affected*/) {

@@ -9,7 +9,7 @@ namespace epochwall::datapath {
 
 class WorkerLock {
  public:
-  explicit WorkerLock(size_t worker_count) : reader_mutexes_(worker_count - 1) {}
+  explicit WorkerLock(size_t worker_count) : reader_mutexes_(worker_count) {}
 
   [[nodiscard]] std::unique_lock<AdaptiveMutex> LockShared(size_t worker_index) {
     if (worker_index == 0) return {};
@@ -17,6 +17,8 @@ class WorkerLock {
     if (writer_mutex_.SeemsLocked()) const std::lock_guard wait(writer_mutex_);
     return std::unique_lock(reader_mutexes_[worker_index - 1]);
   }
+  // For threads that are not workers. They share one mutex.
+  [[nodiscard]] std::unique_lock<AdaptiveMutex> LockFromOtherThread() { return LockShared(reader_mutexes_.size()); }
   // These two nest.
   void LockExclusive() {
     if (depth_++ > 0) return;

@@ -1,0 +1,66 @@
+// The second verdict for a frame that has waited for a slow VM.
+#include "tests/fixtures/pipeline/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+class AdmissionTest : public FleetTest {
+ protected:
+  // The server is a TUN port, and sends nothing.
+  void SetUp() override {
+    proto::Change change = server.PutPort();
+    change.mutable_put_port()->clear_udp_address();
+    fleet.Commit(1, {change});
+    admission = SendRequest();
+  }
+
+  Admission SendRequest(uint16_t client_port = kClientPort) {
+    EXPECT_TRUE(PassesToServer(packet::kTcpSyn, client_port));
+    return fleet.GetHost(server.host_index).last_admission;
+  }
+  Readmission Readmit(const Admission& frame) {
+    return fleet.GetDatapath(server.host_index).Readmit(fleet.now(), frame);
+  }
+
+  Admission admission;
+};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(AdmissionTest, true);
+
+TEST_P(AdmissionTest, FrameOutlastsAnEditAndItsLeaseButNotItsMaxAge) {
+  AllowReverse();
+  fleet.Run(kMaxAdmissionAge - 500ms);
+  EXPECT_EQ(Readmit(admission).expiry, admission.time + kMaxAdmissionAge);
+  fleet.Run(500ms);
+  EXPECT_EQ(Readmit(admission).refusal, DropReason::kReceiveOverflow);
+}
+
+TEST_P(AdmissionTest, DeniedFrameIsRefusedAlthoughTheReverseIsAllowed) {
+  AllowReverse();
+  Revoke();
+  EXPECT_EQ(Readmit(admission).refusal, DropReason::kConnectionBlocked);
+}
+
+TEST_P(AdmissionTest, CutOffHostRenewsNoLease) {
+  for (size_t index = 0; index < kHostCount; ++index) fleet.SetRelay(index, false);
+  fleet.Run(2s);
+  EXPECT_EQ(Readmit(admission).refusal, DropReason::kLeaseExpired);
+}
+
+TEST_P(AdmissionTest, OnlyADeletedConnectionsFrameIsRefusedAlthoughItsTupleReopens) {
+  const Admission kept = SendRequest(kClientPort + 1);
+  for (const size_t index : {0, 1}) {
+    Datapath& datapath = fleet.GetDatapath(index);
+    datapath.DeleteConnections(fleet.GetTime(), {}, {}, UINT32_MAX,
+                               [](const ConnectionView& view) { return view.tuple.ports.src_port == kClientPort; });
+    datapath.ListTableVersions(fleet.GetTime(), TenantId{1});
+  }
+  const Admission reopened = SendRequest();
+  fleet.Run(kMaxAdmissionAge - 500ms);
+  EXPECT_EQ(Readmit(admission).refusal, DropReason::kNoConnection);
+  EXPECT_TRUE(Readmit(kept).expiry);
+  EXPECT_TRUE(Readmit(reopened).expiry);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

@@ -61,3 +61,21 @@ def test_upgrading_the_controllers_first_only_delays_edits(cluster: Cluster) -> 
         connection.assert_flowing()
     tenant.delete_rule(rule_id)
     connection.assert_blocked()
+
+
+def test_a_large_network_is_not_disabled_while_version_0_2_0_may_take_over(start_cluster: Callable[..., Cluster],
+                                                                           previous_build_directory: Path) -> None:
+    cluster = start_cluster(1, build_directory=previous_build_directory)
+    cluster.kill_nodes("controller-2")
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.run_command("node", "restart", "--role", "relay")
+    cluster.run_command("node", "restart", "controller-0", "controller-1")
+    network_id = cluster.admin.create_resource("network")["id"]
+    for _ in range(5):
+        cluster.admin.call("POST", "/v2.0/ports?fields=id",
+                           {"ports": [{"network_id": network_id, "description": "d" * 255}] * 4000})
+    request = "PUT", f"/v2.0/networks/{network_id}", {"network": {"admin_state_up": False}}
+    assert cluster.admin.request(*request).status == 413
+
+    cluster.run_command("node", "start", "controller-2")
+    wait_until(lambda: cluster.admin.request(*request).status == 200, "the network is disabled")

@@ -48,6 +48,7 @@ Sequencer::Sequencer(const LogOptions& options, LogStore& store, replication::Li
                           }) {}
 
 void Sequencer::Submit(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request, Responder respond) {
+  request->allows_update_steps = log_.replica().head().fields.format_version() >= kStoreFormatVersion;
   ScheduledRequest scheduled{std::move(request), time};
   const bool is_key_access = scheduled.request->is_key_lookup || scheduled.request->response_to_store;
   if (!extensions_.empty() && !is_key_access && scheduled.request->target.starts_with("/v1/")) {

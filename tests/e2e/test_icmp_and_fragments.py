@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from support.cluster import Cluster
 from support.packets import build_fragments, build_icmp, build_udp
 from support.vm import Tenant, assert_delivered, send_until_delivered
+from support.waiting import wait_until
 
 DESTINATION_UNREACHABLE, INFORMATION_REQUEST, INFORMATION_REPLY = 3, 15, 16
 
@@ -88,3 +89,31 @@ def test_a_new_udp_address_keeps_fragments_in_progress(tenant: Tenant) -> None:
         send_until_delivered(client, server, build_udp(*flow))
         client.send(last_fragment)
         assert server.is_received(last_fragment, 2), "last_fragment was dropped"
+
+
+def test_a_restart_keeps_a_datagram_in_progress_among_complete_ones(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    client, server = (tenant.create_vm(0, [group_id]) for _ in range(2))
+    datagram = build_udp(client.address, server.address, 700, 80, bytes(2000))
+    send_until_delivered(client, server, build_udp(client.address, server.address, 700, 80))
+
+    def send_datagrams(identifications: range) -> None:
+        for identification in identifications:
+            for fragment in build_fragments(datagram, 1200, identification):
+                assert_delivered(client, server, fragment)
+
+    def send_across_restart() -> bool:
+        start_time = time.monotonic()
+        first_fragment, last_fragment = build_fragments(datagram, 1200, identification=1)
+        assert_delivered(client, server, first_fragment)
+        send_datagrams(range(2, 130))
+        cluster.run_command("node", "restart", "switch-0")
+        send_datagrams(range(130, 131))
+        client.send(last_fragment)
+        is_within_timeout = time.monotonic() - start_time < 1.8
+        assert server.is_received(last_fragment, 2.5) or not is_within_timeout, "last_fragment was dropped"
+        return is_within_timeout
+
+    wait_until(send_across_restart, "a restart ends within the fragments' timeout")

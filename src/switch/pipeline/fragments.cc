@@ -51,16 +51,23 @@ bool FragmentTracker::AddWaitingFragment(Instant now, const packet::IpPacket& fr
   return has_room;
 }
 
-std::vector<packet::IpPacket> FragmentTracker::ListFirstFragments(Instant now) const {
-  std::vector<packet::IpPacket> fragments;
+std::vector<FragmentTracker::SavedDatagram> FragmentTracker::ListDatagrams(Instant now) const {
+  std::vector<SavedDatagram> saved;
   for (const KnownDatagram& datagram : datagrams_) {
     if (datagram.expiry <= now) continue;
-    packet::IpPacket& fragment = fragments.emplace_back();
+    packet::IpPacket fragment;
     fragment.tuple = {datagram.id.source, datagram.id.destination, datagram.protocol, datagram.ports};
     fragment.fragment_id = datagram.id.fragment_id;
     fragment.fragment_offset = datagram.header_end;
+    saved.push_back({fragment, datagram.received_size, datagram.total_size});
   }
-  return fragments;
+  return saved;
+}
+
+void FragmentTracker::RestoreDatagram(Instant now, const SavedDatagram& datagram) {
+  AddFirstFragment(now, datagram.first);
+  datagrams_.back().received_size = datagram.received_size;
+  datagrams_.back().total_size = datagram.total_size;
 }
 
 std::vector<packet::ByteSpan> FragmentTracker::ListWaitingFragments() const {

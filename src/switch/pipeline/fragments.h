@@ -20,6 +20,13 @@ class FragmentTracker {
 
   enum class Match : uint8_t { kFound, kUnknown, kOverlapsHeaders };
 
+  // For a successor. `first` has only the fields that AddFirstFragment reads.
+  struct SavedDatagram {
+    packet::IpPacket first;
+    size_t received_size;
+    size_t total_size;
+  };
+
   // Returns the fragments of the same datagram that were waiting.
   std::vector<packet::Bytes> AddFirstFragment(Instant now, const packet::IpPacket& fragment);
   // On kFound, completes `fragment.tuple`.
@@ -29,8 +36,8 @@ class FragmentTracker {
   // Returns how many waiting fragments timed out.
   size_t Expire(Instant now);
 
-  // With only the fields that AddFirstFragment reads.
-  std::vector<packet::IpPacket> ListFirstFragments(Instant now) const;
+  std::vector<SavedDatagram> ListDatagrams(Instant now) const;
+  void RestoreDatagram(Instant now, const SavedDatagram& datagram);
   std::vector<packet::ByteSpan> ListWaitingFragments() const;
   bool empty() const { return datagrams_.empty() && waiting_.empty(); }
 

@@ -44,7 +44,7 @@ PortId GetLocalPort(const HeldPacket& held, packet::ByteSpan bytes) {
 }
 
 void ExportFragments(Instant now, const FragmentTracker& tracker, proto::PendingPackets::Fragments& fragments) {
-  for (const IpPacket& first : tracker.ListFirstFragments(now)) {
+  for (const auto& [first, received_size, total_size] : tracker.ListDatagrams(now)) {
     std::array<uint8_t, conntrack::Record::kMaxSize> key{};
     packet::Writer writer(key.data());
     conntrack::WriteKey(writer, conntrack::Key::FromTuple(first.tuple));
@@ -52,6 +52,8 @@ void ExportFragments(Instant now, const FragmentTracker& tracker, proto::Pending
     encoded.set_key(key.data(), writer.GetWritten().size());
     encoded.set_fragment_id(first.fragment_id);
     encoded.set_header_end(first.fragment_offset);
+    encoded.set_received_size(received_size);
+    encoded.set_total_size(total_size);
   }
   for (const packet::ByteSpan bytes : tracker.ListWaitingFragments()) {
     fragments.add_waiting_fragments(bytes.data(), bytes.size());
@@ -65,7 +67,8 @@ void ImportFragments(Instant now, const proto::PendingPackets::Fragments& fragme
     first.tuple = conntrack::ReadKey(key).ToTuple();
     first.fragment_id = encoded.fragment_id();
     first.fragment_offset = encoded.header_end();
-    tracker.AddFirstFragment(now, first);
+    tracker.RestoreDatagram(
+        now, {first, encoded.received_size(), encoded.has_total_size() ? encoded.total_size() : SIZE_MAX});
   }
   for (const std::string& bytes : fragments.waiting_fragments()) {
     if (IpPacket later; packet::ParseIpPacket(AsBytes(bytes), later)) tracker.AddWaitingFragment(now, later);

@@ -1,4 +1,4 @@
-# Migrating the sending port can reorder a connection (open)
+# Migrating the sending port reordered a connection
 
 **Found by** an independent tester (a model).
 
@@ -8,9 +8,14 @@ previous host runs again within a lease, the first packet arrives second.
 **Cause.** `GetGateEpoch` accepts a previous host's packet while its stamp has a lease. `RedirectOrder` compares only
 destination bindings.
 
-**Fix.** None was attempted, for lack of time. A candidate: while the epoch before a delivered packet's source binding has a
-lease, record that binding for the flow, and drop packets with an earlier stamp as `overtaken`. It costs a lease lookup for
-each delivery, and loses the late packet. Dropping all of a previous host's packets would also lose those that are in order.
+**Fix.** While a lease covers an epoch before a delivered packet's source binding, the receiver records that binding for the flow.
+It drops a packet from another host with an earlier stamp as `overtaken`.
 
-**Test.** `test_a_packet_from_the_senders_previous_host_is_not_overtaken`, expected to fail. A version that paused
-the switch instead did not show the bug in its one run.
+**Cost.** The late packet is lost. Each delivery reads the oldest lease, and updates a hash table during the 2 s after its source's binding.
+
+**Limits.** The record does not survive a restart of the receiver, starts afresh at 57,344 flows, and ends 5 s after its last update.
+
+**Not chosen.** Dropping all of a previous host's packets: it would also lose those that are in order.
+
+**Test.** `test_a_packet_from_the_senders_previous_host_is_not_overtaken`, which needs a race, and
+`RedirectOrderTest.OnlyAnOvertakenPacketFromTheSendersPreviousHostIsDropped`.

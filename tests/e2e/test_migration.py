@@ -85,3 +85,23 @@ def test_a_redirected_packet_is_not_overtaken(start_cluster: Callable[..., Clust
         tenant.migrate_vm(connection.server, 2)
         wait_until(lambda: connection.try_send(from_client=True), "a later packet reaches the new host")
     assert not connection.server.is_received(first_packet, 5), "first_packet arrived after a later packet"
+
+
+def test_a_packet_from_the_senders_previous_host_is_not_overtaken(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(5)
+    tenant = Tenant(cluster)
+    cluster.wait_until_switches_recovered()
+    group_id = tenant.create_open_security_group()
+    connection = Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])).open()
+    cluster.wait_until_replicated()
+    time.sleep(1.5)  # For the background write of switch-0's policy cache.
+    packets = [connection.build_packet(from_client=True) for _ in range(2)]
+    cluster.kill_nodes("switch-0")
+    connection.client.send(packets[0])
+    cluster.admin.update_resource("port", connection.client.id, **{"binding:host_id": "host-2"})
+    connection.client.vm_link = cluster.get_node("switch-2")["vm_link"]
+    time.sleep(0.05)  # Waiting for the commit would outlast the lease of packets[0].
+    connection.client.send(packets[1])
+    cluster.start_nodes("switch-0")
+    indexes = [packets.index(packet.data) for packet in connection.server.receive_all(1)]
+    assert indexes == sorted(indexes)

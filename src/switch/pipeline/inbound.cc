@@ -27,6 +27,20 @@ uint64_t HashFlow(const InboundPacket& packet) {
                       packet.ip.tcp_flags & packet::kTcpSyn);
 }
 
+// Whether a later packet of the flow has taken a shorter path, after a migration of either port.
+bool IsOvertaken(const InboundPacket& packet) {
+  const LocalPort& port = *packet.port;
+  return (port.redirect_order && packet.header.Has(PacketHeader::kRedirected) &&
+          port.redirect_order->IsOvertaken(packet.header, HashFlow(packet))) ||
+         (port.sender_order && port.sender_order->IsOvertaken(packet.header, HashFlow(packet)));
+}
+
+[[gnu::noinline]] void RecordSender(Instant now, const InboundPacket& packet) {
+  std::unique_ptr<SenderOrder>& order = packet.port->sender_order;
+  if (!order) order = std::make_unique<SenderOrder>();
+  order->RecordDelivery(now, packet.header, HashFlow(packet));
+}
+
 // A host that the source port has left may have a stale entry. It speaks for the port only at the epoch of its stamp,
 // which leases soon leave behind.
 Epoch GetGateEpoch(const PacketHeader& header, const VersionedVerdict& verdict) {
@@ -157,11 +171,7 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
 }
 
 void Inbound::ProcessSlowPath(const InboundPacket& packet) {
-  if (const RedirectOrder* order = packet.port->redirect_order.get();
-      order != nullptr && packet.header.Has(PacketHeader::kRedirected) &&
-      order->IsOvertaken(packet.header, HashFlow(packet))) {
-    return Refuse(packet, {DropReason::kOvertaken});
-  }
+  if (IsOvertaken(packet)) return Refuse(packet, {DropReason::kOvertaken});
   conntrack::SlotList slots;
   if (const auto wait = core_.tracker.FindAll(*packet.port, packet.key, slots)) return Refuse(packet, *wait);
   FlowSlots flow = table_.SelectFlow(slots, packet.header.source_port);
@@ -427,6 +437,9 @@ std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowS
   const LocalPort& port = *packet.port;
   if (port.redirect_order) [[unlikely]]
     port.redirect_order->RecordDelivery(packet.header, HashFlow(packet));
+  const Context& context = core_.context;
+  if (packet.header.source_binding > context.leases.GetFloor(context.now).epoch) [[unlikely]]
+    RecordSender(context.now, packet);
   std::optional<Admission> admission;
   if (port.udp_address == Endpoint{}) {
     admission = {.port = port.id,

@@ -87,6 +87,28 @@ TEST_P(RedirectOrderTest, OnlyAPacketThatItsOwnConnectionHasOvertakenIsDropped) 
   EXPECT_EQ(CountDrops(DropReason::kOvertaken), 1);
 }
 
+TEST_P(RedirectOrderTest, OnlyAnOvertakenPacketFromTheSendersPreviousHostIsDropped) {
+  ASSERT_TRUE(Connect() && Connect(1));
+  fleet.Run(200ms);
+  std::vector<Bytes> delayed;
+  fleet.filter = [&](const TunnelSend& send) {
+    if (packet::HasInnerPacket(send.bytes)) delayed.push_back(send.bytes);
+    return !packet::HasInnerPacket(send.bytes);
+  };
+  ASSERT_FALSE(PassesToServer() || PassesToServer(packet::kTcpAck, 1));
+  CutTunnels({});
+  Migrate(client, 2);
+  ASSERT_TRUE(PassesToServer());
+  for (const size_t index : {0, 1}) {
+    fleet.SendTunnel(server.host_index, delayed.at(index));
+    fleet.Run(30ms);
+    EXPECT_EQ(fleet.TakeDeliveries().size(), index);
+  }
+  EXPECT_EQ(CountDrops(DropReason::kOvertaken), 1);
+  Migrate(client, 0);
+  EXPECT_TRUE(PassesToServer());
+}
+
 TEST_P(RedirectOrderTest, CutOffSenderKeepsAnAnnouncedRouteAcrossARestart) {
   ASSERT_TRUE(Connect());
   fleet.Run(1s);

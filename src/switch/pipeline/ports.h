@@ -12,6 +12,7 @@
 #include "switch/pipeline/owner_hints.h"
 #include "switch/pipeline/recent_flows.h"
 #include "switch/pipeline/redirect_order.h"
+#include "switch/pipeline/sender_order.h"
 #include "switch/pipeline/tenant_classifier.h"
 #include "switch/replica/replicated_port.h"
 
@@ -44,7 +45,7 @@ struct Tenant {
   std::atomic<size_t> unswept_port_count = 0;  // Those with a `unswept_epoch`.
 };
 
-// Only `redirect_order` and `fragments` are ever null.
+// Only `redirect_order`, `sender_order` and `fragments` are ever null.
 struct LocalPort {
   // Sends the VM's next packets with `key` to `owner`, although an entry may name another. See OwnerHints.
   void RecordOwner(Context& context, const HashedKey& key, PortId owner, uint32_t sequence);
@@ -57,6 +58,7 @@ struct LocalPort {
   NetworkId network{};
   Endpoint udp_address;
   std::unique_ptr<RedirectOrder> redirect_order;  // After a migration.
+  std::unique_ptr<SenderOrder> sender_order;      // After a peer's.
 
   // Until the port has been refreshed at `inherited_epoch` or later, each refresh invalidates its older verdicts.
   Epoch inherited_epoch = 0;

@@ -63,3 +63,28 @@ def test_default_worker_count_follows_the_switchs_share_of_the_cores(start_clust
     finally:
         os.sched_setaffinity(0, cores)
     assert cluster.fetch_metrics("switch-0")["epochwall_switch_workers"] == max(len(cores[:4]) // 2, 1)
+
+
+def test_backlog_within_one_host_stays_in_order_after_a_crash(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(3, "--workers", 8)
+    tenant = Tenant(cluster)
+    group = tenant.create_open_security_group()
+    clients, servers = ([tenant.create_vm(0, [group]) for _ in range(4)] for _ in range(2))
+    for _ in range(3):
+        connections = [Connection(client, server, "udp") for client, server in zip(clients, servers) for _ in range(8)]
+        for connection in connections[::2]:  # The others wait at both ports.
+            connection.open()
+        cluster.wait_until_switches_recovered()
+        backlogs = [[connection.build_packet(True, payload=index.to_bytes(4, "big")) for index in range(256)]
+                    for connection in connections]
+        cluster.kill_nodes("switch-0")
+        for start in range(0, 256, 16):
+            for connection, backlog in zip(connections, backlogs):
+                connection.client.send_burst(backlog[start:start + 16])
+        cluster.start_nodes("switch-0")
+        received = defaultdict(list)
+        for server in servers:
+            for packet in (server.receive(), *server.receive_all(0.1)):
+                assert packet, "a backlog was lost"
+                received[packet.src_port].append(packet.data[-4:])
+        assert [port for port, indexes in received.items() if indexes != sorted(indexes)] == []

@@ -221,14 +221,16 @@ Instant IoWorker::ProcessDatagrams(Instant start_time, const FairScheduler::Turn
   }
   deferral_count_ = 0;
   const Duration earlier_flush_time = vm_output_.EstimateFlushTime();
-  const size_t earlier_bulk_count = tunnel_output_.GetBulkCount();
+  const std::pair earlier_bulk_position(tunnel_output_.bulk_round(), tunnel_output_.GetBulkCount());
   if (turn.is_heavy) tunnel_output_.SetHeavyTenant(turn.account);
   CallProcessor(now, turn.source.link == Link::kTunnel);
   tunnel_output_.SetHeavyTenant({});
   now = BootClock::now();
   scheduler_.ChargeTime(now, turn.account, now - start_time);
   if (lanes_ != nullptr) {
-    RecordUnsentOutput(turn.source, /*includes_bulk=*/tunnel_output_.GetBulkCount() > earlier_bulk_count);
+    const std::pair bulk_position(tunnel_output_.bulk_round(), tunnel_output_.GetBulkCount());
+    RecordUnsentOutput(turn.source,
+                       /*includes_bulk=*/tunnel_output_.HasBulk() && bulk_position > earlier_bulk_position);
   } else if (turn.source.link != Link::kTun) {
     const Duration flush_time = vm_output_.EstimateFlushTime() - earlier_flush_time;
     GetReader(turn.source.link)->sockets().RecordBatchTime(turn.source.index, now - start_time + flush_time);

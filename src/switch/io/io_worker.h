@@ -58,6 +58,8 @@ class IoWorker final : public datapath::Output {
     return vm_output_.ReserveTun(tenant, size, flow_hash, lease, admission);
   }
   void RequestOrderedSend() override;
+  bool HasOrderedSend() const override { return has_ordered_send_; }
+  void FinishOrderedSend() override { FollowSendOrder(); }
   Instant GetTunnelReadTime(Instant now) const override;
   // Sends what was reserved outside a pass.
   Instant Flush();
@@ -132,6 +134,7 @@ class IoWorker final : public datapath::Output {
   std::vector<datapath::Datagram> datagrams_;
   DeferredTask pass_{loop_, [this] { RunPass(); }};
   bool is_in_pass_ = false;
+  bool has_ordered_send_ = false;                     // Unlike its ticket, this outlasts the other workers' timeout.
   Instant schedule_time_{};                           // A pass follows the handlers of whatever arrived before this.
   std::optional<FairScheduler::Turn> deferred_turn_;  // It has left `datagrams_` to the next pass.
   int deferral_count_ = 0;

@@ -42,11 +42,14 @@ void IoWorker::ReadAndShare(Instant now, const FairScheduler::Turn& turn) {
 }
 
 void IoWorker::RequestOrderedSend() {
-  if (lanes_ != nullptr) shared_.send_order.TakeTicket(index_);
+  if (lanes_ == nullptr) return;
+  has_ordered_send_ = true;
+  shared_.send_order.TakeTicket(index_);
 }
 
 void IoWorker::FollowSendOrder() {
-  if (!shared_.send_order.WaitForEarlierTickets(index_)) return;
+  shared_.send_order.WaitForEarlierTickets(index_);
+  if (!std::exchange(has_ordered_send_, false)) return;
   SendAllOutput(BootClock::now());
   shared_.send_order.ReturnTicket(index_);
 }

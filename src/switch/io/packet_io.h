@@ -43,6 +43,8 @@ class PacketIo final : public datapath::Output {
     return first_worker_->ReserveTun(tenant, size, flow_hash, lease, admission);
   }
   void RequestOrderedSend() override { first_worker_->RequestOrderedSend(); }
+  bool HasOrderedSend() const override { return first_worker_->HasOrderedSend(); }
+  void FinishOrderedSend() override { first_worker_->FinishOrderedSend(); }
   Output& GetWorkerOutput(size_t worker_index) override;
   void AddPort(TenantId tenant, NetworkId network, PortId port) override;
   void RemovePort(PortId port) override;

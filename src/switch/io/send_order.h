@@ -2,7 +2,7 @@
 //
 // Lanes keep a flow in order, but a held packet leaves its lane: whichever worker reads the awaited answer replays it.
 // So a worker that holds or replays a packet takes a ticket under the shard's lock, and returns it once it has sent its
-// output. After each batch, a worker waits for the earlier tickets.
+// output, which it does before it locks another shard. After each batch, a worker waits for the earlier tickets.
 #pragma once
 
 #include <atomic>

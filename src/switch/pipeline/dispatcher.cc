@@ -67,8 +67,14 @@ void Dispatcher::RunOnLockedShard(Worker& worker, Time time, Shard& shard, Funct
   {
     const std::lock_guard shard_lock(shard.core.context.mutex, std::adopt_lock);
     shard.core.context.BeginCall(worker, time);
+    const size_t local_packet_count = worker.GetLocalPacketCount();
     work();
     shard.FinishCall();
+    if (worker.output.HasOrderedSend()) [[unlikely]] {
+      worker.RemoveLocalPackets(local_packet_count, [&](const packet::TunnelDatagram& datagram) {
+        GetShard(datagram.header.destination_port).ordered_inbox.AddPacket(datagram);
+      });
+    }
     PublishShard(worker, shard);
   }
   worker.SignPackets();
@@ -83,9 +89,20 @@ void Dispatcher::PublishShard(Worker& worker, const Shard& shard) {
   worker.deadline = std::min(worker.deadline, deadline);
 }
 
+// Otherwise the worker's next replay would keep its place in the order of sends, ahead of other workers' earlier
+// replays.
+void Dispatcher::FinishOrderedSend(Worker& worker, WorkerLock::SharedLock* shared_lock) {
+  if (!worker.output.HasOrderedSend() || (&worker == &workers.front() && lock.IsExclusive())) [[likely]]
+    return;
+  if (shared_lock != nullptr) *shared_lock = {};
+  worker.output.FinishOrderedSend();
+  if (shared_lock != nullptr) *shared_lock = lock.LockShared(worker.index);
+}
+
 // A packet between two ports of this host adds to another shard's inbox.
-void Dispatcher::ProcessInboxes(Worker& worker, Time time) {
+void Dispatcher::ProcessInboxes(Worker& worker, Time time, WorkerLock::SharedLock* shared_lock) {
   while (worker.pending_shards != 0) {
+    FinishOrderedSend(worker, shared_lock);
     Shard& shard = LockPendingShard(worker);
     const size_t index = shard.core.context.shard_index;
     worker.pending_shards &= ~(uint64_t{1} << index);
@@ -108,16 +125,17 @@ void Dispatcher::ProcessInput(size_t worker_index, Time time, std::span<const Da
                               void (Worker::*sort)(std::span<const Datagram>)) {
   Worker& worker = workers[worker_index];
   ForEachChunk(input, kChunkSize, [&](std::span<const Datagram> chunk) {
-    const auto shared_lock = lock.LockShared(worker_index);
+    WorkerLock::SharedLock shared_lock = lock.LockShared(worker_index);
     UpdateProgress(worker, time);
     (worker.*sort)(chunk);
-    ProcessInboxes(worker, time);
+    ProcessInboxes(worker, time, &shared_lock);
   });
   if (worker_index == 0 && host.HasDeferredMessages()) RunHostWork(time, /*ticks=*/false);
 }
 
 void Dispatcher::RunOnShard(PortId port, Time time, absl::FunctionRef<void(Shard&)> work) {
   Shard& shard = GetShard(port);
+  FinishOrderedSend(workers.front());
   shard.core.context.mutex.lock();
   RunOnLockedShard(workers.front(), time, shard, [&] { work(shard); });
   ProcessInboxes(workers.front(), time);
@@ -139,6 +157,7 @@ void Dispatcher::Tick(Time time) {
     RunHostWork(time, /*ticks=*/true);
   for (Shard& shard : shards) {
     if (shard_deadlines_[shard.core.context.shard_index].load() > time.now) continue;
+    FinishOrderedSend(worker);
     shard.core.context.mutex.lock();
     RunOnLockedShard(worker, time, shard, [&] { shard.Tick(); });
   }
@@ -171,6 +190,7 @@ void Dispatcher::ListHotMemory(PrefetchList& list) const {
 }
 
 void Dispatcher::LockExclusive() {
+  FinishOrderedSend(workers.front());
   lock.LockExclusive();
   for (Context& context : shared.contexts) context.worker = &workers.front();
 }

@@ -68,7 +68,9 @@ class Dispatcher final : private replica::Replicator::Listener {
   template <typename Function>
   void RunOnLockedShard(Worker& worker, Time time, Shard& shard, Function work);
   void PublishShard(Worker& worker, const Shard& shard);
-  void ProcessInboxes(Worker& worker, Time time);
+  // These two may release `shared_lock` meanwhile. Worker 0 needs none.
+  void FinishOrderedSend(Worker& worker, WorkerLock::SharedLock* shared_lock = nullptr);
+  void ProcessInboxes(Worker& worker, Time time, WorkerLock::SharedLock* shared_lock = nullptr);
   void RunHostWork(Time time, bool ticks);
 
   TableClock clock_;

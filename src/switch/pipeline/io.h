@@ -56,6 +56,9 @@ class Output {
   // Called under a shard's lock when a packet is held or replayed. What this worker has reserved at the end of the call
   // should leave before what others reserve from now on.
   virtual void RequestOrderedSend() {}
+  virtual bool HasOrderedSend() const { return false; }
+  // Sends that output, in its turn. Called without any lock, because it may call the Datapath.
+  virtual void FinishOrderedSend() {}
   // Each worker reserves its buffers from an Output of its own. The next three are called only on worker 0's.
   virtual Output& GetWorkerOutput(size_t /*worker_index*/) { return *this; }
   // The ports of this host, whose packets may be queued by tenant.

@@ -8,6 +8,10 @@ void Shard::ProcessInbox(Inbox& inbox) {
   for (const PeerMessage& message : inbox.messages) {
     if (!HandleMessage(message)) core.drops.Record({DropReason::kMalformedTunnel});
   }
+  for (const auto& [header, bytes] : ordered_inbox.TakePackets()) {
+    core.context.worker->output.RequestOrderedSend();
+    if (IpPacket ip; ParseWithHeader(bytes, header, ip)) inbound_.ProcessPacket(header, ip);
+  }
   ForEachChunk(std::span(inbox.datagrams), kBatchSize, [&](auto batch) { inbound_.ProcessBatch(batch); });
   ForEachChunk(std::span(inbox.frames), kBatchSize, [&](auto batch) { outbound_.ProcessBatch(batch); });
   inbox.messages.clear();

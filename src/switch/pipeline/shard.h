@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/prefetch_list.h"
+#include "switch/pipeline/ordered_inbox.h"
 #include "switch/pipeline/outbound.h"
 #include "switch/pipeline/sweeper.h"
 
@@ -12,7 +13,7 @@ class alignas(64) Shard {
  public:
   Shard(SharedState& shared, size_t index, uint32_t max_entries) : core(shared, index, max_entries), sweeper(core) {}
 
-  // Empties `inbox`.
+  // Empties `ordered_inbox`, and then `inbox`.
   void ProcessInbox(Inbox& inbox);
   void ReplayPacket(const HeldPacket& held, packet::ByteSpan bytes);
   void Tick();
@@ -22,8 +23,9 @@ class alignas(64) Shard {
 
   Core core;
   Sweeper sweeper;
+  OrderedInbox ordered_inbox;  // Needs no lock of this shard.
   void ListHotMemory(PrefetchList& list) const {
-    list.AddObjects(core, sweeper);
+    list.AddObjects(core, sweeper, ordered_inbox);
     // Both start with their batches.
     list.AddBytes(&inbound_, 4 * PrefetchList::kLineSize);
     list.AddBytes(&outbound_, 3 * PrefetchList::kLineSize);

@@ -95,6 +95,13 @@ void Worker::QueueLocalMessage(Endpoint sender, const replica::MessageWriter& me
   SortMessage({sender, static_cast<MessageType>(bytes.front()), bytes.subspan(1)});
 }
 
+void Worker::RemoveLocalPackets(size_t first_index, absl::FunctionRef<void(const TunnelDatagram&)> visit) {
+  for (size_t index = first_index; index < local_packets_.size(); ++index) {
+    GetInbox(local_packets_[index].header.destination_port).datagrams.pop_back();
+    visit(local_packets_[index]);
+  }
+}
+
 void Worker::ReleaseLocalCopies() {
   local_packets_.clear();
   local_bytes_.Reset();

@@ -51,7 +51,8 @@ struct HostInbox {
 class alignas(64) Worker {
  public:
   Worker(const Config& config, size_t index, Output& output)
-      : output(output),
+      : index(index),
+        output(output),
         codec(config.cluster_id, config.keys),
         inboxes(config.GetShardCount()),
         next_serial_number_(std::mt19937_64(config.seed + index + 1)()) {}
@@ -62,6 +63,9 @@ class alignas(64) Worker {
   // These two copy what one port of this host sends to a port in another shard.
   void QueueLocalPacket(const packet::PacketHeader& header, packet::ByteSpan ip_packet);
   void QueueLocalMessage(Endpoint sender, const replica::MessageWriter& message);
+  size_t GetLocalPacketCount() const { return local_packets_.size(); }
+  // Takes the packets from `first_index` on out of their inboxes, which stay pending, and visits them in order.
+  void RemoveLocalPackets(size_t first_index, absl::FunctionRef<void(const packet::TunnelDatagram&)> visit);
   // Frees those copies. The inboxes must be empty.
   void ReleaseLocalCopies();
 
@@ -77,6 +81,7 @@ class alignas(64) Worker {
   // Must follow SendPacket before the Datapath call returns. It is separate, because it needs no shard's lock.
   void SignPackets();
 
+  const size_t index;
   Output& output;
   packet::TunnelCodec codec;
   Counters counters;

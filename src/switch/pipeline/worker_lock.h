@@ -9,9 +9,11 @@ namespace epochwall::datapath {
 
 class WorkerLock {
  public:
+  using SharedLock = std::unique_lock<AdaptiveMutex>;
+
   explicit WorkerLock(size_t worker_count) : reader_mutexes_(worker_count) {}
 
-  [[nodiscard]] std::unique_lock<AdaptiveMutex> LockShared(size_t worker_index) {
+  [[nodiscard]] SharedLock LockShared(size_t worker_index) {
     if (worker_index == 0) return {};
     // A busy worker would otherwise take its mutex again before the writer does.
     if (writer_mutex_.SeemsLocked()) const std::lock_guard wait(writer_mutex_);
@@ -19,6 +21,8 @@ class WorkerLock {
   }
   // For threads that are not workers. They share one mutex.
   [[nodiscard]] std::unique_lock<AdaptiveMutex> LockFromOtherThread() { return LockShared(reader_mutexes_.size()); }
+  // For worker 0.
+  bool IsExclusive() const { return depth_ > 0; }
   // These two nest.
   void LockExclusive() {
     if (depth_++ > 0) return;

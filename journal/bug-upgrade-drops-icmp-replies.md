@@ -1,4 +1,4 @@
-# Replies to rare ICMP queries are dropped during the upgrade from 0.2.0 (open)
+# Replies to rare ICMP queries were dropped during the upgrade from 0.2.0
 
 **Found by** an independent tester (a model).
 
@@ -8,7 +8,14 @@ This affects types 15, 17, 37 and 42, and ICMPv6 types 139, 144 and 160. Errors 
 **Cause.** `ResolveIcmpPorts` sends the reply under the query's entry, as opened by the destination. Version 0.2.0 parses it as a flow of the reply's type,
 and judges that type from the querier to the responder.
 
-**Fix.** None was attempted, for lack of time. The sender would have to know its peer's version, or the tunnel header would need an encoding that
-0.2.0 reads as an open and later versions as a reply.
+**Fix.** Only 0.2.0 omits the send time from a tunnel header. A query's entry records that of the last packet that it got. While it is set
+and the query is allowed, a reply or an error about one is a flow of its own if the rules allow that, as in 0.2.0.
 
-**Test.** `test_an_upgraded_responder_answers_an_extended_echo_request`, expected to fail.
+**Cost.** Each such packet needs a verdict until both switches are upgraded.
+
+**Limits.** Replicas lack the flag, so after a wipe or migration it returns with the next query. A reply whose type no rule allows needs both
+switches to be upgraded; 0.2.0 dropped it too.
+
+**Not chosen.** Doing so towards every switch: an edit that denies the reply's type could then drop a reply to an allowed query.
+
+**Test.** `test_an_extended_echo_request_is_answered_throughout_the_upgrade`.

@@ -41,6 +41,7 @@ struct Entry {
     kChallenged = 1 << 14,        // A sent SYN that a challenge ACK has answered.
     kAdopted = 1 << 15,           // The verdict is from an epoch that this switch had not applied.
     kSimultaneousOpen = 1 << 14,  // A received SYN that crossed one from the local VM.
+    kUnpairedReplies = 1 << 14,   // An ICMP query whose remote switch, of release 0.2.0, takes a reply for a new flow.
     kSuperseded = 1 << 7,         // A received SYN after which the VM got a segment from another owner of the address.
     // The rest decide only the idle timeout.
     kEstablished = 1 << 6,

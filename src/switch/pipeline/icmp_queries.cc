@@ -1,6 +1,7 @@
 #include "switch/pipeline/icmp_queries.h"
 
 #include "absl/container/inlined_vector.h"
+#include "switch/pipeline/send_time.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -58,17 +59,26 @@ std::optional<QueryEntry> FindQueryEntry(const Core& core, const LocalPort& port
   return best;
 }
 
+void RecordSenderRelease(const Context& context, Slot slot, const PacketHeader& header, const IpPacket& ip) {
+  if (ip.HasInferredPorts()) return;
+  const bool is_old = header.sender != context.address && !IsSendTime(header.protocol);
+  Entry& entry = context.table.GetEntry(slot);
+  entry.flags = (entry.flags & ~Entry::kUnpairedReplies) | (is_old ? Entry::kUnpairedReplies : 0);
+}
+
 packet::FlowPorts ResolveIcmpPorts(const Core& core, const LocalPort& port, const packet::Tuple& tuple,
                                    packet::FlowPorts unsolicited_ports, VerdictUse use) {
-  if (const std::optional<QueryEntry> query = FindQueryEntry(core, port, tuple)) return query->ports;
+  const std::optional<QueryEntry> query = FindQueryEntry(core, port, tuple);
+  if (query && !(query->is_allowed && core.context.table.GetEntry(query->slot).HasAny(Entry::kUnpairedReplies)))
+    return query->ports;
   // While the tenant is throttled, the packet waits for its verdict as an open.
   if (use == VerdictUse::kPacket && port.tenant_shard->classifier.IsThrottled(core.context.now))
     return unsolicited_ports;
   const packet::Tuple unsolicited{tuple.source, tuple.destination, tuple.protocol, unsolicited_ports};
   const policy::Port* owner = port.policy->tenant->FindPortByAddress(port.network, tuple.destination);
   const bool is_initiator = !unsolicited_ports.is_icmp_reply;
-  return Classify(core.context, port, unsolicited, owner, is_initiator, use).IsAllowed() ? unsolicited_ports
-                                                                                         : tuple.ports;
+  if (Classify(core.context, port, unsolicited, owner, is_initiator, use).IsAllowed()) return unsolicited_ports;
+  return query ? query->ports : tuple.ports;
 }
 
 }  // namespace epochwall::datapath

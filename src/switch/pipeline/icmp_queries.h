@@ -1,7 +1,8 @@
 // Finds the flow of an ICMP reply whose type a rule may allow without a query, and of an error that quotes one.
 //
 // Such a packet belongs to its query's flow while the port has that entry, also a blocked one. Only otherwise is the
-// reply a flow of its own. Every `tuple` is as the VM of `port` sends it, and has the ports that were parsed.
+// reply a flow of its own, and towards release 0.2.0 unless the query is blocked. Every `tuple` is as the VM of `port`
+// sends it, and has the ports that were parsed.
 #pragma once
 
 #include "switch/pipeline/core.h"
@@ -21,6 +22,9 @@ struct QueryEntry {
 // `remote_port` 0 matches any.
 std::optional<QueryEntry> FindQueryEntry(const Core& core, const LocalPort& port, const packet::Tuple& tuple,
                                          PortId remote_port = {});
+
+// Sets Entry::kUnpairedReplies of the query in `slot` from one of its packets. Only release 0.2.0 omits the send time.
+void RecordSenderRelease(const Context& context, Slot slot, const PacketHeader& header, const IpPacket& ip);
 
 // The ports of the query's entry, or else `unsolicited_ports` if the rules allow that flow, or else those of `tuple`.
 packet::FlowPorts ResolveIcmpPorts(const Core& core, const LocalPort& port, const packet::Tuple& tuple,

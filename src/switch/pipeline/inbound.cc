@@ -224,6 +224,7 @@ std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlot
   if (auto refusal = requirement.is_admitted_by_note ? std::nullopt : AwaitEarlierPackets(packet)) return refusal;
   if (has_connection) {
     core_.tracker.RecordPacket(port, slot, Sender::kRemote, packet.ip);
+    if (packet.ip.tuple.IsIcmp()) RecordSenderRelease(core_.context, slot, packet.header, packet.ip);
     if (!packet.key.key.IsTcp() && !packet.ip.is_icmp_error) core_.tracker.SelectOwner(port, packet.key, slot);
     port.owner_hints.EraseHint(packet.key.key);
     if (HasUnverifiedOwner(table_.GetEntry(slot)) && HasConnectionNumbers(packet.ip)) RecordOwner(packet);
@@ -283,6 +284,7 @@ std::optional<Refusal> Inbound::CheckUnsolicitedReply(const InboundPacket& packe
   const packet::Tuple tuple = parsed.tuple.Reverse();
   if (auto wait = AwaitQueryEntries(core_, *packet.port, tuple)) return wait;
   const std::optional<QueryEntry> query = FindQueryEntry(core_, *packet.port, tuple, packet.header.source_port);
+  if (query) RecordSenderRelease(core_.context, query->slot, packet.header, packet.ip);
   if (!query || query->is_allowed) return std::nullopt;
   core_.tracker.RecordRefusedPacket(query->slot, packet.ip);
   return Refusal{DropReason::kConnectionBlocked};

@@ -31,7 +31,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K23 | Compute machines got a leaf's key, which can act as any switch. | **[Fixed](bug-leaf-key-on-compute-machines.md)** as a default. A leaf's key still has that power. |
 | K24 | A local user could take a VM's TUN device. | **[Fixed](bug-k24-local-user-takes-device.md).** |
 | K25 | Credentials outlive their removal. | **[Fixed](leads-backup.md#revoked-tokens):** `restore` revives no token while etcd is readable, also when it is [repeated after a recovery](bug-storage-repeated-restore-revives-token.md). Also [after etcd's loss](bug-restore-revives-token-after-etcd-loss.md). Not attempted, and stated in the manual: certificates cannot be revoked, a login returns the permanent secret, and the tunnel has no replay window. etcd's recovery still [reads unauthenticated metrics](etcd-member-recovery.md), but only after two members have reported empty disks over mutual TLS. Nobody tested forged ones. |
-| K26 | An etcd 3.4 member can panic at its start. | **Open,** [in etcd itself](leads-etcd.md): a known issue. `up` now starts it again. |
+| K26 | An etcd 3.4 member can panic at its start. | **[Fixed](bug-etcd-panic-leaves-member-stopped.md):** etcd still exits, but every command that waits for the member starts it again, and it rejoins. |
 | K27 | Truncating the table's file kills the switch. | **[Not a fault](leads-connection-state.md):** the table is gone. A way to miss the truncation was found and fixed. |
 | K28 | Edits stop in cases that the failure table omitted. | **[Impossible](leads-etcd.md)** without a quorum or the history. The table lists them now. |
 | K29 | Single stalls of 0.5 to 1.2 s, a takeover without a fault, and packets missing after large wipes. | **Open,** untraced and not measured again. [One cause](bug-control-takeover-backoff.md) of slow failovers is fixed, but was not shown to be theirs. |

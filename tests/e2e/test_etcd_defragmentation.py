@@ -133,10 +133,8 @@ def test_a_member_that_installs_a_snapshot_while_defragmenting_recovers(
             wait_for_log(cluster, name, "restoring lease store")
         defragmentation.wait()
         edits.wait_for_progress()
-        cluster.kill_nodes(name)
-        cluster.run_command("node", "start", name, check=False)
+        cluster.run_command("node", "restart", name)
         wait_for_log(cluster, name, "failed to recover v3 backend from snapshot")
-        wait_for_log(cluster, name, "main.main()")
-        os.truncate(cluster.get_node(name)["log_file"], 0)  # The fixture would report the expected panic.
-        cluster.start_nodes(name)  # As systemd does.
         wait_for_promotion(cluster, name)
+        assert cluster.read_log(name).count("main.main()") == 1
+        os.truncate(cluster.get_node(name)["log_file"], 0)  # The fixture would report the expected panic.

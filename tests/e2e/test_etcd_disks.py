@@ -147,9 +147,8 @@ def test_a_rollback_within_one_stamp_interval_rejoins_at_the_next_start(start_cl
         data_directory = get_state_directory(cluster, name) / "data"
         shutil.rmtree(data_directory)
         (tmp_path / "old/data").rename(data_directory)
-        cluster.run_command("node", "start", name, check=False)
+        cluster.run_command("node", "start", name)
         wait_for_log(cluster, name, "Was the raft log corrupted")
-        cluster.start_nodes(name)  # As systemd does.
         wait_for_promotion(cluster, name)
 
 

@@ -9,6 +9,7 @@
 #include <set>
 #include <thread>
 
+#include "absl/strings/match.h"
 #include "cli/cluster/address_block.h"
 #include "cli/cluster/node_config.h"
 #include "cli/cluster/node_monitor.h"
@@ -27,7 +28,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr Duration kStopGracePeriod = 5s;
-constexpr Duration kReloadPollInterval = 20ms;
+constexpr Duration kMetricsPollInterval = 20ms;
+constexpr Duration kFirstHeartbeatTimeout = 1s;
 
 NodeList SelectNodes(NodeList nodes, bool (*predicate)(const Node&), bool expected = true) {
   std::erase_if(nodes, [&](const Node* node) { return predicate(*node) != expected; });
@@ -138,17 +140,26 @@ struct ReloadCounts {
 enum class ReloadState : uint8_t { kPending, kDone, kFailed };
 
 // etcd exits on a damaged disk, and the member rejoins at its next start.
-void RetryIfMemberExits(const ClusterDirectory& directory, NodeList& spawned_nodes,
-                        const std::function<void()>& run_step) {
+void RetryIfMemberExits(const NodeList& local_nodes, NodeList& spawned_nodes, const std::function<void()>& run_step) {
   try {
     run_step();
   } catch (const CommandError&) {
-    const NodeList exited_members =
-        SelectNodes(SelectNodes(directory.GetLocalNodes(), IsEtcdNode), IsRunningNode, false);
+    const NodeList exited_members = SelectNodes(SelectNodes(local_nodes, IsEtcdNode), IsRunningNode, false);
     if (exited_members.empty()) throw;
     SpawnNodes(exited_members, spawned_nodes);
     run_step();
   }
+}
+
+// etcd exits only at its leader's first heartbeat if its log was rolled back. There may be no leader.
+void WaitForFirstHeartbeat(const NodeList& members) {
+  const auto lacks_leader = [](const HttpResponse& metrics) {
+    return metrics.status == 0 || absl::StrContains(metrics.body, "\netcd_server_has_leader 0");
+  };
+  const Instant deadline = BootClock::now() + kFirstHeartbeatTimeout;
+  while (std::ranges::any_of(FetchMetrics(members), lacks_leader) && BootClock::now() < deadline)
+    std::this_thread::sleep_for(kMetricsPollInterval);
+  WaitForNodes(members, NodeCondition::kListening, deadline + kMonitoringTimeout);
 }
 
 bool IsFirstStart(const ClusterDirectory& directory) {
@@ -189,7 +200,7 @@ void StartCluster(const ClusterDirectory& directory, Duration timeout) {
   NodeList spawned_nodes;
   const bool is_first_start = IsFirstStart(directory);
   try {
-    RetryIfMemberExits(directory, spawned_nodes, [&] {
+    RetryIfMemberExits(directory.GetLocalNodes(), spawned_nodes, [&] {
       if (directory.IsOperatorDirectory()) return StartWholeCluster(directory, deadline, spawned_nodes);
       SpawnNodes(directory.GetLocalNodes(), spawned_nodes);
       WaitForNodes(directory.GetLocalNodes(), NodeCondition::kListening, deadline);
@@ -203,8 +214,7 @@ void StartCluster(const ClusterDirectory& directory, Duration timeout) {
   if (directory.IsOperatorDirectory()) {
     RegistrationClient(directory, deadline).CheckForStrandedPorts();
   } else {
-    RetryIfMemberExits(directory, spawned_nodes,
-                       [&] { WaitForNodes(directory.GetLocalNodes(), NodeCondition::kJoined, deadline); });
+    WaitForStartedNodes(directory.GetLocalNodes(), NodeCondition::kJoined, deadline);
   }
 }
 
@@ -225,7 +235,15 @@ void RemoveConnectionTables(const ClusterDirectory& directory, const NodeList& n
 void StartNodes(const NodeList& nodes, Duration timeout) {
   NodeList spawned_nodes;
   SpawnNodes(nodes, spawned_nodes, timeout);
-  WaitForNodes(nodes, NodeCondition::kListening, BootClock::now() + timeout);
+  WaitForStartedNodes(nodes, NodeCondition::kListening, BootClock::now() + timeout);
+}
+
+void WaitForStartedNodes(const NodeList& nodes, NodeCondition condition, Instant deadline) {
+  NodeList spawned_nodes;
+  RetryIfMemberExits(nodes, spawned_nodes, [&] {
+    WaitForNodes(nodes, condition, deadline);
+    if (condition == NodeCondition::kJoined) WaitForFirstHeartbeat(SelectNodes(nodes, IsEtcdNode));
+  });
 }
 
 void StopNodes(const NodeList& nodes) {
@@ -268,7 +286,7 @@ void RestartNodes(const NodeList& nodes, size_t batch_size, Duration timeout) {
       std::erase(remaining_nodes, node);
     }
     StopAndStartNodes(remaining_nodes, timeout);
-    WaitForNodes(batch, NodeCondition::kHealthy, BootClock::now() + timeout);
+    WaitForStartedNodes(batch, NodeCondition::kHealthy, BootClock::now() + timeout);
   }
   // Last, because switches of version 0.2.0 cannot refill the replicas of unbound ports.
   for (const Node* node : wiped_nodes) RestartWithWipe(*node, timeout);
@@ -297,7 +315,7 @@ void ReloadNodes(NodeList nodes, Duration timeout) {
       throw CommandError(ExitCode::kUnavailable, fmt::format("{} nodes did not confirm the reload; see {}",
                                                              nodes.size(), nodes.front()->log_file()));
     }
-    std::this_thread::sleep_for(kReloadPollInterval);
+    std::this_thread::sleep_for(kMetricsPollInterval);
   }
   if (failed_nodes.empty()) return;
   const Node& node = *failed_nodes.front();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "cli/cluster/cluster_directory.h"
+#include "cli/cluster/node_monitor.h"
 #include "cli/cluster/node_process.h"
 #include "common/clock.h"
 
@@ -17,6 +18,8 @@ void RemoveConnectionTables(const ClusterDirectory& directory, const NodeList& n
 
 // Starts those of `nodes` that are not running, and waits until all answer on their monitoring addresses.
 void StartNodes(const NodeList& nodes, Duration timeout = kDefaultStartTimeout);
+// As WaitForNodes, for local `nodes`, but starts an etcd member once more if it exits.
+void WaitForStartedNodes(const NodeList& nodes, NodeCondition condition, Instant deadline);
 // Sends SIGTERM, then SIGKILL to the nodes that outlast a grace period, and waits until all have exited.
 void StopNodes(const NodeList& nodes);
 // Calls HandOverSwitch for each switch. Returns the nodes that must be stopped to be restarted, and throws CommandError

@@ -75,7 +75,7 @@ void RunStart(const ClusterDirectory& directory, const NodeOptions& options) {
   }
   const Instant deadline = BootClock::now() + options.GetTimeout();
   StartNodes(nodes, options.GetTimeout());
-  if (!options.skips_vote) WaitForNodes(nodes, NodeCondition::kJoined, deadline);
+  if (!options.skips_vote) WaitForStartedNodes(nodes, NodeCondition::kJoined, deadline);
 }
 
 void RunStop(const ClusterDirectory& directory, const NodeOptions& options) {
@@ -93,7 +93,7 @@ void RunRestart(const ClusterDirectory& directory, const NodeOptions& options) {
   NodeList stopped_nodes = nodes;
   std::erase_if(stopped_nodes, [](const Node* node) { return !IsControlPlaneNode(*node) || FindProcessId(*node); });
   StartNodes(stopped_nodes, options.GetTimeout());
-  WaitForNodes(stopped_nodes, NodeCondition::kJoined, BootClock::now() + options.GetTimeout());
+  WaitForStartedNodes(stopped_nodes, NodeCondition::kJoined, BootClock::now() + options.GetTimeout());
   RestartNodes(nodes, options.batch_size, options.GetTimeout());
   fmt::print("Nodes restarted: {}\n", nodes.size());
 }

@@ -146,7 +146,7 @@ void ApplyToLocalNodes(const ClusterDirectory& directory, const RotationOptions&
   if (has_expired) StopNodes(nodes);
   // An interrupted restart leaves a member stopped, and then each further restart would take the quorum down.
   StartNodes(nodes, options.timeout);
-  WaitForNodes(nodes, NodeCondition::kHealthy, BootClock::now() + options.timeout);
+  WaitForStartedNodes(nodes, NodeCondition::kHealthy, BootClock::now() + options.timeout);
   if (!has_expired) RestartRunningEtcdMembers(directory, options.timeout);
 }
 

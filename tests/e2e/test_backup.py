@@ -1,6 +1,7 @@
 """`epochwall backup` and `epochwall restore`."""
 
 import subprocess
+import time
 from collections.abc import Callable
 from pathlib import Path
 
@@ -58,6 +59,37 @@ def test_restore_after_losing_every_etcd_disk(start_cluster: Callable[..., Clust
     assert epoch >> GENERATION_SHIFT == expected_generation
     assert list_network_names(cluster) == ["new", "saved"]
     wait_for_switches(cluster, epoch)
+
+
+def test_one_restore_cannot_use_up_the_generations(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(1)
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.admin.create_resource("network", name="kept")
+    error = Cli(cluster).run_failing(2, "restore", tmp_path / "backup", "--min-generation", 511).stderr
+    assert "the limit for this restore is 64" in error
+    assert list_network_names(cluster) == ["kept"]
+    for generation in (64, 128):
+        cluster.run_command("restore", tmp_path / "backup", "--min-generation", generation)
+        assert cluster.admin.create_resource("network")["epoch"] >> GENERATION_SHIFT == generation
+
+
+def test_changed_since_lists_what_a_restore_reverts(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(1)
+    tenant = Tenant(cluster)
+    groups = {name: tenant.create_security_group(name) for name in ("kept", "edited", "deleted")}
+    ports = [tenant.create_vm(0, [groups["kept"]]) for _ in range(2)]
+    cluster.run_command("backup", tmp_path / "backup")
+    tenant.create_rule(groups["edited"])
+    tenant.api.update_resource("port", ports[0].id, name="renamed")
+    tenant.api.delete_resource("security_group", groups["deleted"])
+    reverted_ids = {"security_groups": {groups["edited"], groups["deleted"]}, "ports": {ports[0].id}}
+    time.sleep(1)  # The resolution of updated_at.
+    start_time = time.strftime("%Y-%m-%dT%H:%M:%SZ", time.gmtime(time.time()))
+    for _ in range(2):
+        cluster.run_command("restore", tmp_path / "backup")
+        for kind, expected_ids in reverted_ids.items():
+            changed = tenant.api.call("GET", f"/v2.0/{kind.replace('_', '-')}?changed_since={start_time}")[kind]
+            assert {resource["id"] for resource in changed} == expected_ids
 
 
 def test_damaged_and_foreign_backups_change_nothing(cluster: Cluster, start_cluster: Callable[..., Cluster],

@@ -85,7 +85,9 @@ def test_recovery_is_refused_without_the_relays_log(start_cluster: Callable[...,
     wait_for_refusal(cluster, "ETCD_FORCE_NEW_CLUSTER")
     cluster.run_command("backup", tmp_path / "backup")
     cluster.run_command("restore", tmp_path / "backup")
-    assert cluster.admin.get_resource("network", network["id"]) == network
+    restored = cluster.admin.get_resource("network", network["id"])
+    assert restored.pop("updated_at") >= network.pop("updated_at")  # The restore may have reverted a lost edit.
+    assert restored == network
     cluster.kill_nodes("etcd-2")
     assert cluster.admin.create_resource("network")["epoch"] >> 44 == 1
 

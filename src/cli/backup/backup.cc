@@ -11,6 +11,9 @@ namespace {
 
 using sequencer::StoreWriteResult;
 
+// One restore must not use up the 512 generations whose epochs are exact as doubles.
+constexpr uint64_t kMaxGenerationStep = 64;
+
 constexpr uint32_t kBackupFormatVersion = 3;  // See docs/formats.md, "Versions".
 constexpr size_t kChecksumBytes = 32;
 constexpr size_t kChunkBytes = size_t{256} << 10;
@@ -157,6 +160,10 @@ RestoredCatalog StoreArchiver::Restore(const proto::Backup& backup, const Restor
   }
   const Epoch used_epoch = std::max(
       {backup.epoch(), live.fleet.epoch, head.epoch(), head.history_loss().epoch(), survey.newest_witness().epoch});
+  if (const uint64_t limit = GetGeneration(used_epoch) + kMaxGenerationStep; options.min_generation > limit) {
+    throw CommandError(ExitCode::kUsage, fmt::format("--min-generation is {}; the limit for this restore is {}",
+                                                     options.min_generation, limit));
+  }
   RestoredCatalog restored =
       BuildRestoredCatalog(backup, live, std::max(GetGeneration(used_epoch) + 1, options.min_generation),
                            options.keeps_connections, options.keeps_tokens);

@@ -89,7 +89,7 @@ int RunProgram(int argc, char** argv) {
   app.add_option("--state-dir", arguments.state_directory, "The cluster directory, for its hosts");
   app.add_option("action", arguments.action)->required()->check(CLI::IsMember({"backup", "restore"}));
   app.add_option("file", arguments.backup_file)->required();
-  app.add_option("--min-generation", arguments.restore.min_generation)->check(CLI::Range(0, 511));
+  app.add_option("--min-generation", arguments.restore.min_generation);
   app.add_flag("--other-cluster", arguments.allows_other_cluster);
   app.add_option("--keep-connections", arguments.restore.keeps_connections);
   app.add_flag("--keep-tokens", arguments.restore.keeps_tokens);

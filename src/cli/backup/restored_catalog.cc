@@ -29,6 +29,7 @@ class CatalogBuilder {
     if (IsForeign()) RecordImport();
     VisitBackupRows(&CatalogBuilder::LoadSavedRow);
     fleet_.LoadResources(result_.catalog);
+    UpdateTimestamps();
     proto::RestoreRecord::Restore& restore = *record_.add_restores();
     restore.set_backup_epoch(backup_.epoch());
     restore.set_epoch(epoch_);
@@ -214,6 +215,25 @@ class CatalogBuilder {
     }
     tokens.SaveRemovedProjects(result_.catalog);
     tokens.AddNotes(result_.notes);
+  }
+
+  // A poll with `changed_since` must find what the restore changes. Without a current catalog, that may be anything.
+  void UpdateTimestamps() {
+    const bool is_catalog_current =
+        IsFleetCurrent() && live_.catalog != nullptr && live_.catalog->GetHeadEpoch() == live_.fleet.epoch;
+    const int64_t now = WallClock::to_time_t(WallClock::now());
+    std::vector<std::pair<std::string, std::string>> rows;
+    VisitRows(result_.catalog, RowType::kResource, [&](std::string_view key, std::string_view value) {
+      auto resource = api::ParseRow<Resource>(value);
+      if (resource.has_project_settings() || resource.has_host()) return;
+      const std::optional<Resource> live =
+          is_catalog_current ? live_.catalog->FindResource({api::kOperatorTenant}, resource.number()) : std::nullopt;
+      if (live) resource.set_updated_at(live->updated_at());
+      if (!live || live->SerializeAsString() != resource.SerializeAsString())
+        resource.set_updated_at(std::max(now, resource.updated_at()));
+      if (std::string row = resource.SerializeAsString(); row != value) rows.emplace_back(key, std::move(row));
+    });
+    for (const auto& [key, value] : rows) result_.catalog.LoadRow(key, value);
   }
 
   void RestorePlacements(std::optional<bool> keeps_connections) {

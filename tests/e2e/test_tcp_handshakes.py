@@ -1,11 +1,14 @@
 """Unusual TCP handshakes and closes, with crafted segments and with the kernel's own stack."""
 
+from collections.abc import Callable
+
 import pytest
 
+from support.cluster import Cluster
 from support.connection import Connection
 from support.namespace_vm import AttachVm
 from support.packets import ACK, RST, SYN, build_tcp
-from support.vm import Tenant, Vm, assert_delivered, assert_dropped
+from support.vm import Tenant, Vm, assert_delivered, assert_dropped, send_until_delivered
 from support.vm_pair import VmPair, assert_all_blocked
 
 on_one_or_two_hosts = pytest.mark.parametrize("server_host_index", [0, 1], ids=["same_host", "two_hosts"])
@@ -66,6 +69,21 @@ def test_syn_ack_may_acknowledge_the_data_of_a_syn(tenant: Tenant, server_host_i
     assert_delivered(*build_segment(client, server, SYN, 100, 0, b"data"))
     assert_delivered(*build_segment(server, client, SYN | ACK, 900, 105))
     assert_delivered(*build_segment(server, client, ACK, 901, 105, b"data"))
+
+
+@pytest.mark.parametrize("wiped_name", [None, "switch-0", "switch-1"])
+def test_syn_ack_may_acknowledge_data_that_the_repeated_syn_lacks(start_cluster: Callable[..., Cluster],
+                                                                  wiped_name: str | None) -> None:
+    cluster = start_cluster(3)
+    tenant = Tenant(cluster)
+    client = tenant.create_vm(0, [tenant.create_security_group()])
+    server = tenant.create_vm(1, [tenant.create_open_security_group()])
+    send_until_delivered(*build_segment(client, server, SYN, 100, 0, b"data"))
+    if wiped_name:
+        cluster.restart_nodes(wiped_name, wipe=True)
+    send_until_delivered(*build_segment(client, server, SYN, 100))
+    assert_delivered(*build_segment(server, client, SYN | ACK, 900, 105))
+    assert_delivered(*build_segment(client, server, ACK, 105, 901))
 
 
 @on_one_or_two_hosts

@@ -63,9 +63,11 @@ inline bool IsEmptyAck(const IpPacket& ip) {
 
 // Whether `segment` acknowledges the SYN in the slot `note`, if there is one, with or without its data.
 inline bool AcknowledgesSyn(const conntrack::Table& table, Slot note, const IpPacket& segment) {
-  return note != kNoSlot && (segment.tcp_flags & packet::kTcpAck) != 0 &&
-         segment.tcp_acknowledgement - table.GetEntry(note).sequence_or_id - 1 <=
-             table.GetEntry(note).GetSynPayloadSize();
+  if (note == kNoSlot || (segment.tcp_flags & packet::kTcpAck) == 0) return false;
+  const Entry& syn = table.GetEntry(note);
+  // A Fast Open SYN is repeated without its data, which the SYN-ACK still acknowledges. The first note may be lost.
+  const uint32_t max_data_size = segment.IsSynAck() ? UINT16_MAX : syn.GetSynPayloadSize();
+  return segment.tcp_acknowledgement - syn.sequence_or_id - 1 <= max_data_size;
 }
 
 // The header carries the L4 fields that the sender has inferred, so a receiver keeps no fragment state.

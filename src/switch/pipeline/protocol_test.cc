@@ -269,7 +269,7 @@ TEST_P(TcpTest, SynAckMustAcknowledgeTheSynOrItsData) {
   const Bytes syn = client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpSyn, 100}, Bytes(10));
   ASSERT_TRUE(Passes(client, server, syn));
   EXPECT_FALSE(SendToClient(kTcpSynAck, 500, 100));
-  EXPECT_FALSE(SendToClient(kTcpSynAck, 500, 112));
+  EXPECT_FALSE(SendToClient(kTcpSynAck, 500, 101 + UINT16_MAX + 1));
   EXPECT_TRUE(SendToClient(kTcpSynAck, 500, 111));
   EXPECT_TRUE(SendToClient(kTcpSynAck, 500, 111));
 }

@@ -2,7 +2,10 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
+
+#include "common/clock.h"
 
 namespace epochwall {
 
@@ -17,6 +20,7 @@ struct HttpRequest {
   // Of a client certificate from the cluster's authority. Set only by the HttpServer that accepted the connection.
   std::string peer_name;
   std::string peer_role;
+  std::optional<Instant> arrival_time;  // At the HttpServer that read it from its client.
 };
 
 struct HttpResponse {

@@ -159,7 +159,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void Dispatch() {
     // After a pause of this process, input is handled before the timer. Its client has long repeated it elsewhere.
-    if (BootClock::now() >= deadline_) return Close();
+    const Instant now = BootClock::now();
+    if (now >= deadline_) return Close();
     is_idle_ = false;
     MoveTo(server_->handling);
     timer_.Cancel();
@@ -168,6 +169,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     is_head_ = message.method() == boost::beast::http::verb::head;
     HttpRequest request{std::string(message.method_string()), std::string(message.target()), reader_.GetHeaders(),
                         std::move(message.body())};
+    request.arrival_time = now;
     if (PeerIdentity peer = stream_.GetPeerIdentity(); !peer.role.empty() && !stream_.AreCredentialsWithdrawn()) {
       request.peer_name = std::move(peer.name);
       request.peer_role = std::move(peer.role);

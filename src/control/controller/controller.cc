@@ -134,6 +134,7 @@ void Controller::Route(SharedRequest request, HttpServer::Responder respond) {
 }
 
 void Controller::Submit(SharedRequest request, HttpServer::Responder respond) {
+  if (IsExpired(*request)) return respond(sequencer::MakeNotActiveResponse());
   sequencer_.Submit({BootClock::now(), WallClock::now()}, std::move(request),
                     [respond = std::move(respond)](Instant, HttpResponse response) { respond(std::move(response)); });
   relay_links_.RequestPoll();

@@ -16,6 +16,8 @@ constexpr Duration kCheckInterval = 25ms;
 constexpr int kReconnectIntervalCount = 4;
 constexpr int kSuspectIntervalCount = 9;
 constexpr int kMaxSilentIntervalCount = 60;
+// Less than the minute for which a key is always kept.
+constexpr Duration kMaxRequestAge = 45s;
 
 template <typename Message>
 void EncodeHeaders(const HttpHeaders& headers, Message& message) {
@@ -34,6 +36,10 @@ HttpHeaders DecodeHeaders(const Message& message) {
 }
 
 }  // namespace
+
+bool IsExpired(const HttpRequest& request) {
+  return request.arrival_time && BootClock::now() - *request.arrival_time > kMaxRequestAge;
+}
 
 ForwardingClient::ForwardingClient(Daemon& daemon, Endpoint peer_address, std::function<void()> handle_exit)
     : daemon_(daemon), peer_address_(peer_address), handle_exit_(std::move(handle_exit)), timer_(daemon.loop()) {
@@ -72,6 +78,8 @@ void ForwardingClient::Send(const SharedRequest& request, Callback callback) {
   message.set_method(request->method);
   message.set_target(request->target);
   EncodeHeaders(request->headers, message);
+  if (request->arrival_time && clock_offset_)
+    message.set_arrival_nanoseconds((request->arrival_time->time_since_epoch() + *clock_offset_) / 1ns);
   callbacks_.emplace(last_request_id_, std::move(callback));
   transfers_.Send(*link_, request->sender, std::move(message), {request, &request->body});
 }
@@ -81,6 +89,7 @@ void ForwardingClient::Close() {
   transfers_ = {};
   state_ = State::kClosed;
   store_format_version_ = 0;
+  clock_offset_.reset();
   silent_interval_count_ = 0;
   for (const auto& [request_id, callback] : std::exchange(callbacks_, {})) callback({});
 }
@@ -91,6 +100,7 @@ void ForwardingClient::HandleMessage(std::string_view message) {
   proto::ForwardedResponse response;
   if (!response.ParseFromArray(message.data(), message.size())) return Close();
   store_format_version_ = std::max(store_format_version_, response.store_format_version());
+  if (response.has_clock_nanoseconds()) clock_offset_ = Instant(response.clock_nanoseconds() * 1ns) - BootClock::now();
   if (!transfers_.Receive(*link_, response)) return;
   if (const auto callback = callbacks_.extract(response.request_id())) {
     callback.mapped()({response.status(), DecodeHeaders(response), std::move(*response.mutable_body())});
@@ -117,11 +127,12 @@ ForwardingServer::ForwardingServer(Daemon& daemon, Endpoint address, Handler han
 }
 
 void ForwardingServer::SendHeartbeats() {
+  const Instant now = BootClock::now();
   proto::ForwardedResponse heartbeat;
+  heartbeat.set_clock_nanoseconds(now.time_since_epoch() / 1ns);
   heartbeat.set_store_format_version(sequencer::kStoreFormatVersion);
   for (const auto& [link_id, peer] : peers_) peer.link->Send(heartbeat.SerializeAsString());
   // Tells a takeover that this process's stall caused from one that the network caused.
-  const Instant now = BootClock::now();
   if (const Duration gap = now - std::exchange(heartbeat_time_, now);
       gap >= kCheckInterval * (kSuspectIntervalCount - 1)) {
     spdlog::info("sent no heartbeat for {} ms: this process was busy, paused or waiting for a core", gap / 1ms);
@@ -157,6 +168,7 @@ void ForwardingServer::HandleMessage(uint64_t link_id, std::string_view message)
   }
   const auto request = std::make_shared<api::ParsedRequest>(
       HttpRequest{fields.method(), fields.target(), DecodeHeaders(fields), std::move(*fields.mutable_body())});
+  if (fields.has_arrival_nanoseconds()) request->arrival_time = Instant(fields.arrival_nanoseconds() * 1ns);
   handler_(request, [this, link_id, request, request_id = fields.request_id()](HttpResponse response) {
     const auto peer = peers_.find(link_id);
     if (peer == peers_.end()) return;

@@ -15,6 +15,9 @@ namespace epochwall::controller {
 
 using SharedRequest = std::shared_ptr<api::ParsedRequest>;
 
+// Whether `request` has waited so long, as in a paused process, that the key of a repeated copy may have expired.
+bool IsExpired(const HttpRequest& request);
+
 // Keeps a link to one other controller open.
 class ForwardingClient {
  public:
@@ -51,6 +54,7 @@ class ForwardingClient {
   bool has_received_message_ = false;
   int silent_interval_count_ = 0;
   uint32_t store_format_version_ = 0;
+  std::optional<Duration> clock_offset_;  // The peer's clock minus this one, less the last heartbeat's delay.
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Callback> callbacks_;
   Timer timer_;

@@ -58,7 +58,7 @@ bool RequestRouter::HasOutdatedController() const {
 void RequestRouter::Dispatch(RoutedRequest routed) {
   const SharedRequest request = routed.request;
   const auto peer = peers_.find(log_.GetActiveController());
-  if (!log_.IsActive() && (peer == peers_.end() || !peer->second.client->IsOpen())) {
+  if (IsExpired(*request) || (!log_.IsActive() && (peer == peers_.end() || !peer->second.client->IsOpen()))) {
     return HandleResponse(std::move(routed), {.status = sequencer::kNotActiveStatus});
   }
   auto callback = [this, routed = std::move(routed)](HttpResponse response) mutable {

@@ -67,6 +67,14 @@ TEST_F(RequestRouterTest, AQueueTimeoutAfterAnUnknownOutcomeDoesNotDenyTheWrite)
   EXPECT_THAT(response.body, HasSubstr("may or may not take effect"));
 }
 
+TEST_F(RequestRouterTest, ARequestThatArrivedBeforeALongPauseIsNotExecuted) {
+  HttpRequest request = kKeyedWrite;
+  request.arrival_time = BootClock::now() - 30s;
+  EXPECT_EQ(Route(request, {{201}}, 0s).status, 201);
+  request.arrival_time = BootClock::now() - 59s;
+  EXPECT_EQ(Route(request, {}, 0s).status, 503);
+}
+
 TEST_F(RequestRouterTest, ARefusalIsPassedOnIfNoAttemptCanHaveHadAnEffect) {
   EXPECT_EQ(Route(kKeyedWrite, {{.status = sequencer::kNotActiveStatus}, {429}}).status, 429);
   EXPECT_EQ(Route({"GET", "/v2.0/networks"}, {MakeUnavailableResponse("", false), {401}}).status, 401);

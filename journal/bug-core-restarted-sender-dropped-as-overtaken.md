@@ -9,8 +9,10 @@ so the new process sent through the previous host until the next announcement.
 
 **Fix.** `LearnedRoutes` keeps them with the table.
 
-**Cost.** A new kind of page in the unreleased table format 3: 8 KiB for each 341 routes, freed once all are applied.
+**Cost.** A new kind of page in the unreleased table format 3: 8 KiB for each 341 routes. The first is allocated at the start,
+since a full segment at first lost every route. The others are freed once all routes are applied.
 
-**Limits.** A sender of release 0.2.0, or one whose segment is full, still forgets the route.
+**Limits.** A sender whose segment is full forgets the routes beyond those 341. A process of release 0.2.0 saves none, and the receiver
+cannot make up for that: without a sequence number, its new packets look exactly like old ones that waited at the previous host.
 
-**Test.** `RedirectOrderTest.CutOffSenderKeepsAnAnnouncedRouteAcrossARestart`.
+**Test.** `RedirectOrderTest.CutOffSenderKeepsAnAnnouncedRouteAcrossARestart` and `LearnedRoutesTest`.

@@ -15,6 +15,13 @@ LearnedRoutes::LearnedRoutes(PageStore& pages) : pages_(pages) {
   for (PageNumber page = 0; page < pages.page_count(); ++page) {
     if (pages.GetTag(page) == PageStore::kRouteTag) AttachPage(page);
   }
+  if (page_numbers_.empty()) AddPage();
+}
+
+bool LearnedRoutes::AddPage() {
+  const PageNumber page = pages_.AllocatePage(PageStore::kRouteTag);
+  if (page != 0) AttachPage(page);
+  return page != 0;
 }
 
 void LearnedRoutes::AttachPage(PageNumber page) {
@@ -29,11 +36,7 @@ void LearnedRoutes::AttachPage(PageNumber page) {
 }
 
 LearnedRoutes::Row* LearnedRoutes::AllocateRow() {
-  if (free_rows_.empty()) {
-    const PageNumber page = pages_.AllocatePage(PageStore::kRouteTag);
-    if (page == 0) return nullptr;
-    AttachPage(page);
-  }
+  if (free_rows_.empty() && !AddPage()) return nullptr;
   Row* const row = free_rows_.back();
   free_rows_.pop_back();
   return row;
@@ -63,9 +66,11 @@ void LearnedRoutes::EraseRoutes(Epoch max_binding) {
     }
     return true;
   });
-  if (!routes_.empty()) return;
+  if (!routes_.empty() || page_numbers_.size() <= 1) return;
   free_rows_.clear();
-  for (const PageNumber page : std::exchange(page_numbers_, {})) pages_.FreePage(page);
+  const std::vector<PageNumber> old_pages = std::exchange(page_numbers_, {});
+  AttachPage(old_pages.front());
+  for (const PageNumber page : std::span(old_pages).subspan(1)) pages_.FreePage(page);
 }
 
 }  // namespace epochwall::datapath

@@ -1,6 +1,7 @@
 // The announced routes whose bindings this switch has not applied.
 //
 // They are kept with the table, because RedirectOrder drops the packets of a sender that returns to an earlier binding.
+// One page stays allocated, because entries may fill the storage.
 #pragma once
 
 #include <vector>
@@ -27,7 +28,7 @@ class LearnedRoutes {
     const auto found = routes_.find(port);
     return found != routes_.end() && found->second.route.binding > known.binding ? found->second.route : known;
   }
-  // Ignores a route with an earlier binding. If the storage is full, only this process has the route.
+  // Ignores a route with an earlier binding. If no row can be allocated, only this process has the route.
   void PutRoute(PortId port, Route route);
   void EraseRoutes(Epoch max_binding);
 
@@ -42,6 +43,8 @@ class LearnedRoutes {
   };
 
   void AttachPage(conntrack::PageNumber page);
+  // Returns false if the storage is full.
+  bool AddPage();
   // Returns null if the storage is full.
   Row* AllocateRow();
 

@@ -20,5 +20,10 @@ can still fence hosts.
 **Rejected.** Making the held tenant pending would cut its allowed connections. Keeping it at an older epoch needs an applied epoch for each
 tenant ([tenant-preloading.md](tenant-preloading.md)). Loading every large shared group on every host would send all their edits everywhere.
 
+**Open.** The smallest design found, which was not built, keeps the tenant's rules at their old epoch while the edit is preloaded. Its verdicts,
+stamps and admission gate must then use that epoch, also after a restart or a change of relay. Each shared group that it names must stay at that epoch
+too, and with it every other tenant that names the group. A change of one of its ports cannot be deferred, because placements follow the applied epoch.
+So it would still fence hosts in some cases, and a mistake in it would pass denied packets.
+
 **Test.** `SharedGroupOfANewRuleCrossesToTheLeafOnce`, `NewTenantWaitsForItsSharedGroupAndAHeldTenantGetsItAtOnce` and
 `NoTenantIsHeldWithoutItsSharedGroups`.

@@ -57,6 +57,18 @@ TEST_F(LargeTransferTest, LargeEditCrossesToTheLeafOnceAtAnyOffset) {
   EXPECT_LT(network.bottleneck_byte_count, 2 * kGroupBytes);
 }
 
+TEST_F(LargeTransferTest, PreloadAtOneMegabitLetsNoLeaseLapse) {
+  StartRack(1, 0);
+  network.bottleneck_time_per_byte = 8us;
+  Append({AddAddresses(kLargeTenant, 0, kAddressCount), PutPort(kLargeTenant, kPort, 1)});
+  for (uint32_t step = 0; step < 15; ++step) {
+    const Epoch epoch = Append({PutRule(kNeighbour, kRule, step)});
+    ASSERT_TRUE(RunWithoutLapse(1500ms)) << step;
+    ASSERT_GE(switches[1]->position.epoch, epoch) << step;
+  }
+  EXPECT_TRUE(HasScope(kLargeTenant));
+}
+
 TEST_F(LargeTransferTest, SmallEditsThatAccumulateCrossToTheLeafOnce) {
   has_hedging = false;
   StartRack(12, 1);

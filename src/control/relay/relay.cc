@@ -141,7 +141,7 @@ std::string Relay::HandleAcceptedMessage(Instant now, LinkId link, AcceptedLink&
   if (!state.is_greeted || state.is_hedge) return "";
   if (is_leaf || state.peer.role == kRelayRole) failure_detector_.HandleMessage(state.peer, *message);
   if (is_leaf) return transport_.DispatchFrames(now, link, *message, *this) ? "" : "malformed channel frame";
-  if (message->fragment_ack()) sender_.HandleAck(link);
+  if (message->fragment_ack()) sender_.HandleAck(now, link);
   if (state.peer.role == kSwitchRole) return switches_.HandleMessage(now, link, *message);
   if (message->has_log_request()) log_server_.HandleRequest(link, message->log_request());
   if (is_controller) {
@@ -242,7 +242,7 @@ void Relay::HandleRelayAnswer(Instant now, LinkId link, proto::ControlMessage& m
     quorum_leases_.HandleRelayAnswer(now, relay.name(), message.head_answer());
     controller_monitor_.HandleRelayAnswer(link, message);
   }
-  if (message.fragment_ack()) sender_.HandleAck(link);
+  if (message.fragment_ack()) sender_.HandleAck(now, link);
   if (link == controller_monitor_.GetProxyLink()) HandleMessageForSwitches(now, link, message);
   gap_filler_.HandleHead(now, link, message.head_answer().epoch());
   if (message.has_log_answer()) HandleLogAnswer(now, link, message);

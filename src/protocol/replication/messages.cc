@@ -12,6 +12,8 @@ namespace {
 
 // 256 KiB per round trip is 100 MB/s at 2.4 ms.
 constexpr int kFragmentWindow = 4;
+// A slow link gets a smaller window for preloads and queries, so that they delay its lease grants by about this much.
+constexpr Duration kMaxBackgroundDelay = 400ms;
 // 384 KiB is 8 ms at 400 Mbit/s.
 constexpr size_t kSharedFragmentWindow = 6;
 // So slow or distant receivers cannot hold a sender below 25 MB/s.
@@ -124,9 +126,12 @@ void FragmentSender::Enqueue(LinkId link, Message message) {
   transport_.Send(link, {bytes.data(), bytes.size()});
 }
 
-void FragmentSender::HandleAck(LinkId link) {
+void FragmentSender::HandleAck(Instant now, LinkId link) {
   const auto found = transfers_.find(link);
   if (found == transfers_.end() || found->second.unacknowledged_count == 0) return;
+  const Duration fragment_time = std::max<Duration>(now - std::exchange(found->second.wait_start, now), 1ms);
+  found->second.background_window =
+      std::clamp(static_cast<int>(kMaxBackgroundDelay / fragment_time), 1, kFragmentWindow);
   shared_window_.HandleAck(link, found->second.unacknowledged_count);
   background_window_.HandleAck(link, found->second.unacknowledged_count);
   if (--found->second.unacknowledged_count == 0 && found->second.messages.empty()) transfers_.erase(found);
@@ -145,7 +150,8 @@ Instant FragmentSender::Poll(Instant now) {
     return std::tuple(prefers_updates, size / kFragmentBytes, transfer.last_turn);
   };
   for (auto& [link, transfer] : transfers_) {
-    if (transfer.messages.empty() || transfer.unacknowledged_count == kFragmentWindow) continue;
+    const int window = transfer.update_count > 0 ? kFragmentWindow : transfer.background_window;
+    if (transfer.messages.empty() || transfer.unacknowledged_count >= window) continue;
     if (transfer.update_count == 0 && background_ready_time > now) continue;
     if (best == nullptr || get_rank(transfer) < get_rank(*best)) {
       best_link = link;
@@ -167,7 +173,7 @@ Instant FragmentSender::Poll(Instant now) {
     best->update_count -= best->messages.front().is_update ? 1 : 0;
     best->messages.pop_front();
   }
-  ++best->unacknowledged_count;
+  if (best->unacknowledged_count++ == 0) best->wait_start = now;
   const size_t sent_byte_count =
       std::min(byte_count, transport_.SendAndCountBytes(best_link, message.SerializeAsString()));
   shared_window_.AddFragment(now, best_link, sent_byte_count);

@@ -65,7 +65,7 @@ class FragmentSender {
   void Send(LinkId link, absl::Cord message) { Enqueue(link, {std::move(message), false}); }
   // The same, but a large update passes the queries, answers and snapshots that have not been started.
   void SendUpdate(LinkId link, absl::Cord message) { Enqueue(link, {std::move(message), true}); }
-  void HandleAck(LinkId link);
+  void HandleAck(Instant now, LinkId link);
   void RemoveLink(LinkId link) { transfers_.erase(link); }
   // Sends one fragment of the message that is closest to completion, if a window is open. Links with an update get
   // three of four turns. Returns when to call again.
@@ -83,7 +83,9 @@ class FragmentSender {
     std::deque<Message> messages;
     int update_count = 0;
     int unacknowledged_count = 0;
-    uint64_t last_turn = 0;  // `fragment_count_` after the link's last fragment.
+    int background_window = 1;  // In fragments, while the link has no update. It follows the link's speed.
+    Instant wait_start;         // Since when the oldest unacknowledged fragment has had the link to itself.
+    uint64_t last_turn = 0;     // `fragment_count_` after the link's last fragment.
   };
   // The unacknowledged bytes of all links. A fragment stops counting after a timeout, since its receiver may be down.
   class SharedWindow {

@@ -228,7 +228,7 @@ void Replicator::HandleMessage(Instant now, LinkId link, std::string_view bytes)
     follower.head_requests.emplace_back(message->head_request().nonce(), last_write_id_ + 1);
   }
   if (message->reads_compressed_messages()) transport_.AllowCompression(link);
-  if (message->fragment_ack()) sender_.HandleAck(link);
+  if (message->fragment_ack()) sender_.HandleAck(now, link);
   if (message->has_log_request()) log_server_.HandleRequest(link, message->log_request());
   if (message->host_reports_size() > 0) hosts_.HandleReports(now, links_.FindPeer(link)->relay.name(), *message);
   if (message->has_query_answer()) hosts_.HandleAnswer(now, *message->mutable_query_answer());

@@ -38,6 +38,26 @@ def test_replicas_are_refilled_after_a_migration_to_a_host_that_is_down(start_cl
     assert connection.try_send(from_client=True, timeout=2), "no holder had a replica of the connection"
 
 
+def test_an_old_connection_survives_two_wipes_after_two_holders_paused(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    cluster.wait_until_switches_recovered()
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(0, [group_id])
+    old_connection, new_connection = Connection(client, server).open(), Connection(client, server)
+    cluster.wait_until_replicated()
+    with cluster.keep_paused("switch-2", "switch-3"):
+        new_connection.assert_delivered(True, SYN)
+        server.send(new_connection.build_packet(False, SYN | ACK))  # Waits for the paused holders.
+        time.sleep(3)
+        cluster.kill_nodes("switch-0", "switch-1")
+    cluster.wipe_nodes("switch-0", "switch-1")
+    cluster.start_nodes("switch-0", "switch-1")
+    cluster.wait_until_switches_recovered()
+    is_delivered = any(old_connection.try_send(from_client) for from_client in [True, False] * 10)
+    assert is_delivered, "old_connection ended, although switch-2 and switch-3 were never wiped"
+
+
 def test_a_switch_whose_opens_wait_for_dead_holders_is_unhealthy(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)
     tenant = Tenant(cluster)

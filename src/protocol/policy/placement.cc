@@ -82,11 +82,24 @@ bool KeepRemovedHolders(PlacementRecord& record, HostNumber requester, const Hos
   return true;
 }
 
-bool DelistException(PlacementRecord& record, HostNumber requester, const PlacementRequest::Delisting& delisting,
-                     Epoch epoch) {
-  const Listing* const listing = FindListing(record.exceptions, delisting.listing.host);
-  return record.is_bound && record.host == requester && record.binding == delisting.binding && listing &&
-         listing->since == delisting.listing.since && DelistHost(record, listing->host, epoch);
+bool ApplyDelisting(PlacementRecord& record, const HostPlacement& host_placement, HostNumber requester,
+                    const PlacementRequest::Delisting& delisting, Epoch epoch) {
+  if (!record.is_bound || record.host != requester || record.binding != delisting.binding) return false;
+  const Placement placement = ResolvePlacement(record, host_placement);
+  const Listing* const listing = FindListing(placement.holders, delisting.listing.host);
+  if (!listing || listing->since != delisting.listing.since || !(listing->is_exception || delisting.is_renewal))
+    return false;
+  EraseListing(record.exceptions, listing->host);
+  const Listing* const host_listing = FindListing(host_placement.holders, listing->host);
+  if (delisting.is_renewal) {
+    const Epoch kept_since = listing->kept_since != 0 ? listing->kept_since : listing->since;
+    InsertIfAbsent(record.exceptions, {listing->host, epoch, true, kept_since});
+  } else if (host_listing && std::max(host_listing->since, record.binding) < listing->since) {
+    // The listing from before a renewal must not return, because its replica may still count as complete.
+    InsertIfAbsent(record.exceptions, {listing->host, epoch, true});
+  }
+  record.epoch = epoch;
+  return true;
 }
 
 bool DelistHost(HostPlacement& host_placement, HostNumber holder, Epoch epoch) {

@@ -25,6 +25,8 @@ struct Listing {
   HostNumber host{};
   Epoch since = 0;
   bool is_exception = false;
+  // If nonzero, this listing renews those since that epoch: the holder keeps their replica, but as an incomplete one.
+  Epoch kept_since = 0;
 };
 
 struct HostPlacement {
@@ -70,6 +72,7 @@ struct PlacementRequest {
     Epoch binding = 0;
     Listing listing;
     bool is_restored = false;  // Otherwise the delisting waits until no lease from before the binding is left.
+    bool is_renewal = false;   // Replaces the listing, which need not be an exception, with one that keeps its replica.
   };
 
   std::optional<std::vector<HostNumber>> holders;
@@ -93,8 +96,8 @@ bool SetHolders(HostPlacement& host_placement, HostNumber requester, const Place
 // For an exempt port, once SetHolders has replaced `old_holders`.
 bool KeepRemovedHolders(PlacementRecord& record, HostNumber requester, const HostPlacement& old_holders,
                         const HostPlacement& new_holders);
-bool DelistException(PlacementRecord& record, HostNumber requester, const PlacementRequest::Delisting& delisting,
-                     Epoch epoch);
+bool ApplyDelisting(PlacementRecord& record, const HostPlacement& host_placement, HostNumber requester,
+                    const PlacementRequest::Delisting& delisting, Epoch epoch);
 bool DelistHost(HostPlacement& host_placement, HostNumber holder, Epoch epoch);
 bool DelistHost(PlacementRecord& record, HostNumber holder, Epoch epoch);
 // For an unbound port, which has no host that would replace a delisted holder.

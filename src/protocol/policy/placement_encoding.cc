@@ -12,6 +12,7 @@ using ListingMessages = google::protobuf::RepeatedPtrField<proto::Listing>;
 void EncodeListing(const Listing& listing, proto::Listing& message) {
   message.set_host(ToNumber(listing.host));
   message.set_since(listing.since);
+  message.set_kept_since(listing.kept_since);
 }
 
 std::vector<Listing> DecodeListings(std::string_view field, const ListingMessages& messages, bool is_exception) {
@@ -22,7 +23,7 @@ std::vector<Listing> DecodeListings(std::string_view field, const ListingMessage
       throw InvalidDelta(fmt::format("{} has host {}, expected one above {}", field, message.host(), previous_host));
     }
     previous_host = message.host();
-    listings.push_back({HostNumber{message.host()}, message.since(), is_exception});
+    listings.push_back({HostNumber{message.host()}, message.since(), is_exception, message.kept_since()});
   }
   return listings;
 }
@@ -83,6 +84,7 @@ proto::PlacementRequest EncodePlacementRequest(const PlacementRequest& request) 
     encoded.set_binding(delisting.binding);
     EncodeListing(delisting.listing, *encoded.mutable_listing());
     encoded.set_is_restored(delisting.is_restored);
+    encoded.set_is_renewal(delisting.is_renewal);
   }
   return message;
 }
@@ -99,7 +101,8 @@ PlacementRequest DecodePlacementRequest(const proto::PlacementRequest& message) 
         {.port = PortId{delisting.port()},
          .binding = delisting.binding(),
          .listing = {HostNumber{delisting.listing().host()}, delisting.listing().since(), true},
-         .is_restored = delisting.is_restored()});
+         .is_restored = delisting.is_restored(),
+         .is_renewal = delisting.is_renewal()});
   }
   return request;
 }

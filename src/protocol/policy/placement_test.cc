@@ -82,6 +82,21 @@ TEST_F(PlacementTest, HoldersMayCopyOnlyWhileTheirHostRequestsAKnownListing) {
   EXPECT_EQ(request_known_listing(0), 0);  // As version 0.2.0 does.
 }
 
+TEST_F(PlacementTest, RenewedListingKeepsItsFirstEpochAndIsNeverUndone) {
+  const auto delist = [&](Epoch since, bool is_renewal) {
+    return ExecuteRequest(kA, {.delistings = {{kPort, 3, {kB, since}, /*is_restored=*/true, is_renewal}}});
+  };
+  EXPECT_TRUE(delist(3, /*is_renewal=*/true));
+  EXPECT_TRUE(delist(4, /*is_renewal=*/true));
+  EXPECT_THAT(GetPlacement().holders, ElementsAre(Listing{kB, 5, true, 3}, Listing{kC, 3}));
+  EXPECT_FALSE(delist(4, /*is_renewal=*/true));
+  EXPECT_TRUE(delist(5, /*is_renewal=*/false));
+  EXPECT_THAT(GetPlacement().holders, ElementsAre(Listing{kB, 7, true}, Listing{kC, 3}));
+  SetHolders(kA, {kC});
+  EXPECT_TRUE(delist(7, /*is_renewal=*/false));
+  EXPECT_THAT(GetPlacement().holders, ElementsAre(Listing{kC, 3}));
+}
+
 TEST_F(PlacementTest, OutdatedOrInvalidRequestsChangeNothing) {
   EXPECT_FALSE(ExecuteRequest(kA, {std::vector{kD}, 0}));
   EXPECT_FALSE(ExecuteRequest(kA, {std::vector{kA}, 1}));

@@ -82,13 +82,23 @@ Epoch HolderPlanner::GetKnownListing(const policy::HostPlacement& placement) con
   return awaits_all_holders ? epoch : 0;
 }
 
-// Whether `port` can do without the holder of `stream`.
-bool HolderPlanner::IsDispensable(const ReplicatedPort& port, const Stream& stream) const {
-  if (CountsAsUnread(port, stream)) return port.CanAbandonHolder();
-  const size_t other_count = std::ranges::count_if(port.streams() | std::views::values, [&](const Stream& other) {
+size_t HolderPlanner::CountOtherHolders(const ReplicatedPort& port, const Stream& stream) const {
+  return std::ranges::count_if(port.streams() | std::views::values, [&](const Stream& other) {
     return &other != &stream && !silent_hosts_.contains(other.listing.host) && (other.IsFilled() || !port.IsRestored());
   });
-  return other_count >= GetMinHolderCount();
+}
+
+// Only new connections wait for the failed holder of `stream`, and its delisting would leave the older ones one
+// replica.
+bool HolderPlanner::PrefersRenewal(const ReplicatedPort& port, const Stream& stream) const {
+  return can_renew_listings_ && port.IsRestored() && stream.needed_until <= context_.now &&
+         stream.GetSilence() < kMaxSilence && CountOtherHolders(port, stream) < kHolderCount - 1;
+}
+
+// Whether `port` can do without the holder of `stream`.
+bool HolderPlanner::IsDispensable(const ReplicatedPort& port, const Stream& stream) const {
+  return CountsAsUnread(port, stream) ? port.CanAbandonHolder()
+                                      : CountOtherHolders(port, stream) >= GetMinHolderCount();
 }
 
 HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPlacement& placement) const {
@@ -108,6 +118,7 @@ HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPl
       const Stream& stream = found->second;
       state.is_lagging |= stream.IsLagging();
       state.has_failed |= HasFailed(stream);
+      state.needs_delisting |= HasFailed(stream) && !PrefersRenewal(port, stream);
       state.is_filled &= stream.IsFilled() || !port.IsRestored();
       if (stream.listing.is_exception && CountsAsUnread(port, stream)) continue;
       if (IsDispensable(port, stream)) {
@@ -180,9 +191,10 @@ std::vector<HostNumber> HolderPlanner::PlanHolders(const HolderStates& listed, b
     // A failed holder may return with its replicas, so it stays unless enough others are listed. A restore that has
     // read the only other holder need not wait for that.
     const size_t min_count = state.blocks_restore && is_choice_final ? 1 : GetMinHolderCount();
-    const bool is_removed =
-        state.has_failed ? (state.dependent_ports.empty() || state.blocks_other_port) && working_count >= min_count
-                         : !is_chosen(host) && is_choice_filled;
+    const bool is_removed = state.has_failed
+                                ? state.needs_delisting && (state.dependent_ports.empty() || state.blocks_other_port) &&
+                                      working_count >= min_count
+                                : !is_chosen(host) && is_choice_filled;
     if (!is_removed) holders.push_back(host);
   }
   for (const HostNumber host : chosen) {
@@ -201,7 +213,15 @@ void HolderPlanner::PlanDelistings(const ReplicatedPort& port, const HolderState
       });
   const conntrack::PartitionHeader& header = *port.partition().header;
   for (const auto& [host, stream] : port.streams()) {
-    if (!stream.listing.is_exception || request.delistings.size() == kMaxDelistingsPerRequest) continue;
+    if (request.delistings.size() == kMaxDelistingsPerRequest) return;
+    if (HasFailed(stream) && PrefersRenewal(port, stream)) {
+      if (IsDispensable(port, stream) && !stream.is_suspended) {
+        request.delistings.push_back(
+            {header.port, header.binding, stream.listing, /*is_restored=*/true, /*is_renewal=*/true});
+      }
+      continue;
+    }
+    if (!stream.listing.is_exception) continue;
     // Delisting the exception of one of the host's holders would only make it discard a good replica.
     const bool remains_holder = std::ranges::count(*request.holders, host) != 0;
     if (HasFailed(stream) ? IsDispensable(port, stream) && (CountsAsUnread(port, stream) || !remains_holder)
@@ -231,6 +251,7 @@ void HolderPlanner::Tick() {
   PingSilentHosts();
   if (!context_.IsCommitted(placement.epoch)) return;
 
+  can_renew_listings_ = placement.known_listing != 0;
   const HolderStates listed = SummarizeHolders(placement);
   policy::PlacementRequest request{.holders = PlanHolders(listed, placement.epoch == 0),
                                    .holders_epoch = placement.epoch,

@@ -38,6 +38,7 @@ class HolderPlanner {
   // A listed host, over all ports.
   struct HolderState {
     bool has_failed = false;
+    bool needs_delisting = false;  // It has failed for a port that cannot renew its listing instead.
     bool is_filled = true;
     bool is_lagging = false;
     bool blocks_restore = false;          // It has failed unread, for a port that can do without it.
@@ -60,6 +61,8 @@ class HolderPlanner {
   size_t GetMinHolderCount() const;
   bool ArePortsRestored() const;
   Epoch GetKnownListing(const policy::HostPlacement& placement) const;
+  size_t CountOtherHolders(const ReplicatedPort& port, const Stream& stream) const;
+  bool PrefersRenewal(const ReplicatedPort& port, const Stream& stream) const;
   bool IsDispensable(const ReplicatedPort& port, const Stream& stream) const;
   void PlanDelistings(const ReplicatedPort& port, const HolderStates& listed, policy::PlacementRequest& request) const;
 
@@ -70,6 +73,7 @@ class HolderPlanner {
   bool are_candidates_current_ = false;
   std::map<HostNumber, Probe> probes_;
   std::set<HostNumber> silent_hosts_;  // For any port, at the last plan. An idle port's stream would not notice.
+  bool can_renew_listings_ = false;    // A controller of version 0.2.0 cannot.
   bool needs_plan_ = false;
   int ping_count_ = 0;  // Rounds since a holder last failed.
   Instant next_ping_ = Instant::min();

@@ -41,14 +41,27 @@ bool ReplicatedPort::AwaitReplication(Slot slot) {
     entry.flags |= Entry::kReplicated;
   }
   if (entry.HasAny(Entry::kReplicated)) return true;
-  ExpediteEntry(slot, streams_.size() - CountStreams(&Stream::IsSilent) < GetRequiredAckCount());
+  ExpediteEntry(slot);
+  if (CountStreams([](const Stream& stream) { return !stream.IsSilent() && !stream.is_suspended; }) >=
+      GetRequiredAckCount())
+    return false;
+  for (auto& [host, stream] : streams_) {
+    if (!stream.HasVersion(entry.version) && !stream.is_suspended) MarkAwaited(stream);
+  }
   return false;
+}
+
+size_t ReplicatedPort::GetRequiredAckCount() const {
+  return std::min(streams_.size(), std::clamp<size_t>(streams_.size() - CountStreams(&Stream::is_suspended), 1, 2));
 }
 
 bool ReplicatedPort::AwaitDeletion(Slot slot) {
   if (IsDeletedEverywhere(context_.table.GetEntry(slot))) return true;
-  ExpediteEntry(slot, true);
+  ExpediteEntry(slot);
   const uint64_t version = context_.table.GetEntry(slot).version;
+  for (auto& [host, stream] : streams_) {
+    if (!stream.HasVersion(version)) MarkNeeded(stream);
+  }
   if (CountStreams([&](const Stream& stream) { return !stream.HasDeletion(version); }) == 0) AwaitCurrentAnswers();
   return false;
 }
@@ -59,7 +72,7 @@ bool ReplicatedPort::AwaitDeletions(uint64_t version) {
   for (auto& [host, stream] : streams_) {
     if (stream.GetDeletedVersion() >= version) continue;
     is_acknowledged = false;
-    MarkAwaited(stream);
+    MarkNeeded(stream);
   }
   if (!is_acknowledged) Flush();
   return is_acknowledged && (version <= deleted_version_ || AwaitCurrentAnswers());
@@ -85,14 +98,14 @@ bool ReplicatedPort::AwaitCurrentAnswers(Duration duration) {
   const bool is_requested = CountStreams(&Stream::AwaitsRequestedAnswer) > 0;
   for (auto& [host, stream] : streams_) {
     if (!is_requested && MayCopy(stream)) stream.RequestAnswer();
-    if (!IsAnswerCurrent(stream)) MarkAwaited(stream, duration);
+    if (!IsAnswerCurrent(stream)) MarkNeeded(stream, duration);
   }
   if (!is_requested) ScheduleRun(context_.now);
   return false;
 }
 
 void ReplicatedPort::AwaitAllHolders(Duration duration) {
-  for (auto& [host, stream] : streams_) MarkAwaited(stream, duration);
+  for (auto& [host, stream] : streams_) MarkNeeded(stream, duration);
 }
 
 void ReplicatedPort::MarkAwaited(Stream& stream, Duration duration) {
@@ -103,13 +116,15 @@ void ReplicatedPort::MarkAwaited(Stream& stream, Duration duration) {
   scheduler_.needs_plan |= stream.IsSilent();
 }
 
-void ReplicatedPort::ExpediteEntry(Slot slot, bool awaits_every_holder) {
+void ReplicatedPort::MarkNeeded(Stream& stream, Duration duration) {
+  MarkAwaited(stream, duration);
+  stream.needed_until = std::max(stream.needed_until, context_.now + duration);
+}
+
+void ReplicatedPort::ExpediteEntry(Slot slot) {
   const Entry& entry = context_.table.GetEntry(slot);
   if (CountStreams([&](const Stream& stream) { return stream.IsLeftToScan(entry.version); }) > 0) {
     context_.table.MarkChanged(partition_, slot);
-  }
-  for (auto& [host, stream] : streams_) {
-    if (awaits_every_holder && !stream.HasVersion(entry.version)) MarkAwaited(stream);
   }
   Flush();
 }
@@ -150,12 +165,14 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
   for (const policy::Listing& listing : placement.holders) {
     if (listing.host == context_.host || !context_.IsCommitted(listing.since)) continue;
     // Otherwise only this table can have written to the replica.
-    const bool had_other_writer =
-        listing.since < placement.binding || listing.since <= context_.pages.progress().start_epoch;
+    const bool had_other_writer = listing.kept_since != 0 || listing.since < placement.binding ||
+                                  listing.since <= context_.pages.progress().start_epoch;
     const auto [position, is_new] =
         streams_.try_emplace(listing.host, context_, scheduler_.window, partition_, lookups_, placement.binding,
                              listing, had_other_writer && !IsRestored());
     position->second.listing = listing;
+    // An earlier process may have filled a replica whose listing this one finds at its start.
+    if (is_new) position->second.is_suspended = listing.kept_since != 0 && has_placement_ && IsRestored();
   }
   has_placement_ = is_committed;
   if (is_committed) AnnounceListings();
@@ -167,8 +184,11 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
 // A holder may copy only if this host awaits it. Otherwise it would miss deletions.
 void ReplicatedPort::AnnounceListings() {
   Epoch newest_listing = policy::kInitialBinding;
-  for (const auto& [host, stream] : streams_) newest_listing = std::max(newest_listing, stream.listing.since);
+  for (const auto& [host, stream] : streams_) {
+    if (!stream.is_suspended || stream.IsOpen()) newest_listing = std::max(newest_listing, stream.listing.since);
+  }
   for (auto& [host, stream] : streams_) {
+    stream.is_suspended &= stream.listing.since > newest_listing;
     if (newest_listing <= stream.known_listing) continue;
     stream.known_listing = newest_listing;
     if (IsRestored()) stream.RequestAnswer();  // The end of a restore pushes anyway.
@@ -190,6 +210,7 @@ bool ReplicatedPort::HandleMessage(Endpoint peer, MessageType type, packet::Read
     const auto old_state = get_state();
     if (type == MessageType::kOpened) HandleContact();
     if (!stream.HandleMessage(type, body)) return false;
+    if (stream.is_suspended && stream.IsOpen()) AnnounceListings();
     scheduler_.needs_plan |= get_state() != old_state;
     stream.IsRead() != std::get<0>(old_state) ? HandleReadProgress() : FinishRestoreIfRead();
     ScheduleRun(context_.now);

@@ -77,7 +77,7 @@ class ReplicatedPort {
   }
   size_t CountCompleteReplicas() const;
   size_t GetRequiredCompleteCount() const;
-  size_t GetRequiredAckCount() const { return std::min<size_t>(streams_.size(), 2); }
+  size_t GetRequiredAckCount() const;
   // Only this table can allow copies by a holder that it need not read, and it does so only once it is restored.
   bool MayCopy(const Stream& stream) const { return IsRestored() || stream.needs_read(); }
   // No holder has copied entries since its last answer, or can copy those of a delisted holder.
@@ -85,7 +85,9 @@ class ReplicatedPort {
   bool IsAnswerCurrent(const Stream& stream) const;
   bool AwaitCurrentAnswers(Duration duration = 4 * kAwaitInterval);
   void MarkAwaited(Stream& stream, Duration duration = 4 * kAwaitInterval);
-  void ExpediteEntry(Slot slot, bool awaits_every_holder);
+  // Like MarkAwaited, for a wait that only the holder's answer or its delisting ends.
+  void MarkNeeded(Stream& stream, Duration duration = 4 * kAwaitInterval);
+  void ExpediteEntry(Slot slot);
   void AnnounceListings();
   void HandleReadProgress();
   void FinishRestoreIfRead();

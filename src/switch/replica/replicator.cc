@@ -12,6 +12,12 @@ Epoch FindListing(const policy::Placement& placement, HostNumber host) {
   return found == placement.holders.end() ? 0 : found->since;
 }
 
+// Whether the listing of `host` renews the one that began in `epoch`.
+bool RenewsListing(const policy::Placement& placement, HostNumber host, Epoch epoch) {
+  const auto found = std::ranges::find(placement.holders, host, &policy::Listing::host);
+  return found != placement.holders.end() && found->kept_since != 0 && found->kept_since <= epoch;
+}
+
 }  // namespace
 
 Replicator::Replicator(Context& context, absl::FunctionRef<Context&(size_t)> get_shard_context, Listener& listener,
@@ -107,13 +113,20 @@ void Replicator::ApplyPlacement(PortId id) {
 
   if (partition != nullptr && (binding == 0 || binding != partition->header->binding)) {
     ErasePort(id);
-    if (listing == 0 || listing > std::max(partition->header->binding, partition->header->listing)) {
+    const Epoch old_listing = std::max(partition->header->binding, partition->header->listing);
+    if (listing == 0 || listing > old_listing) {
       if (binding == 0 && DeferDelisting(*partition, placement)) return;
       GetShard(id).holder.EraseReplica(id);
-      saved_placements_.ErasePlacement(id);
-      context_.table.DiscardPartition(id);
       imported_records_.erase(id);
-      partition = nullptr;
+      if (RenewsListing(placement, context_.host, old_listing)) {
+        partition->header->is_complete = false;
+        partition->header->source_writer = 0;
+        conntrack::OrderStores();
+      } else {
+        saved_placements_.ErasePlacement(id);
+        context_.table.DiscardPartition(id);
+        partition = nullptr;
+      }
     }
   }
   deferred_delistings_.erase(id);

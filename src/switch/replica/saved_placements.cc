@@ -22,7 +22,8 @@ struct SavedPlacements::Row {
   Epoch binding = 0;
   uint16_t listing_count = 0;
   uint16_t other_row_count = 0;  // These have the rest of the listings.
-  uint32_t exception_mask = 0;   // A bit for each listing.
+  uint16_t exception_mask = 0;   // A bit for each listing.
+  uint16_t renewal_mask = 0;     // The same. Only the holder needs the value of `kept_since`.
   std::array<Listing, kMaxListingCount> listings{};
 };
 
@@ -64,8 +65,9 @@ std::optional<policy::Placement> SavedPlacements::FindPlacement(PortId port) con
   policy::Placement placement{.host = first_row.host, .binding = first_row.binding};
   for (const Row* row : found->second) {
     for (uint32_t index = 0; index < row->listing_count; ++index) {
-      placement.holders.push_back(
-          {row->listings[index].host, row->listings[index].since, (row->exception_mask >> index & 1) != 0});
+      placement.holders.push_back({row->listings[index].host, row->listings[index].since,
+                                   (row->exception_mask >> index & 1) != 0,
+                                   (row->renewal_mask >> index & 1) != 0 ? policy::kInitialBinding : 0});
     }
   }
   std::ranges::sort(placement.holders, {}, &policy::Listing::host);
@@ -83,6 +85,7 @@ void SavedPlacements::PutPlacement(PortId port, const policy::Placement& placeme
     *row = {.host = placement.host, .binding = placement.binding, .other_row_count = other_row_count};
     for (; !rest.empty() && row->listing_count < Row::kMaxListingCount; rest = rest.subspan(1)) {
       row->exception_mask |= (rest.front().is_exception ? 1U : 0U) << row->listing_count;
+      row->renewal_mask |= (rest.front().kept_since != 0 ? 1U : 0U) << row->listing_count;
       row->listings[row->listing_count++] = {rest.front().host, rest.front().since};
     }
     conntrack::OrderStores();

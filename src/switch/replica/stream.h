@@ -71,6 +71,7 @@ class Stream {
   // This stream needs no change up to this version from the log.
   uint64_t GetSentVersion() const { return token_ != 0 ? sent_version_ : UINT64_MAX; }
   bool HasAnsweredLookup(uint64_t number) const { return IsRead() || number < answered_lookup_end_; }
+  bool IsOpen() const { return token_ != 0; }
   bool IsRead() const { return read_cursor_ == Table::kScanEnd; }
   bool HasReadCompleteReplica() const { return needs_read_ && has_read_complete_replica_; }
   bool IsFilled() const { return is_filled_ && !IsSilent(); }
@@ -95,9 +96,13 @@ class Stream {
   policy::Listing listing;
   Epoch known_listing = policy::kInitialBinding;  // The newest listing for which the port has a stream.
   Instant awaited_until = Instant::min();         // A packet waits for this holder.
+  Instant needed_until = Instant::min();          // So does something that no other holder's answer can release.
   Instant awaited_since;                          // Without interruption.
   Instant blocking_until = Instant::min();        // It has been silent throughout a long wait shortly before this.
   bool is_departing = false;                      // A placement that is not known to be committed ends this listing.
+  // The listing is renewed, and this table has neither opened the replica nor let it be copied to. So no restore counts
+  // it as complete, and a new connection need not wait for it.
+  bool is_suspended = false;
 
  private:
   enum class Round : uint8_t { kNone, kOpen, kLookup, kProbe, kRead, kPush };

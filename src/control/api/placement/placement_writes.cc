@@ -49,10 +49,11 @@ void ApplyRequest(Edit& edit, const PlacementBatch::Request& item, Epoch fenced_
   if (!requester) return;
   const HostNumber host{requester->number()};
   ApplyHolderRequest(edit, host, item.request);
+  const HostPlacement host_placement = edit.GetStore().GetPlacements().GetHostPlacement(host);
   for (const policy::PlacementRequest::Delisting& delisting : item.request.delistings) {
     if (!delisting.is_restored && delisting.binding > fenced_epoch) continue;
     std::optional<PlacementRecord> record = edit.GetStore().GetPlacements().FindRecord(delisting.port);
-    if (record && policy::DelistException(*record, host, delisting, edit.GetEpoch())) {
+    if (record && policy::ApplyDelisting(*record, host_placement, host, delisting, edit.GetEpoch())) {
       PutPlacementRecord(edit, delisting.port, record);
     }
   }

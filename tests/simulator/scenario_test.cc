@@ -425,6 +425,24 @@ TEST_P(ScenarioTest, DuplicateFromBeforeTheSendersWipeSelectsNoOwner) {
   EXPECT_FALSE(SendAndReceive(flow, kClient));
 }
 
+// The oracle must not require a connection that a later handshake has replaced.
+TEST_P(ScenarioTest, HandshakeWithADeletedOwnerHasReplacedTheConnection) {
+  const auto edit_preferred_owner = [&](const auto& edit) {
+    editor.EditTenant(kTenant, [=](TenantPolicy& policy) { edit(policy.slots[kVirtualSlots[0]].port); });
+    world.RunFor(3s);
+  };
+  edit_preferred_owner([](TenantPolicy::Port& port) { port.is_enabled = false; });
+  const size_t flow = Connect(Protocol::kTcp, 0, kVirtualAddress);
+  edit_preferred_owner([](TenantPolicy::Port& port) { port.is_enabled = true; });
+  vms.SetOptions(flow, kManualAnswers);
+  vms.SendStray(flow, kClient, PacketKind::kSyn);
+  world.RunFor(50ms);
+  EXPECT_TRUE(SendAndReceive(flow, kServer));  // The SYN-ACK.
+  edit_preferred_owner([](TenantPolicy::Port& port) { ++port.generation; });
+  SendAndReceive(flow, kClient);
+  EXPECT_NE(vms.record().sent.back().receiver, editor.GetAttachment(kTenant, kVirtualSlots[1]).port);
+}
+
 TEST_P(ScenarioTest, NewConnectionToStandbyOwnerSurvivesFailback) {
   const auto set_enabled = [&](bool is_enabled) {
     editor.EditTenant(kTenant,

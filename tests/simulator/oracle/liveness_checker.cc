@@ -107,10 +107,21 @@ bool LivenessChecker::IsReportedAsNewer(const SentPacket& sent, const Connection
          !MayBeSelectedAfter(other, sent.side, selection_time);
 }
 
+// A handshake replaces the connection with the same 5-tuple, also if that owner of the address has left since.
+bool LivenessChecker::IsReplacedByInactiveOwner(const SentPacket& sent, const Connection& connection,
+                                                const Connection* other) const {
+  const End& end = connection.ends[sent.side];
+  const RealTime selection_time = std::max(end.GetSelectionTime(), end.retained_since);
+  return std::ranges::any_of(
+      context_.ledger.ListConnections(sent.flow, sent.side, sent.port), [&](const Connection* each) {
+        return each != other && std::ranges::max(each->ends[sent.side].syn_ack_passed_at) > selection_time;
+      });
+}
+
 void LivenessChecker::ObserveSend(size_t packet, const Connection& connection, const Connection* other) {
   const SentPacket& sent = context_.vms.record().sent[packet];
   const std::optional<Conditions> found = FindConditions(sent, connection);
-  if (!found) return;
+  if (!found || (!found->needs_admission && IsReplacedByInactiveOwner(sent, connection, other))) return;
   // The SYN that it answers routes such a segment.
   if (sent.segment.kind == kSynAck || sent.segment.kind == kRefusal) other = nullptr;
   const std::optional<Conditions> other_conditions = other != nullptr ? FindConditions(sent, *other) : std::nullopt;

@@ -64,6 +64,7 @@ class LivenessChecker {
   bool MayBeSelectedAfter(const Connection& connection, Side side, RealTime time) const;
   bool IsReportedAsNewer(const SentPacket& sent, const Connection& connection, RealTime selection_time,
                          const Connection& other) const;
+  bool IsReplacedByInactiveOwner(const SentPacket& sent, const Connection& connection, const Connection* other) const;
   std::optional<Conditions> FindConditions(const SentPacket& sent, const Connection& connection) const;
   std::optional<Conditions> FindTcpConditions(const SentPacket& sent, const Connection& connection) const;
   static std::optional<Conditions> FindDatagramConditions(const SentPacket& sent, const Connection& connection);

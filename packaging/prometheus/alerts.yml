@@ -39,7 +39,7 @@ groups:
         annotations:
           summary: "No majority of relays is up, so edits wait."
       - alert: EpochwallNoActiveController
-        expr: (sum(epochwall_controller_active) or vector(0)) == 0
+        expr: (sum(epochwall_controller_active unless epochwall_controller_ready == 0) or vector(0)) == 0
         for: 20s
         labels: {severity: critical}
         annotations:

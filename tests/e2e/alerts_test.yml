@@ -68,3 +68,15 @@ tests:
         exp_alerts:
           - exp_labels: {job: epochwall, node: etcd-2, severity: warning}
             exp_annotations: {summary: "etcd-2 has no etcd leader, so it does not count toward the quorum."}
+  # The active controller is cut off, and no other takes over.
+  - interval: 1m
+    input_series:
+      - {series: 'epochwall_controller_active{node="controller-0"}', values: 1 1 1}
+      - {series: 'epochwall_controller_ready{node="controller-0"}', values: 1 0 0}
+    alert_rule_test:
+      - {eval_time: 50s, alertname: EpochwallNoActiveController}
+      - eval_time: 2m
+        alertname: EpochwallNoActiveController
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations: {summary: "No controller is active, so edits are refused."}

@@ -1,5 +1,6 @@
 """Cluster commands beside stopped nodes, other users and copied directories."""
 
+import json
 import os
 from collections.abc import Callable
 from pathlib import Path
@@ -8,6 +9,7 @@ import pytest
 
 from support.cli import Cli
 from support.cluster import Cluster
+from support.control_plane import fetch_health, find_active_controller
 from support.deployment import Deployment
 from support.etcd import bind_source_addresses
 from support.network import PrivateNetwork
@@ -33,6 +35,30 @@ def test_status_without_a_directory_names_an_etcd_member_without_a_leader(
         wait_until(lambda: not cluster.fetch_metrics("etcd-2")["etcd_server_has_leader"], "etcd-2 has no leader")
         result = run_epochwall("status", check=False, environment=environment)
     assert result.returncode == 1 and "etcd-2: etcd member has no leader" in result.stdout, result.stdout
+
+
+def test_a_cut_off_controller_is_the_only_reported_problem(private_network: PrivateNetwork,
+                                                           start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    *others, last = cluster.get_node_names("controller")
+    while (active := find_active_controller(cluster)) != last:
+        cluster.run_command("node", "restart", active)
+    private_network.isolate_nodes(cluster, last)
+    wait_until(lambda: not cluster.is_healthy(last) and all(map(cluster.is_healthy, others)), "a standby takes over")
+    wait_until(lambda: fetch_health(cluster, last)["problem"] == "etcd does not answer", "it has lost etcd")
+    status = json.loads(Cli(cluster).run_failing(1, "status", "--json").stdout)
+    assert [problem["node"] for problem in status["problems"]] == [last]
+    assert status["active_controller"] in others and status["switches"]["answered_host_count"] == 1
+    assert "controller_relay_up" not in cluster.fetch_monitoring_page(last, "/metrics")
+
+
+def test_a_command_does_not_wait_for_a_cut_off_controller(private_network: PrivateNetwork,
+                                                          start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    private_network.isolate_nodes(cluster, "controller-0")
+    wait_until(lambda: fetch_health(cluster, "controller-0")["problem"] == "etcd does not answer", "it has lost etcd")
+    Cli(cluster).run("project", "create", "shop")
+    assert 'status="503"' not in cluster.fetch_monitoring_page("controller-0", "/metrics")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="changing a directory's owner needs root")

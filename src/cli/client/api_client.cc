@@ -32,6 +32,12 @@ bool IsRetryable(int status) {
   return status == 0 || status == kTooManyRequests || (status >= 500 && status != kInsufficientStorage);
 }
 
+// A controller that is cut off still answers a liveness check. Version 0.2.0 sends no such header.
+bool IsReadyResponse(const HttpResponse& response) {
+  const auto header = response.headers.find("x-epochwall-ready");
+  return response.status != 0 && (header == response.headers.end() || header->second != "false");
+}
+
 std::string DescribeFailure(const HttpResponse& response) {
   boost::system::error_code error;
   const json::value body = json::parse(response.body, error);
@@ -92,8 +98,8 @@ WriteResult ApiClient::Send(const std::string& method, const std::string& target
   return result;
 }
 
-json::value ApiClient::GetOnce(const std::string& target) {
-  const HttpResponse response = clients_[client_index_]->SendAndWait(MakeRequest("GET", target), kAttemptTimeout);
+json::value ApiClient::GetOnce(size_t endpoint_index, const std::string& target) {
+  const HttpResponse response = clients_[endpoint_index]->SendAndWait(MakeRequest("GET", target), kAttemptTimeout);
   if (response.status != 200) throw CommandError(ExitCode::kUnavailable, DescribeFailure(response));
   return json::parse(response.body);
 }
@@ -145,13 +151,13 @@ HttpResponse ApiClient::SendHedged(const HttpRequest& request, Duration timeout,
       *attempts = {attempts->pending_count - 1, index, std::move(response)};
     });
     for (bool is_alive = true; is_alive && !loop_.RunUntil(is_done, kLivenessInterval);) {
-      const auto status = std::make_shared<std::optional<int>>();
+      const auto is_ready = std::make_shared<std::optional<bool>>();
       const int64_t progress = read_progress();
       SendTimed(index, {"OPTIONS", "*"}, kProbeTimeout,
-                [status](const HttpResponse& response) { *status = response.status; });
-      loop_.RunUntil([&] { return status->has_value() || is_done(); },
+                [is_ready](const HttpResponse& response) { *is_ready = IsReadyResponse(response); });
+      loop_.RunUntil([&] { return is_ready->has_value() || is_done(); },
                      kLivenessTimeout + kRoundTripsPerLivenessCheck * min_response_time_.value_or(0s));
-      is_alive = status->value_or(0) != 0 || read_progress() != progress;
+      is_alive = is_ready->value_or(false) || read_progress() != progress;
     }
   }
   while (!loop_.RunUntil(is_done, timeout)) continue;
@@ -185,7 +191,6 @@ std::vector<HttpResponse> ApiClient::GetFromEach(const std::string& target, Dura
   size_t pending_count = clients_.size();
   for (size_t index = 0; index < clients_.size(); ++index) {
     clients_[index]->Send(MakeRequest("GET", target), timeout, [&, index](HttpResponse response) {
-      if (response.status != 0) client_index_ = index;
       responses[index] = std::move(response);
       --pending_count;
     });

@@ -22,7 +22,7 @@ constexpr int kMaxPrintedProblemCount = 10;
 
 class StatusReport {
  public:
-  void AddController(const Endpoint& endpoint, const HttpResponse& response) {
+  void AddController(size_t endpoint_index, const Endpoint& endpoint, const HttpResponse& response) {
     if (response.status == 401) AddProblem(endpoint.ToString(), "keys", "the controller refuses this token");
     if (response.status != 200) {
       controllers_[endpoint.ToString()] = response.status == 401;
@@ -39,7 +39,11 @@ class StatusReport {
       if (GetText(member, "has_leader") == "false") leaderless_members_.insert(GetText(member, "name"));
     }
     if (!health.at("active").as_bool()) return;
+    // A controller that is cut off from etcd cannot learn that it has been replaced.
+    if (!active_controller_.empty() && GetText(health, "ready") == "false") return;
     active_controller_ = name;
+    active_endpoint_index_ = endpoint_index;
+    relays_.clear();
     can_query_switches_ = GetText(health, "problem").empty();
     for (const json::value& relay : health.at("relays").as_array()) {
       relays_[GetText(relay, "name")] = relay.at("reachable").as_bool();
@@ -69,7 +73,7 @@ class StatusReport {
 
   void QuerySwitches(ApiClient& client) {
     try {
-      if (can_query_switches_) switches_ = client.GetOnce("/v1/status");
+      if (can_query_switches_) switches_ = client.GetOnce(active_endpoint_index_, "/v1/status");
     } catch (const CommandError& error) {
       AddProblem("cluster", "control_plane", fmt::format("the switches cannot be asked: {}", error.what()));
     }
@@ -165,6 +169,7 @@ class StatusReport {
   std::set<std::string> learners_;
   std::set<std::string> leaderless_members_;
   std::string active_controller_;
+  size_t active_endpoint_index_ = 0;
   bool can_query_switches_ = false;
   json::value switches_;
 };
@@ -213,7 +218,7 @@ void ShowStatus(ApiClient& client, const CommandOptions& options) {
                        "`status` needs the operator's token; after a rotation, source openrc again");
   }
   for (size_t index = 0; index < responses.size(); ++index)
-    report.AddController(client.endpoints()[index], responses[index]);
+    report.AddController(index, client.endpoints()[index], responses[index]);
   report.CheckControlPlane();
   auto key_problems = std::async(std::launch::async, FindKeyProblems, std::cref(options.connection));
   report.QuerySwitches(client);

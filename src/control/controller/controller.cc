@@ -82,7 +82,7 @@ Controller::Controller(Daemon& daemon)
   daemon.SetHealthCheck([this] { return sequencer_.log().DescribeProblem(BootClock::now()); });
   daemon.AddMetricsSource([this](MetricsWriter& writer) {
     WriteMetrics(writer);
-    WriteRelayMetrics(sequencer_.log(), writer);
+    WriteHealthMetrics(sequencer_.log(), writer);
   });
   daemon.AddReloadHandler([this] { store_.client().Reconnect(); });
   daemon.AddReloadHandler([this] { LoadOperatorTokens(); });

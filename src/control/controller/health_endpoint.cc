@@ -53,8 +53,11 @@ HttpResponse AnswerPing(const sequencer::ReplicatedLog& log) {
   return {.status = 200, .headers = {{"X-Epochwall-Ready", log.IsReady(BootClock::now()) ? "true" : "false"}}};
 }
 
-void WriteRelayMetrics(sequencer::ReplicatedLog& log, MetricsWriter& writer) {
-  if (!log.IsActive()) return;
+void WriteHealthMetrics(sequencer::ReplicatedLog& log, MetricsWriter& writer) {
+  // A controller that is cut off from etcd cannot learn that it has been replaced.
+  const bool is_ready = log.IsReady(BootClock::now());
+  writer.AddGauge("controller_ready", "1 if this controller reaches etcd and the active controller", is_ready);
+  if (!log.IsActive() || !is_ready) return;
   for (const replication::RelayStatus& relay : log.replicator().ListRelayStatuses(BootClock::now())) {
     writer.AddGauge("controller_relay_up", "1 if the active controller reaches the relay", relay.is_reachable,
                     {{"relay", relay.name}});
@@ -68,6 +71,7 @@ HttpResponse DescribeHealth(Daemon& daemon, sequencer::ReplicatedLog& log, const
   const Instant now = BootClock::now();
   json::object body{{"controller", daemon.config().name()},
                     {"active", log.IsActive()},
+                    {"ready", log.IsReady(now)},
                     {"active_controller", log.GetActiveController()},
                     {"problem", log.DescribeProblem(now)},
                     {"certificate_expiry", WallClock::to_time_t(daemon.tls().GetCertificateExpiry())},

@@ -11,7 +11,7 @@ namespace epochwall::controller {
 // HTTP's ping (RFC 9110, section 9.3.7). Its response tells a load balancer whether to use this controller.
 bool IsPingRequest(const HttpRequest& request);
 HttpResponse AnswerPing(const sequencer::ReplicatedLog& log);
-void WriteRelayMetrics(sequencer::ReplicatedLog& log, MetricsWriter& writer);
+void WriteHealthMetrics(sequencer::ReplicatedLog& log, MetricsWriter& writer);
 
 bool IsHealthRequest(const HttpRequest& request);
 HttpResponse DescribeHealth(Daemon& daemon, sequencer::ReplicatedLog& log, const EtcdStore::MemberStatuses& statuses,

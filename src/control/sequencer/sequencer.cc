@@ -4,7 +4,7 @@ namespace epochwall::sequencer {
 namespace {
 
 HttpResponse MakeOutOfSpaceResponse() {
-  return api::MakeErrorResponse(507, "InsufficientStorage",
+  return api::MakeErrorResponse(kOutOfSpaceStatus, "InsufficientStorage",
                                 "etcd is out of disk space or has reached its quota. Edits resume when space returns.");
 }
 

@@ -7,7 +7,9 @@
 **Cause.** Without a live fleet, the restore used the backup's hosts, also from another cluster.
 
 **Fix.** It takes addresses and machines from the cluster directory, removes the hosts that the directory lacks, and unbinds their ports.
+The first version unbound every port of a deployment, as another tester (a model) showed: a controller's machine lists no remote switch.
+It now gets `switches.json`. Without that file, as in a directory of 0.2.0, the backup's hosts stay.
 
 **Cost.** None.
 
-**Test.** `test_an_import_into_an_empty_store_keeps_this_clusters_addresses`.
+**Test.** `test_an_import_into_an_empty_store_keeps_this_clusters_addresses` and `test_an_import_into_a_new_deployment_keeps_its_bindings`.

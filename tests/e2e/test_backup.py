@@ -10,7 +10,9 @@ import pytest
 from support.cli import Cli
 from support.cluster import Cluster
 from support.connection import Connection
+from support.deployment import Deployment
 from support.etcd import MEMBERS, copy_state, make_etcdctl_command, replace_every_etcd_disk, wait_for_switches
+from support.network import PrivateNetwork
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -309,6 +311,27 @@ def test_an_import_into_an_empty_store_keeps_this_clusters_addresses(start_clust
     cluster.start()
     assert list_hosts(cluster) == expected_hosts
     assert [cluster.admin.get_resource("port", port["id"])["binding:host_id"] for port in ports] == ["host-1", ""]
+
+
+def test_an_import_into_a_new_deployment_keeps_its_bindings(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster],
+        adopt_cluster: Callable[[Path], Cluster], tmp_path: Path) -> None:
+    source = start_cluster(2)
+    network = source.admin.create_resource("network")
+    port = source.admin.create_resource("port", network_id=network["id"], **{"binding:host_id": "host-1"})
+    source.run_command("backup", tmp_path / "backup")
+    deployment = Deployment(tmp_path, 0, adopt_cluster)
+    deployment.copy_directories()
+    machines = [deployment.machines[f"127.5.0.{index + 1}"] for index in range(3)]
+    for index, machine in enumerate(machines):
+        machine.start_nodes(f"etcd-{index}")
+
+    deployment.operator.run_command("restore", tmp_path / "backup", "--other-cluster", "--state-dir",
+                                    machines[0].directory)
+    for machine in deployment.machines.values():
+        machine.start()
+    deployment.operator.start()
+    assert deployment.operator.admin.get_resource("port", port["id"])["binding:host_id"] == "host-1"
 
 
 def test_recovery_is_refused_while_the_relays_are_silent(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:

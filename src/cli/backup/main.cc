@@ -41,14 +41,24 @@ void RefuseToReplaceNewerBackup(const std::string& path, const proto::Backup& ba
                                  path, existing.epoch(), backup.epoch()));
 }
 
-std::vector<proto::Host> ReadConfiguredHosts(const std::string& state_directory) {
+// Returns nothing for a machine's directory that an earlier version wrote.
+std::optional<std::vector<proto::Host>> ReadConfiguredHosts(const std::string& state_directory) {
   const cluster::ClusterDirectory directory = cluster::ClusterDirectory::Open(state_directory);
+  proto::ClusterManifest manifest;
+  if (directory.IsOperatorDirectory()) {
+    manifest = directory.manifest();
+  } else if (std::filesystem::exists(directory.GetSwitchListFile())) {
+    ReadJsonFile(directory.GetSwitchListFile(), manifest);
+  } else {
+    return std::nullopt;
+  }
   std::vector<proto::Host> hosts;
-  for (const cluster::Node* node : directory.GetNodes(kSwitchRole)) {
+  for (const cluster::Node& node : manifest.nodes()) {
+    if (node.role() != kSwitchRole) continue;
     proto::Host& host = hosts.emplace_back();
-    host.set_host_id(node->host_id());
-    host.set_tunnel_address(node->tunnel_address());
-    host.set_machine(node->machine());
+    host.set_host_id(node.host_id());
+    host.set_tunnel_address(node.tunnel_address());
+    host.set_machine(node.machine());
   }
   return hosts;
 }

@@ -65,6 +65,8 @@ class ClusterDirectory {
   std::filesystem::path GetRunDirectory() const { return path_ / "run"; }
   std::filesystem::path GetStateDirectory() const { return path_ / "state"; }
   std::filesystem::path GetMachinesDirectory() const { return path_ / "machines"; }
+  // On a controller's machine, for a restore: a manifest of only the deployment's switches.
+  std::filesystem::path GetSwitchListFile() const { return path_ / "switches.json"; }
   std::filesystem::path GetCaFile() const { return path_ / "ca.pem"; }
   std::filesystem::path GetSecretsDirectory() const { return path_ / "secrets"; }
   std::filesystem::path GetCaKeyFile() const { return GetSecretsDirectory() / "ca.key"; }

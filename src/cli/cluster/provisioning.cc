@@ -11,6 +11,7 @@
 #include "cli/cluster/tunnel_keys.h"
 #include "common/atomic_file.h"
 #include "common/command_error.h"
+#include "common/config_file.h"
 #include "common/crypto.h"
 #include "common/token_files.h"
 #include "control/etcd/certificate_names.h"
@@ -89,6 +90,9 @@ void WriteMachineDirectory(const ClusterDirectory& source, const ClusterDirector
       WriteFileAtomically(GetAcceptedTokensFile(machine.GetAdminTokenFile()), ReadFile(file));
     }
     WriteFileAtomically(machine.GetAdminTokenFile(), ReadFile(source.GetAdminTokenFile()));
+    proto::ClusterManifest switches;
+    for (const Node* node : source.GetNodes(kSwitchRole)) *switches.add_nodes() = *node;
+    WriteFileAtomically(machine.GetSwitchListFile(), FormatJson(switches), 0644);
   }
   if (has_role(kSwitchRole)) WriteFileAtomically(machine.GetTunnelKeyFile(), ReadFile(source.GetTunnelKeyFile()));
   machine.WriteManifest();

@@ -6,10 +6,12 @@
 
 **Cause.** `if_unchanged` refused only groups whose epoch was later than the plan's. A restore sets groups back to older epochs.
 
-**Rejected.** Refusing every epoch of an earlier generation. `apply` names the last epoch of the project's history, which stays in the old generation
+**Rejected.** Refusing every epoch of an earlier generation. `apply` names the newest epoch of the groups that it read, which stays in the old generation
 until the project is edited, so it would have been refused forever.
 
 **Fix.** The transaction gets 412 if a restore has discarded the epoch of `if_unchanged`, and `apply` plans again.
+That missed a restore which only brought back a deleted group, as another tester (a model) showed. So if the epoch precedes a restore, each selected
+group must also be among the IDs that the client read. An import that reverts a group to the other cluster's older epoch, within that same moment, is not detected.
 
 **Cost.** One more row read for each conditional transaction.
 

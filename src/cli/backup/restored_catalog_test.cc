@@ -273,7 +273,7 @@ TEST(RestoredCatalogTest, APlanFromBeforeARestoreDoesNotCommit) {
   TestCluster cluster("own");
   const auto commit_plan = [&](Epoch epoch) {
     constexpr std::string_view kRequest = R"(POST /v1/transactions {{"operations": [],
-        "if_unchanged": {{"epoch": {}, "project_id": "{}", "security_groups": {{"ids": []}}}}}})";
+        "if_unchanged": {{"epoch": {}, "project_id": "{}", "security_groups": {{"ids": [], "names": ["web"]}}}}}})";
     return cluster.Send(cluster.token, fmt::format(kRequest, epoch, cluster.project_id)).status;
   };
   const proto::Backup backup = cluster.CreateBackup();
@@ -283,6 +283,15 @@ TEST(RestoredCatalogTest, APlanFromBeforeARestoreDoesNotCommit) {
   EXPECT_EQ(commit_plan(epoch), 412);
   EXPECT_EQ(commit_plan(backup.epoch()), 200);
   EXPECT_EQ(commit_plan(cluster.catalog.GetHeadEpoch()), 200);
+
+  cluster.Send(cluster.token,
+               fmt::format(R"(POST /v2.0/security-groups {{"security_group": {{"id": "{}", "name": "web"}}}})",
+                           api::MakeTestId(77)));
+  const proto::Backup second_backup = cluster.CreateBackup();
+  ASSERT_EQ(cluster.Send(cluster.token, "DELETE /v2.0/security-groups/" + api::MakeTestId(77)).status, 204);
+  EXPECT_EQ(commit_plan(second_backup.epoch()), 200);
+  cluster.Restore(second_backup);
+  EXPECT_EQ(commit_plan(second_backup.epoch()), 412);
 }
 
 TEST(RestoredCatalogTest, RevokedTokensStayRevoked) {

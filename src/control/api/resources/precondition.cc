@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "control/api/history/restore_record.h"
 #include "control/api/request/api_error.h"
 #include "control/api/store/resource_names.h"
 
@@ -23,15 +24,18 @@ std::set<std::string_view> ReadTexts(std::string_view field, const json::value& 
 }
 
 void CheckGroups(const Edit& edit, ResourceKind kind, uint64_t project, Epoch epoch, const json::value& selection) {
-  const auto check = [&](const Resource& group) {
-    // The first write of the operator has itself just created the default group.
-    if (group.epoch() > epoch && group.epoch() != edit.GetEpoch()) ThrowChanged(kind, group.id(), epoch);
-  };
   FieldReader fields(GetNames(kind).plural, selection);
-  const json::value& ids = fields.TakeRequired("ids");
+  const std::set<std::string_view> ids = ReadTexts("ids", fields.TakeRequired("ids"));
   const json::value* const names = fields.TakeUnlessNull("names");
   fields.Finish();
-  for (const std::string_view id : ReadTexts("ids", ids)) {
+  const proto::RestoreRecord record = ReadRestoreRecord(edit.GetStore());
+  const bool precedes_restore = !record.restores().empty() && epoch < record.restores().rbegin()->epoch();
+  const auto check = [&](const Resource& group) {
+    if (group.epoch() == edit.GetEpoch()) return;  // The operator's first write has just created the default group.
+    // A restore brings a deleted group back with its old epoch.
+    if (group.epoch() > epoch || (precedes_restore && !ids.contains(group.id()))) ThrowChanged(kind, group.id(), epoch);
+  };
+  for (const std::string_view id : ids) {
     const std::optional<Resource> group = edit.Find(kind, id);
     if (!group) ThrowChanged(kind, id, epoch);
     check(*group);

@@ -171,6 +171,7 @@ void Job::PrepareWrite(const Call& call, const IdempotencyKey* key) {
     edit_->StartDeletionStep(request_.deletion_phase == DeletionPhase::kAfterFirstStep);
   }
   if (request_.is_resumed) edit_->MarkResumed();
+  if (key != nullptr && request_.method == "PUT" && key->HasStarted(*edit_)) edit_->MarkRepeated();
   proto::WriteResult result = router.ExecuteWrite(*edit_, call);
   if (edit_->Settle().empty() && call.HasPath({"v1", "hosts"})) {  // Registered already.
     result.set_epoch(head_epoch_);
@@ -201,6 +202,10 @@ void Job::CommitWrite(Instant now) {
   if (is_background_) {
     const Epoch head_epoch = state_->head_epoch;
     edit_->AssignEpoch(placeholder_, head_epoch + 1, state_->log_clock.Read(*store_, now));
+  }
+  if (prepared_ && edit_->NeedsAnotherStep() && request_.method == "PUT" && !edit_->IsRepeated() &&
+      request_.GetIdempotencyKey()) {
+    request_.GetIdempotencyKey()->MarkStarted(*edit_);
   }
   result_ = response_to_store_ ? CommitResponse(*edit_, *request_.GetIdempotencyKey(), std::move(*response_to_store_))
                                : prepared_->Commit();

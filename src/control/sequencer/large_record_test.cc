@@ -348,6 +348,19 @@ TEST_F(LargeNetworkTest, TheControllerFinishesAnInterruptedUpdate) {
   }
 }
 
+TEST_F(LargeNetworkTest, ARetryOfAFinishedUpdateDoesNotUndoALaterOne) {
+  CreateLargeNetwork();
+  const HttpHeaders headers = {{"idempotency-key", "key"}};
+  SubmitAsProject(FormatUpdate(false), headers);
+  RunUntilNextEpochIsStored();
+  StartController(GetActiveIndex());
+  ExpectAgreement();
+  RunFor(10s);
+  EXPECT_EQ(Send(FormatUpdate(true)).status, 200);
+  EXPECT_EQ(Send(FormatUpdate(false), headers).status, 503);
+  EXPECT_EQ(GetState(), R"({"network":{"admin_state_up":true,"status":"ACTIVE"}})");
+}
+
 TEST_F(LargeNetworkTest, ARepeatAfterAnotherWriteDoesNotDenyTheEarlierSteps) {
   CreateLargeNetwork();
   const HttpHeaders headers = InterruptConditionalUpdate(false);

@@ -109,4 +109,13 @@ void IdempotencyKey::StoreResponse(Edit& edit, const HttpResponse& response) con
                       MakeEntry(MakeRenderedResult(epoch, response)).SerializeAsString(), is_generated_);
 }
 
+void IdempotencyKey::MarkStarted(Edit& edit) const {
+  edit.AddRetainedRow(RowType::kIdempotency, ToNumber(edit.GetCaller().tenant), ~refusal_tag_,
+                      MakeEntry({}).SerializeAsString(), is_generated_);
+}
+
+bool IdempotencyKey::HasStarted(const View& view) const {
+  return view.GetStore().FindIdempotencyEntry(ToNumber(view.GetCaller().tenant), ~refusal_tag_).has_value();
+}
+
 }  // namespace epochwall::api

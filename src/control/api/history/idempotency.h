@@ -25,6 +25,9 @@ class IdempotencyKey {
   void StoreEntry(Edit& edit, std::string entry) const;
   // For a request that changed no resource.
   void StoreResponse(Edit& edit, const HttpResponse& response) const;
+  // For a request in steps, whose result only the last step stores.
+  void MarkStarted(Edit& edit) const;
+  bool HasStarted(const View& view) const;
 
  private:
   proto::IdempotencyEntry MakeEntry(proto::WriteResult result) const;

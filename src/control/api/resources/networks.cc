@@ -78,8 +78,10 @@ void ChangeAdminState(Edit& edit, const FieldReader& fields, Resource& resource,
   const std::optional<Transition> transition = FindUnfinishedTransition(edit.GetStore(), resource.number());
   if (!transition && resource.network().admin_state_down() == is_down) return;
   // Two opposite requests would otherwise undo each other's steps.
-  if (edit.IsLaterStep() && (!transition || transition->is_down != is_down)) {
-    throw ApiError(409, "Conflict", "Another request is changing admin_state_up to the opposite value.");
+  if ((edit.IsLaterStep() || edit.IsRepeated()) && (!transition || transition->is_down != is_down)) {
+    throw ApiError(503, "DeletionInterrupted",
+                   "This request has changed admin_state_up of some or all ports, and another has set the opposite "
+                   "value since. To override that, repeat it as a new request.");
   }
   PropagateAdminState(edit, resource.number(), is_down);
   resource.mutable_network()->set_admin_state_down(is_down && !edit.NeedsAnotherStep());

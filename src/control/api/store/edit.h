@@ -80,6 +80,9 @@ class Edit : public View {
   // Makes this step the controller's own, in place of an interrupted request's.
   void MarkResumed() { is_resumed_ = true; }
   bool IsResumed() const { return is_resumed_; }
+  // An earlier attempt of this request has committed a step.
+  void MarkRepeated() { is_repeated_ = true; }
+  bool IsRepeated() const { return is_repeated_; }
   // Call this before deleting or rewriting a dependent resource of `byte_count` bytes. False leaves it to a later step.
   bool ReserveDeletion(size_t byte_count);
   bool NeedsAnotherStep() const { return step_byte_count_ > kMaxDeletedBytesPerStep; }
@@ -107,6 +110,7 @@ class Edit : public View {
   bool has_access_limit_ = true;
   bool is_later_step_ = false;
   bool is_resumed_ = false;
+  bool is_repeated_ = false;
   size_t resource_count_ = 0;
   size_t member_count_ = 0;
   std::optional<size_t> step_byte_count_;  // Set in a step of a deletion.

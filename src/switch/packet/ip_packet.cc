@@ -3,6 +3,8 @@
 #include <netinet/icmp6.h>
 #include <netinet/ip_icmp.h>
 
+#include <utility>
+
 #include "common/ip_protocol.h"
 
 namespace epochwall::packet {
@@ -94,7 +96,45 @@ bool IsIcmpError(IpFamily family, uint8_t type) {
   return type == ICMP_DEST_UNREACH || type == ICMP_TIME_EXCEEDED || type == ICMP_PARAMETERPROB;
 }
 
-FlowPorts ParseIcmpPorts(IpFamily family, ByteSpan header) {
+// Whether `tuple` has the ports of a reply's own type.
+bool HasReplyType(const Tuple& tuple) {
+  return tuple.IsIcmp() && !tuple.ports.is_icmp_reply &&
+         GetIcmpPorts(tuple.source.family, tuple.ports.dst_port, 0).is_icmp_reply;
+}
+
+// Returns false if `transport` is too short to hold the ports.
+[[gnu::always_inline]] inline bool ParsePorts(ByteSpan transport, Tuple& tuple) {
+  const bool has_ports = HasPorts(tuple.protocol);
+  if (!has_ports && !tuple.IsIcmp()) return true;
+  if (transport.size() < kQuotedTransportSize) return false;
+  tuple.ports = has_ports
+                    ? FlowPorts{Load<uint16_t>(&transport[0]), Load<uint16_t>(&transport[2])}
+                    : GetIcmpPorts(tuple.source.family, Load<uint16_t>(&transport[0]), Load<uint16_t>(&transport[4]));
+  return true;
+}
+
+bool ParseIcmpError(ByteSpan quote, IpPacket& packet) {
+  IpPacket quoted;
+  const size_t offset = ParseNetworkHeader(quote, quoted).transport;
+  if (offset == 0 || packet.fragment != FragmentKind::kNone || quoted.fragment == FragmentKind::kLater) return false;
+  if (!ParsePorts(quote.subspan(offset), quoted.tuple) || quoted.tuple.source != packet.tuple.destination) return false;
+  packet.tuple = quoted.tuple.Reverse();
+  packet.is_icmp_error = true;
+  if (quoted.tuple.IsIcmp()) {
+    packet.quoted_type_and_code = Load<uint16_t>(&quote[offset]);
+    packet.icmp_identifier = Load<uint16_t>(&quote[offset + 4]);
+  }
+  if (quoted.tuple.protocol == IPPROTO_TCP) {
+    // Like the tuple, the numbers are those of a reply. They select among the owners of a shared address.
+    packet.tcp_acknowledgement = Load<uint32_t>(&quote[offset + 4]);
+    if (quote.size() >= offset + 12) packet.tcp_sequence = Load<uint32_t>(&quote[offset + 8]);
+  }
+  return true;
+}
+
+}  // namespace
+
+FlowPorts GetIcmpPorts(IpFamily family, uint16_t type_and_code, uint16_t identifier) {
   struct Query {
     IpFamily family;
     uint8_t request;
@@ -113,44 +153,27 @@ FlowPorts ParseIcmpPorts(IpFamily family, ByteSpan header) {
       {IpFamily::kV6, 144, 145},        // Home agent address discovery.
       {IpFamily::kV6, 160, 161, true},  // Extended echo.
   };
-  const uint16_t identifier = Load<uint16_t>(&header[4]);
+  const int type = type_and_code >> 8;
   for (const Query& query : kQueries) {
     if (query.family != family) continue;
-    const uint8_t code = header[0] == query.reply && query.has_status_code ? 0 : header[1];
+    const uint8_t code = type == query.reply && query.has_status_code ? 0 : type_and_code & 0xff;
     const auto service = static_cast<uint16_t>(query.request << 8 | code);
-    if (header[0] == query.request) return {identifier, service, false};
-    if (header[0] == query.reply) return {service, identifier, true};
+    if (type == query.request) return {identifier, service, false};
+    if (type == query.reply) return {service, identifier, true};
   }
-  return {0, Load<uint16_t>(header.data()), false};
+  return {0, type_and_code, false};
 }
 
-// Returns false if `transport` is too short to hold the ports.
-[[gnu::always_inline]] inline bool ParsePorts(ByteSpan transport, Tuple& tuple) {
-  const bool has_ports = HasPorts(tuple.protocol);
-  if (!has_ports && !tuple.IsIcmp()) return true;
-  if (transport.size() < kQuotedTransportSize) return false;
-  tuple.ports = has_ports ? FlowPorts{Load<uint16_t>(&transport[0]), Load<uint16_t>(&transport[2])}
-                          : ParseIcmpPorts(tuple.source.family, transport);
-  return true;
+FlowPorts IpPacket::GetInferredPorts() const {
+  FlowPorts ports = tuple.ports;
+  if (ports.src_port == 0 && HasReplyType(tuple)) ports.src_port = icmp_identifier;
+  return ports;
 }
 
-bool ParseIcmpError(ByteSpan quote, IpPacket& packet) {
-  IpPacket quoted;
-  const size_t offset = ParseNetworkHeader(quote, quoted).transport;
-  if (offset == 0 || packet.fragment != FragmentKind::kNone || quoted.fragment == FragmentKind::kLater) return false;
-  if (!ParsePorts(quote.subspan(offset), quoted.tuple) || quoted.tuple.source != packet.tuple.destination) return false;
-  packet.tuple = quoted.tuple.Reverse();
-  packet.is_icmp_error = true;
-  if (quoted.tuple.IsIcmp()) packet.quoted_type_and_code = Load<uint16_t>(&quote[offset]);
-  if (quoted.tuple.protocol == IPPROTO_TCP) {
-    // Like the tuple, the numbers are those of a reply. They select among the owners of a shared address.
-    packet.tcp_acknowledgement = Load<uint32_t>(&quote[offset + 4]);
-    if (quote.size() >= offset + 12) packet.tcp_sequence = Load<uint32_t>(&quote[offset + 8]);
-  }
-  return true;
+void IpPacket::SetInferredPorts(FlowPorts ports) {
+  tuple.ports = ports;
+  if (HasReplyType(tuple)) icmp_identifier = std::exchange(tuple.ports.src_port, 0);
 }
-
-}  // namespace
 
 bool ParseIpPacket(ByteSpan bytes, IpPacket& packet) {
   // GCC would compile `packet = {}` to REP STOS, which takes as long as the rest of this function.
@@ -180,6 +203,7 @@ bool ParseIpPacket(ByteSpan bytes, IpPacket& packet) {
     header_size = kUdpHeaderSize;
   } else if (packet.tuple.IsIcmp()) {
     header_size = kIcmpHeaderSize;
+    packet.icmp_identifier = Load<uint16_t>(&transport[4]);
     const bool is_error = IsIcmpError(packet.tuple.source.family, transport[0]);
     if (is_error && !ParseIcmpError(transport.subspan(kIcmpHeaderSize), packet)) return false;
   }

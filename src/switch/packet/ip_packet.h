@@ -72,6 +72,11 @@ struct IpPacket {
   }
   // The packet alone does not show `tuple.ports`.
   bool HasInferredPorts() const { return fragment == FragmentKind::kLater || IsNodeInformationReply(); }
+  // The ports that stand for this packet's if they are inferred. An ICMP reply that is a flow of its own has no
+  // identifier in `tuple`, so they include it.
+  FlowPorts GetInferredPorts() const;
+  // The inverse. `tuple.protocol` is set.
+  void SetInferredPorts(FlowPorts ports);
   size_t GetPayloadSize() const { return bytes.size() - payload_offset; }
 
   ByteSpan bytes;  // Without padding.
@@ -83,6 +88,7 @@ struct IpPacket {
   uint8_t tcp_flags = 0;
   uint16_t payload_offset = 0;        // Where the L4 header ends, in `bytes`.
   uint16_t quoted_type_and_code = 0;  // Of the ICMP packet that an error quotes.
+  uint16_t icmp_identifier = 0;       // Of this ICMP packet, or of the quoted one.
   uint32_t tcp_sequence = 0;
   uint32_t tcp_acknowledgement = 0;
   uint32_t fragment_id = 0;
@@ -110,6 +116,8 @@ inline std::optional<IpPacket> ParseIpPacket(ByteSpan bytes) {
   IpPacket packet;
   return ParseIpPacket(bytes, packet) ? std::optional(packet) : std::nullopt;
 }
+
+FlowPorts GetIcmpPorts(IpFamily family, uint16_t type_and_code, uint16_t identifier);
 
 // The network header's source address, which for an ICMP error may differ from `packet.tuple.source`.
 IpAddress GetSourceAddress(const IpPacket& packet);

@@ -19,8 +19,8 @@ std::vector<packet::Bytes> FragmentTracker::AddFirstFragment(Instant now, const 
     });
     datagrams_.erase(finished != datagrams_.end() ? finished : datagrams_.begin());
   }
-  datagrams_.push_back({id, now + kTimeout, fragment.tuple.protocol, fragment.tuple.ports, fragment.fragment_offset,
-                        fragment.fragment_size});
+  datagrams_.push_back({id, now + kTimeout, fragment.tuple.protocol, fragment.GetInferredPorts(),
+                        fragment.fragment_offset, fragment.fragment_size});
 
   std::vector<packet::Bytes> released;
   for (WaitingFragment& waiting : waiting_) {
@@ -37,7 +37,7 @@ FragmentTracker::Match FragmentTracker::ResolveLaterFragment(Instant now, packet
   // Such a fragment could rewrite the ports or flags that were judged (RFC 1858).
   if (fragment.fragment_offset < found->header_end) return Match::kOverlapsHeaders;
   fragment.tuple.protocol = found->protocol;
-  fragment.tuple.ports = found->ports;
+  fragment.SetInferredPorts(found->ports);
   found->received_size += fragment.fragment_size;
   if (!fragment.has_more_fragments) found->total_size = fragment.fragment_offset + fragment.fragment_size;
   return Match::kFound;

@@ -172,6 +172,7 @@ void Inbound::ProcessForOtherBinding(const InboundPacket& packet) {
 
 void Inbound::ProcessSlowPath(const InboundPacket& packet) {
   if (IsOvertaken(packet)) return Refuse(packet, {DropReason::kOvertaken});
+  if (TryProcessInQueryFlow(packet)) return;
   conntrack::SlotList slots;
   if (const auto wait = core_.tracker.FindAll(*packet.port, packet.key, slots)) return Refuse(packet, *wait);
   FlowSlots flow = table_.SelectFlow(slots, packet.header.source_port);
@@ -191,6 +192,23 @@ void Inbound::ProcessSlowPath(const InboundPacket& packet) {
     if (note.GetType() == EntryType::kReceivedSyn) note.flags |= Entry::kSuperseded;
     if (note.HasChallenge(packet.ip.tcp_acknowledgement)) note.flags &= ~Entry::kChallenged;
   }
+}
+
+// For an error about a reply, whose sender has no entry for either flow. Returns false if this end lacks the query too.
+bool Inbound::TryProcessInQueryFlow(const InboundPacket& packet) {
+  if (!packet.ip.is_icmp_error || packet.header.Has(PacketHeader::kHasEntry)) return false;
+  const std::optional<packet::Tuple> tuple = FindQueryTuple(packet.ip);
+  const std::optional<QueryEntry> query =
+      tuple ? FindQueryEntry(core_, *packet.port, tuple->Reverse(), packet.header.source_port) : std::nullopt;
+  if (!query) return false;
+  // The stamp is about the other flow. A held packet is parsed again with this header.
+  PacketHeader header = packet.header;
+  header.flags &= ~(kSourceOpened | kDestinationOpened | PacketHeader::kIcmpReply);
+  header.entry_id = query->ports.src_port;
+  IpPacket ip = packet.ip;
+  ip.tuple.ports = {query->ports.dst_port, query->ports.src_port};
+  ProcessPacket(header, ip);
+  return true;
 }
 
 std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlots& flow) {
@@ -275,13 +293,11 @@ std::optional<Refusal> Inbound::CheckRestore(const InboundPacket& packet, const 
   return is_denied ? ResolveVerdict(packet, flow, claimed).GetRefusal() : refusal;
 }
 
-// A sender that has lost a denied query's entry takes the reply for a flow of its own.
+// A sender that has lost a denied query's entry takes the reply, or the quoted one, for a flow of its own.
 std::optional<Refusal> Inbound::CheckUnsolicitedReply(const InboundPacket& packet) {
-  IpPacket parsed;
-  if (!MayHaveUnsolicitedPorts(packet.ip) || !packet::ParseIpPacket(packet.ip.bytes, parsed) ||
-      !MayBeUnsolicitedReply(parsed.tuple))
-    return std::nullopt;
-  const packet::Tuple tuple = parsed.tuple.Reverse();
+  const std::optional<packet::Tuple> query_tuple = FindQueryTuple(packet.ip);
+  if (!query_tuple) return std::nullopt;
+  const packet::Tuple tuple = query_tuple->Reverse();
   if (auto wait = AwaitQueryEntries(core_, *packet.port, tuple)) return wait;
   const std::optional<QueryEntry> query = FindQueryEntry(core_, *packet.port, tuple, packet.header.source_port);
   if (query) RecordSenderRelease(core_.context, query->slot, packet.header, packet.ip);

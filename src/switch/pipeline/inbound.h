@@ -39,6 +39,7 @@ class Inbound {
   void ProcessForOtherBinding(const InboundPacket& packet);
   bool TryFastPath(const InboundPacket& packet);
   void ProcessSlowPath(const InboundPacket& packet);
+  bool TryProcessInQueryFlow(const InboundPacket& packet);
   std::optional<Refusal> TryDeliver(const InboundPacket& packet, FlowSlots& flow);
   void RecordOwner(const InboundPacket& packet);
   std::optional<Refusal> AwaitEarlierPackets(const InboundPacket& packet);

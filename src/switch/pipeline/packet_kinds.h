@@ -46,7 +46,18 @@ inline packet::FlowPorts GetUnsolicitedPorts(const IpPacket& ip) {
 
 // False for nearly every packet that GetUnsolicitedPorts has not changed.
 inline bool MayHaveUnsolicitedPorts(const IpPacket& ip) {
-  return ip.tuple.ports.src_port == 0 && ip.tuple.IsIcmp() && !ip.tuple.ports.is_icmp_reply;
+  const packet::FlowPorts& ports = ip.tuple.ports;
+  return (ip.is_icmp_error ? ports.dst_port : ports.src_port) == 0 && ip.tuple.IsIcmp() &&
+         ports.is_icmp_reply == ip.is_icmp_error;
+}
+
+// If `ip` has the ports of GetUnsolicitedPorts, returns the tuple that it would have in its query's flow.
+inline std::optional<packet::Tuple> FindQueryTuple(const IpPacket& ip) {
+  if (!MayHaveUnsolicitedPorts(ip)) return std::nullopt;
+  packet::Tuple reply = ip.is_icmp_error ? ip.tuple.Reverse() : ip.tuple;
+  reply.ports = packet::GetIcmpPorts(reply.source.family, reply.ports.dst_port, ip.icmp_identifier);
+  if (!MayBeUnsolicitedReply(reply)) return std::nullopt;
+  return ip.is_icmp_error ? reply.Reverse() : reply;
 }
 
 // Even with a connection, such a segment may create, answer or refuse a noted SYN.
@@ -72,10 +83,10 @@ inline bool AcknowledgesSyn(const conntrack::Table& table, Slot note, const IpPa
 
 // The header carries the L4 fields that the sender has inferred, so a receiver keeps no fragment state.
 inline void CopyFlowToHeader(const IpPacket& ip, PacketHeader& header) {
-  const packet::FlowPorts& ports = ip.tuple.ports;
   header.protocol = ip.tuple.protocol;
   if (!ip.HasInferredPorts()) [[likely]]
     return;
+  const packet::FlowPorts ports = ip.GetInferredPorts();
   header.entry_id = uint32_t{ports.src_port} << 16 | ports.dst_port;
   if (ports.is_icmp_reply) header.flags |= PacketHeader::kIcmpReply;
 }
@@ -91,8 +102,8 @@ inline bool ParseWithHeader(packet::ByteSpan bytes, const PacketHeader& header, 
   if (!packet::ParseIpPacket(bytes, ip)) return false;
   if (ip.fragment == packet::FragmentKind::kLater || header.Has(PacketHeader::kIcmpReply)) {
     ip.tuple.protocol = header.protocol;
-    ip.tuple.ports = {static_cast<uint16_t>(header.entry_id >> 16), static_cast<uint16_t>(header.entry_id),
-                      header.Has(PacketHeader::kIcmpReply)};
+    ip.SetInferredPorts({static_cast<uint16_t>(header.entry_id >> 16), static_cast<uint16_t>(header.entry_id),
+                         header.Has(PacketHeader::kIcmpReply)});
   } else if (HasAmbiguousIcmpFlow(ip)) [[unlikely]] {
     if (HasUnsolicitedOrientation(header, ip)) {
       ip.tuple.ports = GetUnsolicitedPorts(ip);

@@ -221,3 +221,20 @@ def test_a_host_whose_only_relay_has_no_controller_is_not_called_fenced(
 def test_a_switch_loads_a_tenant_from_relays_that_lack_its_epoch(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], restarts_switch: bool) -> None:
     assert is_loaded_from_lagging_relays(start_cluster(2), private_network, 1, restarts_switch)
+
+
+def test_a_relay_set_without_a_reachable_majority_is_refused(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    private_network.isolate_nodes(cluster, "relay-1")
+    wait_until(lambda: not all(relay["reachable"] for relay in cluster.admin.call("GET", "/v1/health")["relays"]),
+               "the controller reports relay-1 as unreachable")
+    for command in ("node", "relay"):
+        result = cluster.run_command(command, "remove", "relay-0", "--timeout", 20, check=False)
+        assert result.returncode == 1 and "relay-1" in result.stderr
+    unused_address = cluster.get_node("relay-0")["address"] + ":1"
+    result = cluster.run_command("relay", "add", "relay-9", "--address", unused_address, check=False)
+    assert result.returncode == 1 and "relay-9" in result.stderr
+    cluster.run_command("node", "add", "relay")
+    assert [relay["name"] for relay in cluster.admin.call("GET", "/v1/relays")["relays"]] == [
+        f"relay-{index}" for index in range(4)]

@@ -35,7 +35,7 @@ class FailureTest : public VirtualCluster {
   }
 
   void ChangeRelaySet(const std::vector<proto::Relay>& relay_set) {
-    ASSERT_EQ(replicator().CheckRelaySetChange(relay_set), "");
+    ASSERT_EQ(replicator().CheckRelaySetChange(now(), relay_set), "");
     Append({PutRelaySet(relay_set)});
   }
 
@@ -242,7 +242,7 @@ TEST_F(FailureTest, WholeRelaySetIsReplacedOneAtATime) {
     configured_relays = MakeRelays(first, 4);
     StartRelay(configured_relays.back().name());
     ChangeRelaySet(configured_relays);
-    EXPECT_THAT(replicator().CheckRelaySetChange(MakeRelays(first + 1, 3)), HasSubstr("not committed"));
+    EXPECT_THAT(replicator().CheckRelaySetChange(now(), MakeRelays(first + 1, 3)), HasSubstr("not committed"));
     ASSERT_TRUE(RunEdits(500ms));
     ChangeRelaySet(MakeRelays(first + 1, 3));
     ASSERT_TRUE(RunEdits(500ms));
@@ -251,7 +251,7 @@ TEST_F(FailureTest, WholeRelaySetIsReplacedOneAtATime) {
   }
   StopController();
   EXPECT_TRUE(RunWithoutLapse(5s));
-  EXPECT_THAT(replicator().CheckRelaySetChange(MakeRelays(4, 3)), HasSubstr("one relay at a time"));
+  EXPECT_THAT(replicator().CheckRelaySetChange(now(), MakeRelays(4, 3)), HasSubstr("one relay at a time"));
 }
 
 TEST_F(FailureTest, MajorityOfAnOldRelaySetMakesNoQuorumLease) {
@@ -277,7 +277,25 @@ TEST_F(FailureTest, MajorityOfAnOldRelaySetMakesNoQuorumLease) {
 TEST_F(FailureTest, AddressOfARelayCannotChangeInOneStep) {
   std::vector<proto::Relay> relay_set = configured_relays;
   relay_set[0].set_address("127.0.0.2:7000");
-  EXPECT_THAT(replicator().CheckRelaySetChange(relay_set), HasSubstr("remove the relay and then add it"));
+  EXPECT_THAT(replicator().CheckRelaySetChange(now(), relay_set), HasSubstr("remove the relay and then add it"));
+}
+
+TEST_F(FailureTest, RelaySetWithoutAReachableMajorityIsRefused) {
+  EXPECT_FALSE(replicator().ProbeAddedRelay(now(), MakeRelays(0, 4)));
+  network.Isolate("relay-1");
+  RunFor(2s);
+  EXPECT_THAT(replicator().CheckRelaySetChange(now(), MakeRelays(1, 2)), HasSubstr("reach relay-1"));
+  EXPECT_EQ(replicator().CheckRelaySetChange(now(), {MakeRelay(0), MakeRelay(2)}), "");
+
+  configured_relays = MakeRelays(0, 4);
+  const auto has_probed = [&] { return !replicator().ProbeAddedRelay(now(), configured_relays); };
+  ASSERT_TRUE(RunUntil(3s, has_probed));
+  EXPECT_THAT(replicator().CheckRelaySetChange(now(), configured_relays), HasSubstr("reach relay-1, relay-3"));
+  StartRelay("relay-3");
+  RunFor(3s);
+  ASSERT_TRUE(RunUntil(100ms, has_probed));
+  ChangeRelaySet(configured_relays);
+  EXPECT_TRUE(WaitForCommit(1s));
 }
 
 TEST_F(FailureTest, RemovedRelayDoesNotVoteForItsSuccessorOfTheSameName) {

@@ -64,12 +64,17 @@ bool ReplicatedLog::CanExecute(Instant now) const {
          (pipeline_.empty() || now < pipeline_.oldest().start_time + kStalledWriteTimeout);
 }
 
+bool ReplicatedLog::ProbeAddedRelay(Instant now, const proto::LogRecord& record) {
+  const proto::RelaySet* const relay_set = FindRelaySetChange(record.deltas());
+  return relay_set != nullptr && replicator_.ProbeAddedRelay(now, ListRelays(*relay_set));
+}
+
 std::string ReplicatedLog::Append(Instant now, proto::LogRecord record,
                                   std::shared_ptr<const replication::RecordPrefix> prefix) {
   if (const proto::RelaySet* relay_set = FindRelaySetChange(record.deltas())) {
     std::string refusal = relay_set_change_epoch_ > replica_.position().epoch
                               ? "another change of the relay set is being written"
-                              : replicator_.CheckRelaySetChange(ListRelays(*relay_set));
+                              : replicator_.CheckRelaySetChange(now, ListRelays(*relay_set));
     if (!refusal.empty()) {
       replica_.catalog().RollBack(tail_.epoch);
       return refusal;

@@ -41,6 +41,8 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
 
   // Whether the catalog may execute a request now.
   bool CanExecute(Instant now) const;
+  // See Replicator::ProbeAddedRelay.
+  bool ProbeAddedRelay(Instant now, const proto::LogRecord& record);
   // Queues the record that the catalog has just executed. If the relays cannot accept it, undoes it
   // and returns why.
   std::string Append(Instant now, proto::LogRecord record,

@@ -131,6 +131,10 @@ void Sequencer::FinishExecution(const api::RequestTime& time, const HttpRequest&
     log_.replica().catalog().RollBack(execution.epoch - 1);
     return respond(now, MakeOutOfSpaceResponse());
   }
+  if (has_record && log_.ProbeAddedRelay(now, *execution.record)) {
+    log_.replica().catalog().RollBack(execution.epoch - 1);
+    return respond(now, MakeUnavailableResponse("the added relay has not answered yet", /*may_have_effect=*/false));
+  }
   if (has_record) {
     const std::string refusal = log_.Append(now, std::move(*execution.record), std::move(prefix));
     if (!refusal.empty()) {

@@ -1,6 +1,7 @@
 #include "protocol/replication/replicator.h"
 
 #include <fmt/format.h>
+#include <fmt/ranges.h>
 
 #include <algorithm>
 #include <functional>
@@ -24,6 +25,8 @@ constexpr size_t kMaxAppendTimeCount = 4096;
 constexpr Duration kRelaySilenceTimeout = 250ms;
 // Longer than the commit of the largest record over a slow link.
 constexpr Duration kStalledCommitTimeout = 1s;
+// An added relay has this long to answer, and the result is kept as long again for the repeated request.
+constexpr Duration kProbeTimeout = 2s;
 
 }  // namespace
 
@@ -31,6 +34,7 @@ Replicator::Replicator(Options options, LinkTransport& transport, Owner& owner)
     : owner_(owner),
       transport_(transport),
       replica_(std::move(options.relays), {}, options.worker),
+      probe_links_(options.cluster_id, transport, [](LinkId) {}),
       links_(std::move(options.cluster_id), transport,
              [this](LinkId link) {
                followers_.erase(link);
@@ -78,6 +82,7 @@ void Replicator::Append(Instant now, std::vector<SealedRecord> records, PartBatc
   if (head().epoch == previous_epoch) return;
   if (append_times_.size() < kMaxAppendTimeCount) append_times_.emplace_back(head().epoch, now);
   if (replica_.relay_set_epoch() > previous_epoch) {
+    probe_links_.SetRelays({});
     links_.SetRelays(relays());
     links_.Poll(now);
   }
@@ -143,7 +148,7 @@ bool Replicator::CanCommit(Instant now) const {
 }
 
 // journal/relay-membership.md shows why these conditions keep every quorum lease valid.
-std::string Replicator::CheckRelaySetChange(const std::vector<proto::Relay>& relays) const {
+std::string Replicator::CheckRelaySetChange(Instant now, const std::vector<proto::Relay>& relays) const {
   if (relays.empty()) return "relays must not be empty";
   std::set<std::string> names;
   for (const proto::Relay& relay : relays) {
@@ -165,7 +170,39 @@ std::string Replicator::CheckRelaySetChange(const std::vector<proto::Relay>& rel
     return fmt::format("relays adds {} and removes {}: add or remove one relay at a time", names.size(), removed_count);
   }
   if (committed_epoch_ < replica_.relay_set_epoch()) return "the previous change of relays is not committed yet";
-  return "";
+  const std::vector<std::string> needed_names = ListNeededRelays(now, relays);
+  if (names.size() + removed_count == 0 || needed_names.empty()) return "";
+  return fmt::format("the controller would reach no majority of the {} relays, because it does not reach {}",
+                     relays.size(), fmt::join(needed_names, ", "));
+}
+
+// Without a majority of the new set, not even the edit that would undo the change could commit.
+std::vector<std::string> Replicator::ListNeededRelays(Instant now, const std::vector<proto::Relay>& relays) const {
+  std::vector<std::string> names;
+  names.reserve(relays.size());
+  for (const proto::Relay& relay : relays) {
+    const auto has_answered = [&](const RelayLinks::Peer& peer) {
+      return peer.has_answered && IsSameRelay(peer.relay, relay);
+    };
+    if (std::ranges::none_of(probe_links_.peers(), has_answered)) names.push_back(relay.name());
+  }
+  for (const RelayStatus& status : ListRelayStatuses(now)) {
+    if (status.is_reachable) std::erase(names, status.name);
+  }
+  return 2 * names.size() < relays.size() ? std::vector<std::string>() : names;
+}
+
+bool Replicator::ProbeAddedRelay(Instant now, const std::vector<proto::Relay>& relays) {
+  if (relays.size() != replica_.relays().size() + 1 || ListNeededRelays(now, relays).empty()) return false;
+  const auto added =
+      std::ranges::find_if(relays, [&](const auto& relay) { return !ContainsRelay(replica_.relays(), relay); });
+  if (added == relays.end() || !Endpoint::Parse(added->address())) return false;
+  if (probe_links_.peers().empty() || !IsSameRelay(probe_links_.peers().front().relay, *added)) {
+    probe_start_ = now;
+    probe_links_.SetRelays({*added});
+    probe_links_.Poll(now);
+  }
+  return now < probe_start_ + kProbeTimeout;
 }
 
 std::vector<RelayStatus> Replicator::ListRelayStatuses(Instant now) const {
@@ -211,6 +248,7 @@ void Replicator::WriteMetrics(MetricsWriter& writer) const {
 }
 
 void Replicator::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
+  if (probe_links_.DecodeMessage(now, link, bytes)) return;
   std::optional<proto::ControlMessage> message = links_.DecodeMessage(now, link, bytes);
   if (!message) return;
   Follower& follower = followers_[link];
@@ -238,7 +276,10 @@ void Replicator::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   if (message->has_head()) UpdateCommit(now);
 }
 
-void Replicator::HandleClose(Instant now, LinkId link) { links_.HandleClose(now, link); }
+void Replicator::HandleClose(Instant now, LinkId link) {
+  probe_links_.HandleClose(now, link);
+  links_.HandleClose(now, link);
+}
 
 Instant Replicator::Poll(Instant now) {
   if (now >= next_heartbeat_) {
@@ -248,7 +289,8 @@ Instant Replicator::Poll(Instant now) {
   UpdateCommit(now);
   RequestMissingRecords(now);
   StartLeaseWrite(now);
-  Instant next = std::min({next_heartbeat_, hosts_.Poll(now), links_.Poll(now)});
+  if (now >= probe_start_ + 2 * kProbeTimeout) probe_links_.SetRelays({});
+  Instant next = std::min({next_heartbeat_, hosts_.Poll(now), links_.Poll(now), probe_links_.Poll(now)});
   if (is_active_ && !is_reconciled_ && now < reconciliation_deadline_) {
     next = std::min(next, reconciliation_deadline_);
   }

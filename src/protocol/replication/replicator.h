@@ -80,7 +80,10 @@ class Replicator final : public LinkEndpoint {
   // Whether a record written now would probably commit at once.
   bool CanCommit(Instant now) const;
   // Why `relays` may not be the next relay set, or an empty string. Write it before checking another.
-  std::string CheckRelaySetChange(const std::vector<proto::Relay>& relays) const;
+  std::string CheckRelaySetChange(Instant now, const std::vector<proto::Relay>& relays) const;
+  // If `relays` has a majority only with the relay that it adds, connects to that. Returns true while
+  // CheckRelaySetChange must wait for its answer.
+  bool ProbeAddedRelay(Instant now, const std::vector<proto::Relay>& relays);
 
   const Position& head() const { return replica_.head(); }
   Epoch committed_epoch() const { return committed_epoch_; }
@@ -114,6 +117,8 @@ class Replicator final : public LinkEndpoint {
   };
 
   Replica::Comparison CompareFollower(const Follower& follower) const;
+  // The names of those of `relays` that do not answer, if the others are no majority.
+  std::vector<std::string> ListNeededRelays(Instant now, const std::vector<proto::Relay>& relays) const;
   void UpdateCommit(Instant now);
   void SendHeartbeat(Instant now);
   bool CheckReconciliation(Instant now) const;
@@ -124,6 +129,8 @@ class Replicator final : public LinkEndpoint {
   Owner& owner_;
   LinkTransport& transport_;
   Replica replica_;
+  RelayLinks probe_links_;  // To the relay of ProbeAddedRelay.
+  Instant probe_start_ = Instant::min();
   RelayLinks links_;
   FragmentSender sender_;
   LogServer log_server_;

@@ -11,6 +11,9 @@ and `admin_state_up=true` then got 200 and enabled none.
 
 **Cost.** Such a network can be disabled only after the upgrade of every controller.
 
+A recovery wrote version 2, so with one controller down even a cluster that never ran 0.2.0 got the 413, as another tester (a model) showed.
+A backup now records its store's version: `test_a_recovery_without_one_controller_keeps_the_stores_version`.
+
 **Not changed.** 0.2.0 also ignores the mark of a partly deleted group. It deletes in steps itself, so that is its own fault while it is active.
 
 **Test.** `test_a_large_network_is_not_disabled_while_version_0_2_0_may_take_over`.

@@ -334,6 +334,16 @@ def test_an_import_into_a_new_deployment_keeps_its_bindings(
     assert deployment.operator.admin.get_resource("port", port["id"])["binding:host_id"] == "host-1"
 
 
+def test_a_recovery_without_one_controller_keeps_the_stores_version(start_cluster: Callable[..., Cluster],
+                                                                    tmp_path: Path) -> None:
+    cluster = start_cluster(1)
+    cluster.run_command("backup", tmp_path / "backup")
+    restore_without_live_bindings(cluster, tmp_path / "backup")
+    cluster.start_nodes("controller-0", "controller-1", *cluster.get_node_names("relay"))
+    cluster.wait_until_healthy("controller-0")
+    assert cluster.fetch_metrics("controller-0")["epochwall_controller_store_format_version"] == 3
+
+
 def test_recovery_is_refused_while_the_relays_are_silent(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = start_cluster(1)
     cluster.run_command("backup", tmp_path / "backup")

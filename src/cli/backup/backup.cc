@@ -124,6 +124,7 @@ proto::Backup StoreArchiver::CreateBackup(bool accepts_loss) {
   backup.set_cluster_id(config_.cluster_id());
   backup.set_epoch(replica.position().epoch);
   backup.set_hash(replica.position().hash);
+  backup.set_store_format_version(replica.head().fields.format_version());
   for (proto::CheckpointChunk& chunk : ScanChunks(replica.catalog())) *backup.add_chunks() = std::move(chunk);
   return backup;
 }
@@ -167,9 +168,11 @@ RestoredCatalog StoreArchiver::Restore(const proto::Backup& backup, const Restor
   RestoredCatalog restored =
       BuildRestoredCatalog(backup, live, std::max(GetGeneration(used_epoch) + 1, options.min_generation),
                            options.keeps_connections, options.keeps_tokens);
-  // Without a head, nothing shows that every controller has been upgraded.
-  const uint32_t format_version =
-      head.format_version() != 0 ? head.format_version() : sequencer::kCompatibleStoreFormatVersion;
+  // Without a head, only this cluster's own backup can show that every controller has been upgraded.
+  const uint32_t saved_version = backup.cluster_id() == live.cluster_id ? backup.store_format_version() : 0;
+  const uint32_t format_version = head.format_version() != 0
+                                      ? head.format_version()
+                                      : std::max(saved_version, sequencer::kCompatibleStoreFormatVersion);
   if (fence) ReplaceHead(WriteCheckpoint(restored.catalog, *fence), format_version, std::move(head_bytes), *fence);
   if (fence && !head.active_controller().empty()) WaitForTakeover(restored.catalog.GetHeadEpoch());
   return restored;

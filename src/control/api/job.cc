@@ -154,7 +154,7 @@ void Job::RunWrite() {
     if (request_.deletion_phase == DeletionPhase::kAfterFirstStep && IsFinalRefusal(error.status)) {
       // A 4xx, whether replayed or from a new execution, would deny the effect of the earlier steps.
       return RespondWithoutChange(MakeErrorResponse(
-          503, "DeletionInterrupted",
+          503, kNewRequestNeededType,
           fmt::format("The request stopped after a part of the resource; repeat it as a new request. {}",
                       error.what())));
     }

@@ -32,6 +32,12 @@ proto::ClientLibrary IdentifyClientLibrary(const HttpRequest& request);
 // with the ports that a change of admin_state_up rewrites.
 enum class DeletionPhase { kAtomic, kInSteps, kAfterFirstStep };
 
+// The type of a 503 for a request that has had an effect, and that no repetition can finish.
+inline constexpr char kNewRequestNeededType[] = "NewRequestNeeded";
+inline bool NeedsNewRequest(const HttpResponse& response) {
+  return response.status == 503 && response.body.find(kNewRequestNeededType) != std::string::npos;
+}
+
 // Answers ParsedRequest::is_key_lookup if no response is stored. Clients never see this status.
 inline constexpr int kUnusedKeyStatus = 100;
 

@@ -80,8 +80,9 @@ void RequestRouter::HandleResponse(RoutedRequest routed, HttpResponse response) 
                      routed.deadline});
   }
   const bool had_no_effect = response.status == sequencer::kNotActiveStatus;
-  const bool is_unknown = response.status == 0 || response.status == sequencer::kUnavailableStatus;
-  const bool hides_effect = routed.may_have_effect && CanPrecedeKeyLookup(response.status);
+  const bool is_final = api::NeedsNewRequest(response);
+  const bool is_unknown = response.status == 0 || (response.status == sequencer::kUnavailableStatus && !is_final);
+  const bool hides_effect = routed.may_have_effect && !is_final && CanPrecedeKeyLookup(response.status);
   routed.may_have_effect |= is_unknown && !api::IsReadRequest(*routed.request);
   if (now < routed.deadline && (had_no_effect || (is_unknown && IsRepeatable(*routed.request)))) {
     waiting_requests_.push_back(std::move(routed));

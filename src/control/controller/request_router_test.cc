@@ -75,6 +75,11 @@ TEST_F(RequestRouterTest, ARequestThatArrivedBeforeALongPauseIsNotExecuted) {
   EXPECT_EQ(Route(request, {}, 0s).status, 503);
 }
 
+TEST_F(RequestRouterTest, A503ThatAsksForANewRequestIsPassedOn) {
+  const HttpResponse response = api::MakeErrorResponse(503, "NewRequestNeeded", "");
+  EXPECT_EQ(Route(kKeyedWrite, {MakeUnavailableResponse("", true), response}, 1s).body, response.body);
+}
+
 TEST_F(RequestRouterTest, ARefusalIsPassedOnIfNoAttemptCanHaveHadAnEffect) {
   EXPECT_EQ(Route(kKeyedWrite, {{.status = sequencer::kNotActiveStatus}, {429}}).status, 429);
   EXPECT_EQ(Route({"GET", "/v2.0/networks"}, {MakeUnavailableResponse("", false), {401}}).status, 401);

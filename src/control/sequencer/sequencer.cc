@@ -157,7 +157,8 @@ Sequencer::Responder Sequencer::ChainDeletionStep(const api::RequestTime& time,
     request->deletion_phase = has_deleted_part ? api::DeletionPhase::kAfterFirstStep : api::DeletionPhase::kInSteps;
     Submit(AdvanceTime(time, now), request, [=](Instant end, HttpResponse result) {
       // Any other error would claim that the request had no effect.
-      respond(end, has_deleted_part && result.status >= 400 ? MakeInterruptedDeletionResponse() : std::move(result));
+      const bool denies_effect = has_deleted_part && result.status >= 400 && !api::NeedsNewRequest(result);
+      respond(end, denies_effect ? MakeInterruptedDeletionResponse() : std::move(result));
     });
   };
 }

@@ -1,6 +1,7 @@
 #include "control/api/resources/networks.h"
 
 #include "common/crypto.h"
+#include "control/api/parsed_request.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/rendering.h"
 #include "switch/packet/ip_packet.h"
@@ -79,7 +80,7 @@ void ChangeAdminState(Edit& edit, const FieldReader& fields, Resource& resource,
   if (!transition && resource.network().admin_state_down() == is_down) return;
   // Two opposite requests would otherwise undo each other's steps.
   if ((edit.IsLaterStep() || edit.IsRepeated()) && (!transition || transition->is_down != is_down)) {
-    throw ApiError(503, "DeletionInterrupted",
+    throw ApiError(503, kNewRequestNeededType,
                    "This request has changed admin_state_up of some or all ports, and another has set the opposite "
                    "value since. To override that, repeat it as a new request.");
   }
@@ -147,7 +148,7 @@ bool IsRevisionBeforeTransition(const RowStore& store, const Call& call, const R
     return false;
   }
   if (transition->last_revision == resource.revision_number()) return true;
-  throw ApiError(503, "DeletionInterrupted",
+  throw ApiError(503, kNewRequestNeededType,
                  "An earlier attempt has changed admin_state_up of some or all ports, and another write has changed "
                  "the network since. Repeat the request with the current revision_number.");
 }

@@ -305,10 +305,14 @@ void Datapath::AwaitDeletions(Time time, std::vector<TableVersion>& versions) {
 }
 
 TraceResult Datapath::TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple,
-                                  const std::optional<TracedHeader>& header, uint16_t icmp_type_and_code) const {
+                                  const std::optional<TracedHeader>& header, uint16_t icmp_type_and_code) {
   const ExclusiveAccess access(*this);
-  return datapath::TracePacket(dispatcher_->GetShard(source_port).core, now, source_port, tuple, header,
-                               icmp_type_and_code);
+  const Time time{now, dispatcher_->GetShard(source_port).core.context.wall_time};
+  dispatcher_->BeginCall(time);
+  TraceResult result = datapath::TracePacket(dispatcher_->GetShard(source_port).core, now, source_port, tuple, header,
+                                             icmp_type_and_code);
+  if (result.awaits_owners) dispatcher_->FinishCall(time);
+  return result;
 }
 
 }  // namespace epochwall::datapath

@@ -146,10 +146,10 @@ class Datapath {
   // empty, call again at least every 50 ms; silent holders are delisted meanwhile.
   void AwaitDeletions(Time time, std::vector<TableVersion>& versions);
   // What would happen to a packet with `tuple` from the VM at `source_port`. A TCP packet is taken to be mid-stream if
-  // its connection has an entry and is not closed, and a SYN otherwise. Changes nothing. `header` is from the source's
+  // its connection has an entry and is not closed, and a SYN otherwise. Changes no entry. `header` is from the source's
   // switch; without it, both ends are taken to agree.
   TraceResult TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple,
-                          const std::optional<TracedHeader>& header = {}, uint16_t icmp_type_and_code = 0) const;
+                          const std::optional<TracedHeader>& header = {}, uint16_t icmp_type_and_code = 0);
   void ListHotMemory(PrefetchList& list) const;
 
  private:

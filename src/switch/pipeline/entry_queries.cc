@@ -5,7 +5,17 @@
 namespace epochwall::datapath {
 namespace {
 
-enum Kind : uint64_t { kOwnerQuery = 1, kOwnerAnswer, kListingQuery, kListingAnswer, kOwnerChange, kRefusedOpen };
+// An answer follows its query.
+enum Kind : uint64_t {
+  kOwnerQuery = 1,
+  kOwnerAnswer,
+  kListingQuery,
+  kListingAnswer,
+  kOwnerChange,
+  kRefusedOpen,
+  kTraceQuery,
+  kTraceAnswer
+};
 // The flags of an owner's answer. Without kHasDistance the entry was restored, and its VM has not used it since.
 constexpr uint64_t kHasConnection = 1;
 constexpr uint64_t kIsInitiator = 2;
@@ -22,6 +32,7 @@ constexpr Duration kSilentOwnerTimeout = 20ms;
 constexpr Duration kSilenceLifetime = 60s;
 // For the packets that waited behind the first.
 constexpr Duration kResultLifetime = 250ms;
+constexpr Duration kTraceResultLifetime = 10ms;  // For concurrent traces.
 constexpr size_t kMaxQueryCountPerPort = 3584;
 constexpr size_t kMaxBatchOwnerCount = 1024;
 // One packet causes an answer from each owner, in a queue that all tenants share. So a tenant starts no query while it
@@ -61,9 +72,26 @@ std::optional<PortId> EntryQueries::FindOwner(const LocalPort& port, const IpPac
   if (query->owners.empty()) AddAllOwners(*query, port, ip.tuple.destination, chosen_port);
   if (!PollOwnerQuery(port, ip, *query)) return std::nullopt;
   const PortId owner = key.IsTcp() ? SelectTcpOwner(*query, port, key, slot != kNoSlot)
-                                   : SelectDatagramOwner(*query, ip.tuple.destination, chosen_port, slot);
-  if (owner != PortId{}) owner_queries_.at(port.id).by_key.erase(key);
+                                   : SelectLatestOwner(*query, ip.tuple, chosen_port, slot);
+  if (owner != PortId{}) owner_queries_.at({port.id, false}).by_key.erase(key);
   return owner;
+}
+
+std::optional<PortId> EntryQueries::FindTracedOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port,
+                                                    Slot slot, PortId hinted_port) {
+  if (port.policy->tenant->ListOtherOwners(port.network, ip.tuple.destination, chosen_port, 1).empty()) return PortId{};
+  OwnerQuery* const query = StartOwnerQuery(port.id, conntrack::Key::FromTuple(ip.tuple), /*is_traced=*/true);
+  if (query == nullptr) return std::nullopt;
+  if (query->owners.empty()) AddAllOwners(*query, port, ip.tuple.destination, chosen_port);
+  if (!PollOwnerQuery(port, ip, *query)) return std::nullopt;
+  if (hinted_port != PortId{} && query->MayRetainFlow(hinted_port)) return hinted_port;
+  return SelectLatestOwner(*query, ip.tuple, chosen_port, slot);
+}
+
+bool EntryQueries::OwnerQuery::MayRetainFlow(PortId owner) const {
+  return std::ranges::none_of(owners, [&](const Owner& each) {
+    return each.port == owner && each.answer_time && (each.flags & kHasConnection) == 0;
+  });
 }
 
 void EntryQueries::AddAllOwners(OwnerQuery& query, const LocalPort& port, const IpAddress& address,
@@ -96,16 +124,14 @@ std::optional<bool> EntryQueries::MayRetainFlow(const LocalPort& port, const IpP
   if (query == nullptr) return std::nullopt;
   if (query->owners.empty()) AddOwner(*query, port.id, owner);
   if (!PollOwnerQuery(port, ip, *query)) return std::nullopt;
-  const bool may_retain = std::ranges::none_of(query->owners, [&](const Owner& each) {
-    return each.port == owner && each.answer_time && (each.flags & kHasConnection) == 0;
-  });
-  owner_queries_.at(port.id).by_key.erase(key);
+  const bool may_retain = query->MayRetainFlow(owner);
+  owner_queries_.at({port.id, false}).by_key.erase(key);
   return may_retain;
 }
 
-EntryQueries::OwnerQuery* EntryQueries::StartOwnerQuery(PortId port, const conntrack::Key& key) {
+EntryQueries::OwnerQuery* EntryQueries::StartOwnerQuery(PortId port, const conntrack::Key& key, bool is_traced) {
   const Instant now = context_.now;
-  auto& [queries, next_eviction_time] = owner_queries_[port];
+  auto& [queries, next_eviction_time] = owner_queries_[{port, is_traced}];
   if (const auto found = queries.find(key); found != queries.end() && now < found->second.expiry) return &found->second;
   if (GetAwaitedAnswers(port).count >= kMaxAwaitedCount) return nullptr;
   if (queries.size() >= kMaxQueryCountPerPort && now >= next_eviction_time) {
@@ -114,6 +140,7 @@ EntryQueries::OwnerQuery* EntryQueries::StartOwnerQuery(PortId port, const connt
   }
   if (queries.size() >= kMaxQueryCountPerPort) return nullptr;
   OwnerQuery& query = queries[key] = {now, now, now + kAnswerTimeout + kResultLifetime};
+  query.is_traced = is_traced;
   return &query;
 }
 
@@ -135,8 +162,9 @@ bool EntryQueries::PollBatch(const LocalPort& port, const IpPacket& ip, OwnerQue
     query.next_send_time = now + std::clamp(now - query.start_time, min_interval, kMaxResendInterval);
     for (const Owner& owner : batch) {
       if (!is_awaited(owner)) continue;
-      Send(FindPeer(owner.port), {owner.port, port.id, EncodeTime(query.start_time), kOwnerQuery, ip.tcp_sequence,
-                                  ip.tcp_acknowledgement, conntrack::Key::FromTuple(ip.tuple.Reverse())});
+      Send(FindPeer(owner.port),
+           {owner.port, port.id, EncodeTime(query.start_time), query.is_traced ? kTraceQuery : kOwnerQuery,
+            ip.tcp_sequence, ip.tcp_acknowledgement, conntrack::Key::FromTuple(ip.tuple.Reverse())});
     }
   }
   if (std::ranges::any_of(batch, is_awaited)) return false;
@@ -150,7 +178,7 @@ bool EntryQueries::PollOwnerQuery(const LocalPort& port, const IpPacket& ip, Own
   while (!query.is_finished && PollBatch(port, ip, query)) {
     if (query.unasked_owners.empty()) {
       query.is_finished = true;
-      query.expiry = context_.now + kResultLifetime;
+      query.expiry = context_.now + (query.is_traced ? kTraceResultLifetime : kResultLifetime);
     } else if (GetAwaitedAnswers(port.id).count < kMaxAwaitedCount) {
       StartNextBatch(query, port.id);
     } else {
@@ -183,14 +211,14 @@ PortId EntryQueries::SelectTcpOwner(const OwnerQuery& query, const LocalPort& po
   return nearest;
 }
 
-// The owner with the latest datagram. A current local entry keeps the flow unless another owner's is certainly later.
-PortId EntryQueries::SelectDatagramOwner(const OwnerQuery& query, const IpAddress& address, PortId chosen_port,
-                                         Slot slot) const {
+// The owner with the latest packet. A current local entry keeps the flow unless another owner's is certainly later.
+PortId EntryQueries::SelectLatestOwner(const OwnerQuery& query, const packet::Tuple& tuple, PortId chosen_port,
+                                       Slot slot) const {
   constexpr Instant kSuperseded = Instant::min();
   constexpr Instant kUnknown = kSuperseded + 1ns;
   const auto get_match_length = [&](PortId id) {
     const policy::Port* const owner = context_.store.FindPort(id);
-    return owner != nullptr ? policy::GetMatchLength(*owner, address) : 0;
+    return owner != nullptr && tuple.protocol != IPPROTO_TCP ? policy::GetMatchLength(*owner, tuple.destination) : 0;
   };
   // An owner answered between the query's start and the answer's arrival.
   const auto get_datagram_time = [&](const Owner& owner) -> std::optional<Instant> {
@@ -208,7 +236,7 @@ PortId EntryQueries::SelectDatagramOwner(const OwnerQuery& query, const IpAddres
   }
   PortId latest{};
   for (const Owner& owner : query.owners) {
-    // A flow that the local VM opened moves to an owner with a longer prefix.
+    // A datagram flow that the local VM opened moves to an owner with a longer prefix.
     if ((owner.flags & kIsInitiator) == 0 && get_match_length(owner.port) < get_match_length(chosen_port)) continue;
     if (get_datagram_time(owner) <= latest_time) continue;
     latest_time = get_datagram_time(owner);
@@ -246,7 +274,7 @@ void EntryQueries::ReportRefusedOpen(const PacketHeader& header, const IpPacket&
 
 void EntryQueries::EraseExpired() {
   const Instant now = context_.now;
-  for (auto& [port, queries] : owner_queries_)
+  for (auto& [source, queries] : owner_queries_)
     absl::erase_if(queries.by_key, [&](const auto& item) { return now >= item.second.expiry; });
   absl::erase_if(owner_queries_, [](const auto& item) { return item.second.by_key.empty(); });
   absl::erase_if(silent_owners_, [&](const auto& item) { return now >= item.second + kSilenceLifetime; });
@@ -271,7 +299,7 @@ bool EntryQueries::HandleMessage(Endpoint peer, packet::Reader body) {
 }
 
 void EntryQueries::Process(Endpoint peer, const Message& message) {
-  if (message.kind == kOwnerAnswer) return RecordOwnerAnswer(message);
+  if (message.kind == kOwnerAnswer || message.kind == kTraceAnswer) return RecordOwnerAnswer(message);
   if (message.kind == kRefusedOpen) {
     return pending_drops_.ResolveDatagram(message.receiving_port, message.sending_port, message.key,
                                           message.first_value != 0);
@@ -289,7 +317,7 @@ void EntryQueries::Process(Endpoint peer, const Message& message) {
   const FlowSlots flow = FindRetainedFlow(*port, message);
   if (message.kind == kOwnerChange && !message.key.IsTcp() && flow[EntryType::kConnection] != kNoSlot)
     context_.table.GetEntry(flow[EntryType::kConnection]).local_sequence = kSupersededTime;
-  if (message.kind != kOwnerQuery && message.kind != kListingQuery) return;
+  if (message.kind != kOwnerQuery && message.kind != kListingQuery && message.kind != kTraceQuery) return;
   // The sender repeats its query. A listing's queries would fill the restore's lookups.
   if (flow[EntryType::kConnection] == kNoSlot && !port->replicas->IsRestored() &&
       (message.kind == kListingQuery || !port->replicas->AwaitRestore(message.key))) {
@@ -298,9 +326,9 @@ void EntryQueries::Process(Endpoint peer, const Message& message) {
   Message answer{.receiving_port = message.sending_port,
                  .sending_port = port->id,
                  .nonce = message.nonce,
-                 .kind = message.kind == kOwnerQuery ? kOwnerAnswer : kListingAnswer,
+                 .kind = message.kind + 1,
                  .key = conntrack::Key::FromTuple(message.key.ToTuple().Reverse())};
-  if (message.kind == kOwnerQuery) {
+  if (message.kind != kListingQuery) {
     AnswerOwnerQuery(*port, flow[EntryType::kConnection], message, answer);
   } else {
     answer.first_value = IsListed(flow) ? 1 : 0;
@@ -322,10 +350,13 @@ void EntryQueries::AnswerOwnerQuery(const LocalPort& port, Slot slot, const Mess
   if (slot == kNoSlot) return;
   const Entry& entry = context_.table.GetEntry(slot);
   if (!entry.HasAny(Entry::kConfirmed)) return;  // None of its datagrams may have arrived.
+  if (query.kind == kTraceQuery && conntrack::IsClosed(entry)) return;
   const bool has_distance =
       entry.local_sequence != 0 && !entry.IsUnusedCopy() && entry.GetVerdictEpoch() >= port.binding;
   answer.first_value = kHasConnection | (entry.IsInitiator() ? kIsInitiator : 0) | (has_distance ? kHasDistance : 0);
-  if (entry.IsTcp()) {
+  if (entry.IsTcp() && query.kind == kTraceQuery) {
+    answer.second_value = std::min<uint64_t>(uint64_t{tracker_.GetIdleSeconds(slot)} * 1000, UINT32_MAX);
+  } else if (entry.IsTcp()) {
     answer.second_value =
         std::min(GetSequenceDistance(query.first_value, entry.sequence_or_id),
                  has_distance ? GetSequenceDistance(query.second_value, entry.local_sequence) : UINT32_MAX);
@@ -343,7 +374,7 @@ bool EntryQueries::IsListed(const FlowSlots& flow) const {
 
 void EntryQueries::RecordOwnerAnswer(const Message& answer) {
   silent_owners_.erase(answer.sending_port);
-  const auto queries = owner_queries_.find(answer.receiving_port);
+  const auto queries = owner_queries_.find(QuerySource{answer.receiving_port, answer.kind == kTraceAnswer});
   if (queries == owner_queries_.end()) return;
   const auto found = queries->second.by_key.find(answer.key);
   if (found == queries->second.by_key.end() || EncodeTime(found->second.start_time) != answer.nonce) return;

@@ -28,6 +28,10 @@ class EntryQueries {
   // or another owner of the address. 0 if no answer shows one. Absent while `ip` must wait for answers; call again
   // after kOwnerWait's retry interval.
   std::optional<PortId> FindOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port, Slot slot);
+  // As FindOwner, for a traced packet. It has no sequence numbers, so the owner that has used the connection last wins,
+  // unless `hinted_port` may retain it. The answers route no other packet.
+  std::optional<PortId> FindTracedOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port, Slot slot,
+                                        PortId hinted_port);
   // False if the switch of `owner` answers that it has no entry for the flow of `ip`. Absent as for FindOwner.
   std::optional<bool> MayRetainFlow(const LocalPort& port, const IpPacket& ip, PortId owner);
   // Asks about `queries->connections[index]`, whose responder is a port of this shard.
@@ -50,10 +54,13 @@ class EntryQueries {
     Instant deadline;
     std::optional<Instant> answer_time;
     uint64_t flags = 0;
-    // TCP: how far the segment's numbers are from the entry's. Otherwise the ms since the entry's last datagram.
+    // Untraced TCP: how far the segment's numbers are from the entry's. Otherwise the ms since the entry's last packet.
     uint64_t distance = 0;
   };
   struct OwnerQuery {
+    // False if `owner` has answered that it has no entry.
+    bool MayRetainFlow(PortId owner) const;
+
     Instant start_time;
     Instant next_send_time;
     Instant expiry;
@@ -61,6 +68,7 @@ class EntryQueries {
     size_t batch_index = 0;  // The earlier `owners` have answered or timed out.
     std::vector<PortId> unasked_owners;
     bool is_finished = false;
+    bool is_traced = false;
   };
   struct AwaitedAnswers {
     size_t count = 0;
@@ -71,8 +79,11 @@ class EntryQueries {
     Instant next_eviction_time = Instant::min();
   };
 
+  // The port, and whether its queries are those of traces.
+  using QuerySource = std::pair<PortId, bool>;
+
   // Null if the port or its tenant has too many. A new query has no owners yet.
-  OwnerQuery* StartOwnerQuery(PortId port, const conntrack::Key& key);
+  OwnerQuery* StartOwnerQuery(PortId port, const conntrack::Key& key, bool is_traced = false);
   void AddAllOwners(OwnerQuery& query, const LocalPort& port, const IpAddress& address, PortId chosen_port);
   void StartNextBatch(OwnerQuery& query, PortId port);
   void AddOwner(OwnerQuery& query, PortId port, PortId owner);
@@ -83,7 +94,7 @@ class EntryQueries {
   bool PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query);
   PortId SelectTcpOwner(const OwnerQuery& query, const LocalPort& port, const conntrack::Key& key,
                         bool has_entry) const;
-  PortId SelectDatagramOwner(const OwnerQuery& query, const IpAddress& address, PortId chosen_port, Slot slot) const;
+  PortId SelectLatestOwner(const OwnerQuery& query, const packet::Tuple& tuple, PortId chosen_port, Slot slot) const;
   void Process(Endpoint peer, const Message& message);
   void AnswerOwnerQuery(const LocalPort& port, Slot slot, const Message& query, Message& answer) const;
   bool IsListed(const FlowSlots& flow) const;
@@ -98,7 +109,7 @@ class EntryQueries {
   Tracker& tracker_;
   HoldQueue& held_;
   PendingDrops& pending_drops_;
-  absl::flat_hash_map<PortId, PortQueries> owner_queries_;
+  absl::flat_hash_map<QuerySource, PortQueries> owner_queries_;
   absl::flat_hash_map<PortId, Instant> silent_owners_;  // When a query to each last timed out.
   absl::flat_hash_map<TenantId, AwaitedAnswers> awaited_answers_;
   absl::flat_hash_map<uint64_t, std::weak_ptr<ListingQueries>> listing_queries_;

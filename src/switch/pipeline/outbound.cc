@@ -30,11 +30,6 @@ bool RefusesSyn(const conntrack::Table& table, const FlowSlots& flow, const IpPa
   return IsEmptyReset(ip) && AcknowledgesSyn(table, flow[EntryType::kReceivedSyn], ip);
 }
 
-bool IsActiveOwner(const Context& context, PortId id, const IpAddress& address) {
-  const policy::Port* remote = context.store.FindPort(id);
-  return remote != nullptr && policy::IsActive(*remote) && remote->OwnsAddress(address);
-}
-
 bool CanReceive(const Context& context, const LocalPort& port, const Entry& entry, const IpAddress& address) {
   if (entry.GetVerdictEpoch() > context.GetAppliedEpoch()) return entry.IsAllowed();
   return IsActiveOwner(context, entry.remote_port, address) && !HasLongerPrefixOwner(context, port, entry, address);
@@ -43,8 +38,8 @@ bool CanReceive(const Context& context, const LocalPort& port, const Entry& entr
 // Whether the entries in `flow`, those of the chosen port, leave open which owner of the address `ip` is for.
 bool MayHaveOtherOwner(const Context& context, const LocalPort& port, const IpPacket& ip, const FlowSlots& flow) {
   const Slot slot = flow[EntryType::kConnection];
-  if (slot != kNoSlot && !context.table.GetEntry(slot).IsUnusedCopy()) return false;
-  if (ip.tuple.protocol != IPPROTO_TCP) return slot != kNoSlot || port.owner_hints.MayLackFlows(context.now);
+  if (!MayLackOwnersEntry(context, port, ip, slot)) return false;
+  if (ip.tuple.protocol != IPPROTO_TCP) return true;
   const bool is_reset = (ip.tcp_flags & (packet::kTcpRst | packet::kTcpSyn)) == packet::kTcpRst;
   if (!HasConnectionNumbers(ip) && !ip.is_icmp_error && !is_reset) return false;
   if (flow[EntryType::kSentSyn] != kNoSlot || flow[EntryType::kReceivedSyn] != kNoSlot) return false;
@@ -78,21 +73,40 @@ bool MayAnswerOtherOwner(const LocalPort& port, const Entry& entry, const IpPack
           !port.policy->tenant->ListOtherOwners(port.network, syn_ack.tuple.destination, entry.remote_port, 1).empty());
 }
 
-}  // namespace
+bool AnswersReceivedSyn(const conntrack::Table& table, Slot slot, const IpPacket& ip) {
+  const Entry& note = table.GetEntry(slot);
+  if (note.GetType() != EntryType::kReceivedSyn) return false;
+  if (ip.is_icmp_error) return ip.tcp_acknowledgement == note.sequence_or_id;
+  return MayConcernNote(ip) && AcknowledgesSyn(table, slot, ip);
+}
 
-PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
+// As ChooseRemotePort, but an owner hint comes first.
+PortId ChooseHintedPort(const Context& context, const LocalPort& port, const IpPacket& ip,
                         const conntrack::SlotList& slots) {
-  const auto answers_syn = [&](Slot slot) {
-    const Entry& note = context.table.GetEntry(slot);
-    if (note.GetType() != EntryType::kReceivedSyn) return false;
-    if (ip.is_icmp_error) return ip.tcp_acknowledgement == note.sequence_or_id;
-    return MayConcernNote(ip) && AcknowledgesSyn(context.table, slot, ip);
-  };
+  const auto answers_syn = [&](Slot slot) { return AnswersReceivedSyn(context.table, slot, ip); };
   if (const PortId hinted = port.owner_hints.FindOwner(context.now, ip);
       hinted != PortId{} && (ip.tcp_flags & packet::kTcpSyn) == 0 && std::ranges::none_of(slots, answers_syn) &&
       IsActiveOwner(context, hinted, ip.tuple.destination)) {
     return hinted;
   }
+  return ChooseRemotePort(context, port, ip, slots);
+}
+
+}  // namespace
+
+bool IsActiveOwner(const Context& context, PortId id, const IpAddress& address) {
+  const policy::Port* remote = context.store.FindPort(id);
+  return remote != nullptr && policy::IsActive(*remote) && remote->OwnsAddress(address);
+}
+
+bool MayLackOwnersEntry(const Context& context, const LocalPort& port, const IpPacket& ip, Slot slot) {
+  if (slot != kNoSlot) return context.table.GetEntry(slot).IsUnusedCopy();
+  return ip.tuple.protocol == IPPROTO_TCP || port.owner_hints.MayLackFlows(context.now);
+}
+
+PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
+                        const conntrack::SlotList& slots) {
+  const auto answers_syn = [&](Slot slot) { return AnswersReceivedSyn(context.table, slot, ip); };
   // The usual case needs no address lookup.
   if (slots.size() == 1 && !ip.IsSyn()) {
     const Entry& entry = context.table.GetEntry(slots.front());
@@ -321,7 +335,7 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
     return;
   }
   const IpPacket& ip = packet.ip;
-  PortId remote_port = ChooseRemotePort(core_.context, port, ip, slots);
+  PortId remote_port = ChooseHintedPort(core_.context, port, ip, slots);
   if (const std::optional<Refusal> refusal = VerifyOwner(packet, slots, remote_port)) {
     core_.tracker.ExtendTimeouts(*port.partition, ip);
     Refuse(packet, *refusal, remote_port);
@@ -398,7 +412,7 @@ std::optional<Refusal> Outbound::VerifyHint(const OutboundPacket& packet, const 
     port.owner_hints.RecordVerification(now, packet.key.key);
   } else {
     port.owner_hints.EraseHint(packet.key.key);
-    remote_port = ChooseRemotePort(core_.context, port, packet.ip, slots);
+    remote_port = ChooseHintedPort(core_.context, port, packet.ip, slots);
   }
   return std::nullopt;
 }

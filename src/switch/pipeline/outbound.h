@@ -5,6 +5,11 @@
 
 namespace epochwall::datapath {
 
+bool IsActiveOwner(const Context& context, PortId id, const IpAddress& address);
+// Whether the owner that has the connection of `ip` may be another than the chosen one, whose entry is `slot` or
+// absent.
+bool MayLackOwnersEntry(const Context& context, const LocalPort& port, const IpPacket& ip, Slot slot);
+
 // The port that receives `ip` from the VM of `port`, given its tuple's current entries in `slots`; or
 // 0. An address may have several owners, and an entry keeps its connection with one while that one can receive it.
 PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,

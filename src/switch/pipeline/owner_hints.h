@@ -31,14 +31,18 @@ class OwnerHints {
   void EraseHint(const conntrack::Key& key) {
     if (!hints_.empty()) hints_.erase(key);
   }
+  // Ignores sequence numbers. Returns 0 without a hint.
+  PortId FindKeyOwner(Instant now, const conntrack::Key& key) const {
+    const auto found = hints_.find(key);
+    return found != hints_.end() && now < found->second.expiry ? found->second.owner : PortId{};
+  }
   // For a packet from the local VM. Returns 0 without a hint.
   PortId FindOwner(Instant now, const packet::IpPacket& ip) const {
     if (hints_.empty()) [[likely]]
       return {};
-    const auto found = hints_.find(conntrack::Key::FromTuple(ip.tuple));
-    if (found == hints_.end() || found->second.expiry <= now) return {};
-    const Hint& hint = found->second;
-    if (ip.tuple.protocol != IPPROTO_TCP) return hint.owner;
+    const conntrack::Key key = conntrack::Key::FromTuple(ip.tuple);
+    if (const PortId owner = FindKeyOwner(now, key); owner == PortId{} || !key.IsTcp()) return owner;
+    const Hint& hint = hints_.at(key);
     // A late segment from a previous owner must not divert the current connection.
     const bool matches = ip.fragment == packet::FragmentKind::kLater
                              ? hint.routes_fragments

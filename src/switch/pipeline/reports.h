@@ -211,6 +211,7 @@ struct TraceResult {
   bool is_destination_local = false;
   bool admits_connections = false;
   bool source_lacks_device = false;
+  bool awaits_owners = false;  // Their answers may change the result, so the trace should be repeated.
 };
 
 }  // namespace epochwall::datapath

@@ -28,6 +28,15 @@ class SharedAddressTest : public FleetTest {
     CutTunnels({});
     fleet.Run(200ms);
   }
+  // The port to which `trace` sends the client's next packet.
+  uint64_t TraceOwner() {
+    const packet::Tuple tuple = packet::ParseIpPacket(Build(client, server, {kClientPort, kServerPort}))->tuple;
+    for (fleet.Run(20ms);; fleet.Run(2ms)) {
+      const TraceResult result =
+          fleet.GetDatapath(client.host_index).TracePacket(fleet.now(), PortId{client.port}, tuple);
+      if (!result.awaits_owners) return ToNumber(result.destination_port);
+    }
+  }
   void SetPreferredEnabled(bool is_enabled) {
     proto::Change change = preferred.PutPort();
     change.mutable_put_port()->set_disabled(!is_enabled);
@@ -103,6 +112,19 @@ TEST_P(LostOwnerTest, RepliesReachTheOwnerThatRetainsTheConnection) {
   EXPECT_EQ(CountDrops(DropReason::kNoConnection), drop_count);
   fleet.Commit(1, {client.DeleteRule(kIngress)});
   EXPECT_FALSE(PassesToServer() || PassesToClient());
+}
+
+TEST_P(LostOwnerTest, TraceNamesTheOwnerThatRetainsTheConnection) {
+  EXPECT_EQ(TraceOwner(), preferred.port);
+  ASSERT_TRUE(Passes(preferred, client, Build(preferred, client, {kServerPort, kClientPort, packet::kTcpSyn, 0})));
+  ASSERT_TRUE(Passes(client, preferred, Build(client, preferred, {kClientPort, kServerPort, kTcpSynAck, 0, 1})));
+  fleet.Run(2s);
+  ConnectAndLoseClientEntry();
+  EXPECT_EQ(TraceOwner(), server.port);
+  ASSERT_TRUE(PassesToServer());
+  EXPECT_EQ(TraceOwner(), server.port);
+  DeleteConnections({client.host_index, server.host_index});
+  EXPECT_EQ(TraceOwner(), preferred.port);
 }
 
 TEST_P(LostOwnerTest, RestoredEntryOfThePreviousOwnerDoesNotTakeTheReplies) {
@@ -393,6 +415,14 @@ TEST_P(ReusedTupleTest, NoSegmentForADeletedOwnerReachesThePreviousOwner) {
     EXPECT_FALSE(PassesTo(server, 100'001'001, kTcpAck | packet::kTcpRst));
   }
   EXPECT_TRUE(PassesTo(server, 100'000'001, packet::kTcpRst));
+}
+
+TEST_P(ReusedTupleTest, TraceDoesNotMisrouteASegment) {
+  ConnectFrom(preferred, 1000);
+  ConnectFrom(server, 200'000'000);
+  DeleteConnections({client.host_index});
+  TraceOwner();
+  EXPECT_TRUE(PassesTo(server, 200'000'001));
 }
 
 TEST_P(ReusedTupleTest, ChallengeAckDoesNotReturnTheTupleToThePreviousOwner) {

@@ -10,14 +10,18 @@ namespace {
 
 class Tracer {
  public:
-  Tracer(const Core& core, Instant now, const policy::Port& source, const packet::Tuple& tuple, TraceResult& result)
+  Tracer(Core& core, Instant now, const policy::Port& source, const packet::Tuple& tuple, TraceResult& result)
       : core_(core), table_(core.context.table), now_(now), source_(source), tuple_(tuple), result_(result) {}
 
   void TraceOutbound(const LocalPort& port) {
     const IpPacket ip = MakePacket(/*is_syn=*/false);
     const HashedKey key = Hash(port, tuple_);
-    const conntrack::SlotList slots = FindConnections(port, key);
-    const PortId remote_port = result_.destination_port = ChooseRemotePort(core_.context, port, ip, slots);
+    conntrack::SlotList slots;
+    for (const Slot slot : FindConnections(port, key)) {
+      if (!table_.GetEntry(slot).IsAbandoned()) slots.push_back(slot);
+    }
+    const PortId chosen_port = ChooseRemotePort(core_.context, port, ip, slots);
+    const PortId remote_port = result_.destination_port = VerifyOwner(port, ip, key, slots, chosen_port);
     const FlowSlots flow = table_.SelectFlow(slots, remote_port);
     const Slot slot = flow[EntryType::kConnection];
     result_.connection = DescribeConnection(core_, port, slot);
@@ -32,8 +36,9 @@ class Tracer {
     }
     if (plan.may_pass) result_.header = {remote_port, plan.header.flags};
     if (slot == kNoSlot && CanOpen()) {
-      result_.drop_reason =
-          result_.verdict.IsAllowed() ? CheckOpen(port) : VersionedVerdict{result_.verdict}.GetRefusal().reason;
+      const policy::Verdict verdict =
+          policy::ComputeVerdict(&source_, core_.context.store.FindPort(remote_port), MakeFlow(tuple_));
+      result_.drop_reason = verdict.IsAllowed() ? CheckOpen(port) : VersionedVerdict{verdict}.GetRefusal().reason;
       if (!result_.drop_reason) result_.header = MakeOpeningHeader(remote_port);
     } else if (!plan.may_pass) {
       result_.drop_reason = plan.GetRefusal().reason;
@@ -80,6 +85,23 @@ class Tracer {
     return slots;
   }
 
+  // As Outbound::VerifyOwner, but records no hint.
+  PortId VerifyOwner(const LocalPort& port, const IpPacket& ip, const HashedKey& key, const conntrack::SlotList& slots,
+                     PortId chosen_port) {
+    const Context& context = core_.context;
+    const Slot slot = table_.SelectFlow(slots, chosen_port)[EntryType::kConnection];
+    if (chosen_port == PortId{} || !MayLackOwnersEntry(context, port, ip, slot)) return chosen_port;
+    PortId hinted_port = port.owner_hints.FindKeyOwner(now_, key.key);
+    if (!IsActiveOwner(context, hinted_port, tuple_.destination)) hinted_port = {};
+    const std::optional<PortId> answer = core_.entry_queries.FindTracedOwner(port, ip, chosen_port, slot, hinted_port);
+    result_.awaits_owners = !answer;
+    const PortId owner = answer.value_or(hinted_port);
+    const Slot owner_slot = table_.FindFlow(*port.partition, key, owner)[EntryType::kConnection];
+    const bool has_ended = owner_slot != kNoSlot && (conntrack::IsClosed(table_.GetEntry(owner_slot)) ||
+                                                     table_.GetEntry(owner_slot).IsAbandoned());
+    return !has_ended && IsActiveOwner(context, owner, tuple_.destination) ? owner : chosen_port;
+  }
+
   // A packet would revalidate the entry first.
   FlowSlots OmitStaleVerdict(const LocalPort& port, const FlowSlots& flow) const {
     const Slot slot = flow[EntryType::kConnection];
@@ -113,7 +135,7 @@ class Tracer {
            (flow[EntryType::kConnection] == kNoSlot && !packet.header.Has(PacketHeader::kConfirmed));
   }
 
-  const Core& core_;
+  Core& core_;
   const conntrack::Table& table_;
   Instant now_;
   const policy::Port& source_;
@@ -132,7 +154,7 @@ std::optional<packet::Tuple> ParseTracedTuple(const packet::Tuple& tuple) {
   return ip ? std::optional(ip->tuple) : std::nullopt;
 }
 
-TraceResult TracePacket(const Core& core, Instant now, PortId source_port, packet::Tuple tuple,
+TraceResult TracePacket(Core& core, Instant now, PortId source_port, packet::Tuple tuple,
                         const std::optional<TracedHeader>& header, uint16_t icmp_type_and_code) {
   TraceResult result{.admits_connections = core.context.CanAdmit(now)};
   const policy::Port* source = core.context.store.FindPort(source_port);

@@ -10,7 +10,7 @@ namespace epochwall::datapath {
 std::optional<packet::Tuple> ParseTracedTuple(const packet::Tuple& tuple);
 
 // As Datapath::TracePacket. `icmp_type_and_code` is the packet's own, which the `tuple` of an ICMP reply lacks.
-TraceResult TracePacket(const Core& core, Instant now, PortId source_port, packet::Tuple tuple,
+TraceResult TracePacket(Core& core, Instant now, PortId source_port, packet::Tuple tuple,
                         const std::optional<TracedHeader>& header, uint16_t icmp_type_and_code);
 
 }  // namespace epochwall::datapath

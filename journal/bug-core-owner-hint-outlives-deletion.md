@@ -13,7 +13,9 @@ no entry. A silent owner keeps it.
 
 **Cost.** Such a flow waits one round trip every 250 ms while its owner sends nothing. A silent owner costs 250 ms once, then 20 ms.
 
-**Limits.** The old hint can still route datagrams for about 250 ms after the deletion. If the standby allows the flow, a datagram
-in that time opens the new flow there, and it stays there.
+**Second fix.** If the standby allowed the flow, a datagram before the standby's deletion still opened the new flow there, where it stayed.
+So for 7 s after it deletes a flow that its VM opened to a standby, a switch takes no hint for that flow from that owner.
 
-**Test.** `SharedUdpAddressTest.HintDoesNotOutliveTheOwnersEntry`.
+**Limits.** That record does not survive a restart. If the standby's switch deletes later than that, the deletion is reported as incomplete.
+
+**Test.** `SharedUdpAddressTest.HintDoesNotOutliveTheOwnersEntry` and `FlowThatSendsDuringItsDeletionMovesToThePreferredOwner`.

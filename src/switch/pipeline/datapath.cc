@@ -255,10 +255,10 @@ ScanCursor Datapath::DeleteConnections(Time time, TenantId tenant, ScanCursor cu
       const FlowSlots flow = table.FindFlow(*port.partition, table.Hash(*port.partition, table.GetKey(slot)),
                                             table.GetEntry(slot).remote_port);
       shard.core.deletions.RecordDeletion(port.id, table.GetEntry(slot).remote_port, table.GetKey(slot));
+      port.RecordDeletion(shard.core.context, slot);
       for (const EntryType type : {EntryType::kSentSyn, EntryType::kReceivedSyn, EntryType::kConnection}) {
         if (flow[type] != kNoSlot) table.Delete(*port.partition, flow[type]);
       }
-      port.owner_hints.RecordEntryLoss(time.now);  // The other end's switch may miss the deletion.
       port.replicas->Flush();
     });
   });

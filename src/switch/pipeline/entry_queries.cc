@@ -72,7 +72,7 @@ std::optional<PortId> EntryQueries::FindOwner(const LocalPort& port, const IpPac
   if (query->owners.empty()) AddAllOwners(*query, port, ip.tuple.destination, chosen_port);
   if (!PollOwnerQuery(port, ip, *query)) return std::nullopt;
   const PortId owner = key.IsTcp() ? SelectTcpOwner(*query, port, key, slot != kNoSlot)
-                                   : SelectLatestOwner(*query, ip.tuple, chosen_port, slot);
+                                   : SelectLatestOwner(*query, port, ip.tuple, chosen_port, slot);
   if (owner != PortId{}) owner_queries_.at({port.id, false}).by_key.erase(key);
   return owner;
 }
@@ -85,7 +85,7 @@ std::optional<PortId> EntryQueries::FindTracedOwner(const LocalPort& port, const
   if (query->owners.empty()) AddAllOwners(*query, port, ip.tuple.destination, chosen_port);
   if (!PollOwnerQuery(port, ip, *query)) return std::nullopt;
   if (hinted_port != PortId{} && query->MayRetainFlow(hinted_port)) return hinted_port;
-  return SelectLatestOwner(*query, ip.tuple, chosen_port, slot);
+  return SelectLatestOwner(*query, port, ip.tuple, chosen_port, slot);
 }
 
 bool EntryQueries::OwnerQuery::MayRetainFlow(PortId owner) const {
@@ -212,8 +212,8 @@ PortId EntryQueries::SelectTcpOwner(const OwnerQuery& query, const LocalPort& po
 }
 
 // The owner with the latest packet. A current local entry keeps the flow unless another owner's is certainly later.
-PortId EntryQueries::SelectLatestOwner(const OwnerQuery& query, const packet::Tuple& tuple, PortId chosen_port,
-                                       Slot slot) const {
+PortId EntryQueries::SelectLatestOwner(const OwnerQuery& query, const LocalPort& port, const packet::Tuple& tuple,
+                                       PortId chosen_port, Slot slot) const {
   constexpr Instant kSuperseded = Instant::min();
   constexpr Instant kUnknown = kSuperseded + 1ns;
   const auto get_match_length = [&](PortId id) {
@@ -238,7 +238,9 @@ PortId EntryQueries::SelectLatestOwner(const OwnerQuery& query, const packet::Tu
   for (const Owner& owner : query.owners) {
     // A datagram flow that the local VM opened moves to an owner with a longer prefix.
     if ((owner.flags & kIsInitiator) == 0 && get_match_length(owner.port) < get_match_length(chosen_port)) continue;
-    if (get_datagram_time(owner) <= latest_time) continue;
+    if (get_datagram_time(owner) <= latest_time ||
+        port.owner_hints.IsDeleted(conntrack::Key::FromTuple(tuple), owner.port))
+      continue;
     latest_time = get_datagram_time(owner);
     latest = owner.port;
   }

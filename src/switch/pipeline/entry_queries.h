@@ -94,7 +94,8 @@ class EntryQueries {
   bool PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query);
   PortId SelectTcpOwner(const OwnerQuery& query, const LocalPort& port, const conntrack::Key& key,
                         bool has_entry) const;
-  PortId SelectLatestOwner(const OwnerQuery& query, const packet::Tuple& tuple, PortId chosen_port, Slot slot) const;
+  PortId SelectLatestOwner(const OwnerQuery& query, const LocalPort& port, const packet::Tuple& tuple,
+                           PortId chosen_port, Slot slot) const;
   void Process(Endpoint peer, const Message& message);
   void AnswerOwnerQuery(const LocalPort& port, Slot slot, const Message& query, Message& answer) const;
   bool IsListed(const FlowSlots& flow) const;

@@ -28,6 +28,18 @@ class OwnerHints {
   void RecordEntryLoss(Instant time) { loss_time_ = std::max(loss_time_, time); }
   // Whether such a flow may have outlived its hint, but not yet its own idle timeout.
   bool MayLackFlows(Instant now) const { return now < loss_time_ + 2 * kHintLifetime; }
+  // The local VM's datagram flow to `owner` is deleted, so its next datagram opens one to the preferred owner. The
+  // entry of `owner` may be deleted later, and must not attract the flow meanwhile.
+  void RecordDeletion(Instant now, const conntrack::Key& key, PortId owner) {
+    hints_.erase(key);
+    deletion_times_[{key, owner}] = now;
+  }
+  bool IsDeleted(const conntrack::Key& key, PortId owner) const { return deletion_times_.contains({key, owner}); }
+  void EraseExpiredDeletions(Instant now) {
+    if (deletion_times_.empty()) return;
+    absl::erase_if(deletion_times_, [&](const auto& item) { return now >= item.second + kDeletionLifetime; });
+    if (deletion_times_.empty()) deletion_times_.rehash(0);
+  }
   void EraseHint(const conntrack::Key& key) {
     if (!hints_.empty()) hints_.erase(key);
   }
@@ -65,7 +77,8 @@ class OwnerHints {
 
  private:
   static constexpr Duration kVerificationInterval = 250ms;
-  static constexpr size_t kMaxHintCount = 7168;  // Fills a table of 8,192 slots, about 0.6 MB.
+  static constexpr Duration kDeletionLifetime = 7s;  // Longer than a deletion waits for a switch.
+  static constexpr size_t kMaxHintCount = 7168;      // Fills a table of 8,192 slots, about 0.6 MB.
   static constexpr Duration kHintLifetime = std::chrono::seconds(conntrack::kRepliedTimeoutSeconds);
 
   struct Hint {
@@ -78,6 +91,7 @@ class OwnerHints {
   };
 
   absl::flat_hash_map<conntrack::Key, Hint> hints_;
+  absl::flat_hash_map<std::pair<conntrack::Key, PortId>, Instant> deletion_times_;
   Instant loss_time_ = Instant::min();
 };
 

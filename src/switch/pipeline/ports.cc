@@ -19,7 +19,18 @@ void TenantShard::CountRefusedOpen(Instant now, PortId source_port, const IpPack
   if (refused_opens.Add(now, hash)) CountRuleHits(verdict);
 }
 
+void LocalPort::RecordDeletion(const Context& context, Slot slot) {
+  owner_hints.RecordEntryLoss(context.now);  // The other end's switch may miss the deletion.
+  const Entry& entry = context.table.GetEntry(slot);
+  if (entry.IsTcp() || !entry.IsInitiator()) return;
+  const conntrack::Key key = context.table.GetKey(slot);
+  const policy::Port* preferred = policy->tenant->FindPortByAddress(network, key.ToTuple().destination);
+  if (preferred != nullptr && preferred->id != entry.remote_port)
+    owner_hints.RecordDeletion(context.now, key, entry.remote_port);
+}
+
 void LocalPort::RecordOwner(Context& context, const HashedKey& key, PortId owner, uint32_t sequence) {
+  if (owner_hints.IsDeleted(key.key, owner)) return;
   owner_hints.RecordOwner(context.now, key.key, owner, sequence);
   for (const Slot slot : context.table.FindAll(*partition, key)) {
     Entry& entry = context.table.GetEntry(slot);

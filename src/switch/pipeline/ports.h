@@ -49,6 +49,8 @@ struct Tenant {
 struct LocalPort {
   // Sends the VM's next packets with `key` to `owner`, although an entry may name another. See OwnerHints.
   void RecordOwner(Context& context, const HashedKey& key, PortId owner, uint32_t sequence);
+  // Must precede the deletion of the entry in `slot` on a request.
+  void RecordDeletion(const Context& context, Slot slot);
 
   PortId id{};
   conntrack::Partition* partition = nullptr;

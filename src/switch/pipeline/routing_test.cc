@@ -269,9 +269,25 @@ TEST_P(SharedUdpAddressTest, HintDoesNotOutliveTheOwnersEntry) {
   fleet.Run(200ms);
   const Bytes datagram = Build(client, server, {kClientPort, kServerPort});
   DeleteConnections({client.host_index});
+  fleet.Run(9s);  // The server's switch has missed the deletion.
   ASSERT_EQ(Passes(client, preferred, datagram), GetParam().is_same_host);
   DeleteConnections({server.host_index});
   fleet.Run(250ms);
+  EXPECT_TRUE(Passes(client, preferred, datagram));
+}
+
+TEST_P(SharedUdpAddressTest, FlowThatSendsDuringItsDeletionMovesToThePreferredOwner) {
+  SetPreferredEnabled(false);
+  ASSERT_TRUE(Connect());
+  SetPreferredEnabled(true);
+  const Bytes datagram = Build(client, server, {kClientPort, kServerPort});
+  DeleteConnections({client.host_index});
+  EXPECT_TRUE(Passes(client, preferred, datagram));
+  if (GetParam().is_same_host) return;
+  ASSERT_TRUE(PassesToClient());
+  EXPECT_TRUE(Passes(client, preferred, datagram));
+  DeleteConnections({server.host_index});
+  fleet.Run(10s);
   EXPECT_TRUE(Passes(client, preferred, datagram));
 }
 

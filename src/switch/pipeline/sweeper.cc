@@ -140,6 +140,7 @@ void Sweeper::ExpireRoutingState() {
   for (auto& [id, port] : core_.ports.ports()) {
     if (!core_.context.IsInShard(id)) continue;
     if (!port.replicas->IsRestored()) port.owner_hints.RecordEntryLoss(now);
+    port.owner_hints.EraseExpiredDeletions(now);
     if (port.sender_order && port.sender_order->IsExpired(now)) port.sender_order.reset();
     if (!port.redirect_order) continue;
     if (!port.partition->header->is_announced) port.redirect_order->ExtendLifetime(now);

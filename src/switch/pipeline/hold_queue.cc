@@ -79,9 +79,12 @@ std::optional<Refusal> HoldQueue::AwaitEarlierInbound(PortId port, uint64_t flow
   Queue& queue = queues_.at(port);
   Flow& flow = queue.flows.at({Stage::kInbound, flow_hash});
   if (flow.overtaking_pass == 0) flow.overtaking_pass = queue.pass + 1;
-  if (replayed_ != nullptr && replayed_->packet.stage == Stage::kInbound && queue.pass >= flow.overtaking_pass)
-    return std::nullopt;
-  RequestReplay(port);
+  if (replayed_ != nullptr && replayed_->packet.stage == Stage::kInbound && queue.pass >= flow.overtaking_pass) {
+    // Without an entry that adopts this packet's stamp, an older allowed one waits for its sender's verdict.
+    if (earlier->reason != DropReason::kLeaseExpired || earlier->may_be_denied) return std::nullopt;
+  } else {
+    RequestReplay(port);
+  }
   return Refusal{.reason = earlier->reason, .timeout = kMaxWait};
 }
 

@@ -127,6 +127,28 @@ class HeadOfLineTest : public OrderingTest {};
 
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(HeadOfLineTest, scenario.is_tcp && !scenario.is_same_host && !scenario.is_ipv6);
 
+TEST_P(HeadOfLineTest, SegmentWithoutAnEntryDoesNotOvertakeOneThatAwaitsAVerdict) {
+  ASSERT_TRUE(Connect());
+  DeleteConnections({server.host_index});
+  Bytes delayed;
+  fleet.filter = [&](const TunnelSend& send) {
+    if (packet::HasInnerPacket(send.bytes)) delayed = send.bytes;
+    return !packet::HasInnerPacket(send.bytes);
+  };
+  SendPackets(1);
+  fleet.Run(10ms);
+  CutTunnels({});
+  fleet.SetRelay(server.host_index, false);
+  fleet.Commit(1, {client.PutRule(kIngress)});
+  for (int count = 0; count < 30; ++count, fleet.Run(100ms)) ASSERT_TRUE(PassesToServer());
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kVerdict; });
+  fleet.SendTunnel(server.host_index, delayed);
+  SendPackets(10);
+  fleet.Run(10ms);
+  CutTunnels({});
+  ExpectAllInOrder();
+}
+
 TEST_P(HeadOfLineTest, SegmentOfAnotherConnectionDoesNotStallTheCurrentOne) {
   Bytes stray;
   fleet.filter = [&](const TunnelSend& send) {

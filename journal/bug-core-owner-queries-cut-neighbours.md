@@ -22,7 +22,7 @@ This replaces the rate limit, so no load makes a query omit owners.
 | 60,000 | 17 | 58% | none, 0.67 s |
 | 200,000 | 2 | 44% | none, 0.44 s |
 
-A silent owner holds its part of the window until its timeout, so one allows about 50,000 new flows a second.
+The window caused [a regression](bug-break-silent-owners-drop-flows-to-healthy-vm.md).
 
 **Limits.** The window is per sending switch. Very many that flood one owner were not tested.
 

@@ -39,6 +39,8 @@ constexpr size_t kMaxBatchOwnerCount = 1024;
 // awaits kMaxAwaitedCount answers. From kBacklogCount, a missing one is more likely queued than lost.
 constexpr size_t kMaxAwaitedCount = 1024;
 constexpr size_t kBacklogCount = 256;
+// No window limits the messages to silent owners, so a query with more of them asks each only once.
+constexpr int kMaxResentSilentCount = 16;
 
 uint64_t EncodeTime(Instant time) { return time.time_since_epoch().count(); }
 
@@ -111,8 +113,9 @@ void EntryQueries::StartNextBatch(OwnerQuery& query, PortId port) {
 }
 
 void EntryQueries::AddOwner(OwnerQuery& query, PortId port, PortId owner) {
-  const Duration timeout = silent_owners_.contains(owner) ? kSilentOwnerTimeout : kAnswerTimeout;
-  query.owners.push_back({owner, context_.now + timeout});
+  if (silent_owners_.contains(owner))
+    return query.owners.push_back({.port = owner, .deadline = context_.now + kSilentOwnerTimeout, .was_silent = true});
+  query.owners.push_back({owner, context_.now + kAnswerTimeout});
   AwaitedAnswers& answers = GetAwaitedAnswers(port);
   ++answers.count;
   ++answers.counts_by_deadline[query.owners.back().deadline];
@@ -157,8 +160,9 @@ bool EntryQueries::PollBatch(const LocalPort& port, const IpPacket& ip, OwnerQue
   const std::span batch = std::span(query.owners).subspan(query.batch_index);
   const auto is_awaited = [&](const Owner& owner) { return !owner.answer_time && now < owner.deadline; };
   if (now >= query.next_send_time) {
-    const Duration min_interval =
-        GetAwaitedAnswers(port.id).count < kBacklogCount ? kOwnerWait.retry_interval : kMaxResendInterval;
+    const bool resends_promptly = GetAwaitedAnswers(port.id).count < kBacklogCount &&
+                                  std::ranges::count_if(batch, &Owner::was_silent) <= kMaxResentSilentCount;
+    const Duration min_interval = resends_promptly ? kOwnerWait.retry_interval : kMaxResendInterval;
     query.next_send_time = now + std::clamp(now - query.start_time, min_interval, kMaxResendInterval);
     for (const Owner& owner : batch) {
       if (!is_awaited(owner)) continue;
@@ -384,7 +388,8 @@ void EntryQueries::RecordOwnerAnswer(const Message& answer) {
   const auto owner = std::ranges::find(owners, answer.sending_port, &Owner::port);
   if (owner == owners.end() || owner->answer_time) return;
   AwaitedAnswers& answers = GetAwaitedAnswers(answer.receiving_port);
-  if (const auto count = answers.counts_by_deadline.find(owner->deadline); count != answers.counts_by_deadline.end()) {
+  if (const auto count = answers.counts_by_deadline.find(owner->deadline);
+      !owner->was_silent && count != answers.counts_by_deadline.end()) {
     --answers.count;
     if (--count->second == 0) answers.counts_by_deadline.erase(count);
   }

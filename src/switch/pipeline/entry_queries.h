@@ -56,6 +56,7 @@ class EntryQueries {
     uint64_t flags = 0;
     // Untraced TCP: how far the segment's numbers are from the entry's. Otherwise the ms since the entry's last packet.
     uint64_t distance = 0;
+    bool was_silent = false;  // It has missed an earlier query, so no answer is expected.
   };
   struct OwnerQuery {
     // False if `owner` has answered that it has no entry.

@@ -261,6 +261,18 @@ TEST_P(SharedUdpAddressTest, BurstOfNewFlowsLeavesFewQueriesUnanswered) {
   EXPECT_EQ(fleet.TakeDeliveries().size(), kFlowCount);
 }
 
+TEST_P(SharedUdpAddressTest, ManySilentOwnersDropNoNewFlow) {
+  constexpr uint16_t kFlowCount = 1000;
+  std::vector<proto::Change> changes(300);
+  for (uint32_t index = 0; index < changes.size(); ++index)
+    changes[index] = Vm{1000 + index, 3, server.address}.PutPort();
+  fleet.Commit(1, changes);
+  fleet.Kill(3);
+  for (uint16_t port = 0; port < kFlowCount; ++port) Send(client, Build(client, server, {port, kServerPort}));
+  fleet.Run(2500ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), kFlowCount);
+}
+
 TEST_P(SharedUdpAddressTest, HintDoesNotOutliveTheOwnersEntry) {
   SetPreferredEnabled(false);
   ASSERT_TRUE(Connect());

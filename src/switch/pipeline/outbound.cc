@@ -140,7 +140,12 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
     }
     may_answer_note |= rank == kNote;
     uint32_t proximity = rank == kPreviousConnection ? UINT32_MAX - GetAcknowledgementDistance(entry, ip) : 0;
-    if (rank == kAnsweredNote && can_receive) proximity = 1;
+    if (rank == kAnsweredNote) {
+      // The nearest SYN wins, and then an owner that can receive.
+      const bool is_received = entry.GetType() == EntryType::kReceivedSyn;
+      const uint32_t distance = is_received ? ip.tcp_acknowledgement - entry.sequence_or_id : 1;
+      proximity = UINT32_MAX - 2 * distance - (can_receive ? 0 : 1);
+    }
     const std::tuple score(rank, std::max(entry.GetVerdictEpoch(), context.GetAppliedEpoch()), proximity,
                            owner != nullptr && entry.remote_port == owner->id);
     if (rank == kNone || score < best || (score == best && entry.remote_port > chosen)) continue;

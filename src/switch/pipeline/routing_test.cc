@@ -520,6 +520,11 @@ TEST_P(ReusedTupleTest, AnswerToASynDoesNotReachThePreviousOwner) {
   EXPECT_FALSE(reaches_previous_owner(kTcpSynAck));
 }
 
+TEST_P(ReusedTupleTest, SynAckReachesTheOwnerWithTheNearestSyn) {
+  ASSERT_TRUE(PassesFrom(preferred, 1000, packet::kTcpSyn) && PassesFrom(server, 2000, packet::kTcpSyn));
+  EXPECT_TRUE(Passes(client, server, Build(client, server, {kClientPort, kServerPort, kTcpSynAck, 7, 2001})));
+}
+
 TEST_P(ReusedTupleTest, RetransmittedSynAckReachesItsOwnerAfterAWipe) {
   ConnectFrom(preferred, 100'000'000);
   ASSERT_TRUE(PassesFrom(server, 200'000'000, packet::kTcpSyn));

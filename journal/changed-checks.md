@@ -1,6 +1,6 @@
 # Checks that changed between 0.2.0 and 0.3.0
 
-A second reader (a model), who wrote none of these changes, compared each with the check that it replaced.
+Second readers (models), who wrote none of these changes, compared each with the check that it replaced.
 
 | Commit | Change | Verdict |
 | --- | --- | --- |
@@ -13,3 +13,12 @@ A second reader (a model), who wrote none of these changes, compared each with t
 | f75a28f | That file's skip without Ansible moved from its one test to the module. | **As strict.** |
 | 08a0905, 18a4de5 | `test_virtual_addresses.py` got two cases that were expected to fail, and `check_promise` in place of `assert`. | **As strict.** The four earlier cases kept their sequence numbers, and failed on that error too. db41bdd removed both marks. |
 | 6dbb70e | `test_token_rotation.py` no longer expects a refusal when a project's only token is rotated with a longer `--expires-in`. | **Changed with the command,** rightly: [that refusal was a bug](bug-clients-token-rotate-keeps-old-expiry.md), and the test now checks the unchanged expiry. **Restored:** the same check without the option, which had gone too. |
+| 0b359ac | `CutOffEndReceivesFromAnEndWithoutAnEntry` loses every push again, also during the restore. | **Restored.** Letting them through had hidden [a bug](bug-restore-needs-a-push.md). |
+| 61a1c8f | In the oracle, a datagram from before its sender's wipe or binding selects no owner for that sender. | **Corrected.** No switch can know of that delivery. Later datagrams are still judged, against the preferred owner, and a scenario test has the case. |
+| 015ac9b | A TCP segment is not required once a later SYN-ACK on its 5-tuple was delivered, with an owner that has left. | **Looser,** rightly: [that handshake replaced the connection](bug-simulator-seed-500005398.md), which is limit 6. SYNs are not excused. |
+| 3a11206 | The oracle no longer excuses a stalled preload. `StalledPreloadTest`'s return to the only relay now needs an edit of over 16 KiB. | **Stricter.** It keeps its 1 s, compares the whole policy, and also runs with a leaf. The former small edit no longer stalls, which another case checks. |
+| 9320585 | `test_backlog_of_a_slow_vm_survives_an_edit` lost its mark, and looks for drops 2 s after the edit instead of after the whole backlog. Its file's waits apply to each packet. | **Looser,** rightly: the backlog can outlast [the limit of 10 s](bug-slow-vm-backlog-dropped-by-edit.md), and 2 s cover both former causes, the 250 ms and the lease. Another test still counts every packet. |
+| 8d6dbd1 | Two tests of etcd no longer start a member a second time, or ignore the first start's exit code. One uses `node restart` instead of a kill and a start. | **Stricter.** Both still require etcd's panic and the rejoin. |
+| 63368de | `test_recovery_is_refused_without_the_relays_log` accepts a later `updated_at`. | **Changed with the command,** rightly: [a restore now stamps it](bug-changed-since-misses-restore.md). Every other field must be equal. |
+| f11a9db | `SynAckMustAcknowledgeTheSynOrItsData` expects a drop 65,536 bytes beyond the SYN, instead of one byte beyond its data. | **Looser, with the switch:** the exact bound was [a bug](bug-fast-open-never-connects.md). |
+| 579f975 | A set-up step of two inspection tests requires one deleted end, instead of one initiator's. | **Looser** in that step only, and without need. Their assertions on listings and drops are unchanged. |

@@ -15,37 +15,39 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K7 | The upgrade from 0.1.0 gave wrong verdicts. | **[Fixed](bug-upgrade-gives-wrong-verdicts.md)** for a port that migrates meanwhile. **Impossible** for a connection that 0.1.0 had reversed: limit 7. |
 | K8 | After etcd lost edits, their epochs were silently reused. | **[Fixed](bug-review-lost-log-reuses-epochs.md)** if a reachable node can show the loss. **Impossible** otherwise. |
 | K9 | A denied packet can pass after a pause inside a send, after a table and its token are rolled back together, or on another connection's entry. | **[Impossible](leads-forwarding.md#not-fixable):** limits 8, 9 and 2. The first is narrowed. |
-| K10 | A cut-off switch forwarded nothing after a restart. | **[Fixed](bug-review-cut-off-restart-forwards-nothing.md).** Also [for a port that its cache lacks](bug-relays-cache-lacks-port.md). **Open** after an update of over 256 KiB, a known issue. |
+| K10 | A cut-off switch forwarded nothing after a restart. | **[Fixed](bug-review-cut-off-restart-forwards-nothing.md).** Also [for a port that its cache lacks](bug-relays-cache-lacks-port.md). **Open** after an update of over 256 KiB, or with a cache that lags by over 512 KiB: a known issue. |
 | K11 | The simulator lost a packet around a migration. | **Fixed:** K10's cause. |
 | K12 | A simulated connection resumed 0.7 s late. | **Fixed:** K10's cause. |
 | K13 | The only run at full size lost 62,049 allowed packets. | **Open,** [untraced](fleet.md). The current code has not run at that size. |
 | K14 | A host that lost two holders briefly listed only one. | **[Fixed](bug-review-last-holder-delisted.md).** |
-| K15 | Packets to a virtual IP went to the wrong owner. | **[Fixed](bug-review-virtual-ip-replies-to-wrong-owner.md),** also for [a one-way flow](bug-forwarding-standby-takes-one-way-flow.md) and for TCP after a restore from [a lagging holder](bug-forwarding-lagging-holder-restores-previous-owner.md). Where one end has lost its entry, it now [asks the owners](bug-shared-address-wrong-owner-after-entry-loss.md). |
+| K15 | Packets to a virtual IP went to the wrong owner. | **[Fixed](bug-review-virtual-ip-replies-to-wrong-owner.md),** also for [a one-way flow](bug-forwarding-standby-takes-one-way-flow.md) and for TCP after a restore from [a lagging holder](bug-forwarding-lagging-holder-restores-previous-owner.md). Where one end has lost its entry, it now [asks the owners](bug-shared-address-wrong-owner-after-entry-loss.md), and a TCP segment [never returns to a previous owner](bug-previous-owner-resets-connection.md). **Impossible** if the owner's switch is silent, or every copy of its entry is lost: limits 3 and 2. |
 | K16 | After a restart, reopening a 5-tuple in reverse waited for a whole relay outage. | **[Fixed](bug-reversal-stalls-after-restart.md).** [Also fixed](bug-reversal-waits-for-holder-without-replica.md) after the departing holder's wipe, for a port with over 14 listings, and if two changes of holders arrive together. |
 | K17 | A reversal waited until another tenant's replica was filled. | **[Fixed](bug-review-last-holder-delisted.md).** |
 | K18 | New connections waited for a silent holder, for minutes or without end. | **[Fixed](bug-silent-host-timer-never-runs.md):** the timer that never ran. The wait itself is **[impossible](leads-connection-state.md#impossible-to-fix)** to avoid, and a failover still restarts its 10 minutes. |
-| K19 | Other exceptions to P2. | **Fixed:** a loading tenant's packets [wait](leads-connection-state.md) for up to 2 s, and a private table [returns to shared memory](bug-underlay-rolling-restart-loses-connections.md). **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 3, 5 and 6, a killed switch's packets, stalls without a lease, and Terraform's two edits. A preload [finishes during a partition](bug-relays-preload-stalls-during-partition.md), except after a large uncommitted edit of its tenant, which is **open**. |
+| K19 | Other exceptions to P2. | **Fixed:** a loading tenant's packets [wait](leads-connection-state.md) for up to 2 s, and a private table [returns to shared memory](bug-underlay-rolling-restart-loses-connections.md). **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 3, 5 and 6, a killed switch's packets, stalls without a lease, and Terraform's two edits. A preload [finishes during a partition](bug-relays-preload-stalls-during-partition.md). **Open,** as known issues: that preload after over 16 KiB of its tenant's uncommitted edits, and [a slow VM's backlog](bug-slow-vm-backlog-dropped-by-edit.md) at a planned restart. |
 | K20 | Under CPU overload, packets were lost, leases lapsed and edits stopped. | **Open,** [partly untraced](audit.md), and not attempted: a known issue. |
-| K21 | Packets of a new same-host flow were reordered. | **[Fixed](bug-history-restart-reorders-established-connection.md).** So are [those that a previous host redirects](bug-redirected-packet-overtaken.md). |
+| K21 | Packets of a new same-host flow were reordered. | **[Fixed](bug-history-restart-reorders-established-connection.md).** So are [those that a previous host redirects](bug-redirected-packet-overtaken.md), and [a backlog that several workers replay](bug-history-workers-reorder-same-host-backlog.md). Narrower cases are known issues. |
 | K22 | One tenant costs a neighbour packets or time. | **Open,** as known issues. Loss in a shared queue is [narrowed](bug-flood-in-the-shared-queue.md), also for [interleaved ports](bug-flood-among-interleaved-ports.md), but remains beyond the switch's capacity, and [during a pause](leads-isolation.md#open). Of the delays, only [revalidation's](bug-switch-revalidation-storm.md) was fixed or attempted. A full link is **impossible** to help. |
 | K23 | Compute machines got a leaf's key, which can act as any switch. | **[Fixed](bug-leaf-key-on-compute-machines.md)** as a default. A leaf's key still has that power. |
 | K24 | A local user could take a VM's TUN device. | **[Fixed](bug-k24-local-user-takes-device.md).** |
 | K25 | Credentials outlive their removal. | **[Fixed](leads-backup.md#revoked-tokens):** `restore` revives no token while etcd is readable, also when it is [repeated after a recovery](bug-storage-repeated-restore-revives-token.md). Also [after etcd's loss](bug-restore-revives-token-after-etcd-loss.md). Not attempted, and stated in the manual: certificates cannot be revoked, a login returns the permanent secret, and the tunnel has no replay window. etcd's recovery still [reads unauthenticated metrics](etcd-member-recovery.md), but only after two members have reported empty disks over mutual TLS. Nobody tested forged ones. |
-| K26 | An etcd 3.4 member can panic at its start. | **[Fixed](bug-etcd-panic-leaves-member-stopped.md):** etcd still exits, but every command that waits for the member starts it again, and it rejoins. |
+| K26 | An etcd 3.4 member can panic at its start. | **[Fixed](bug-etcd-panic-leaves-member-stopped.md):** etcd still exits, but every command that waits for the member starts it again, and it rejoins. After `node start --no-wait`, only systemd or another start does. |
 | K27 | Truncating the table's file kills the switch. | **[Not a fault](leads-connection-state.md):** the table is gone. A way to miss the truncation was found and fixed. |
 | K28 | Edits stop in cases that the failure table omitted. | **[Impossible](leads-etcd.md)** without a quorum or the history. The table lists them now. |
 | K29 | Single stalls of 0.5 to 1.2 s, a takeover without a fault, and packets missing after large wipes. | **Open,** untraced and not measured again. [One cause](bug-control-takeover-backoff.md) of slow failovers is fixed, but was not shown to be theirs. |
 | K30 | In a large dry run, 7 of 500 hosts did not answer. | **Open,** untraced. [A likely cause](bug-tools-query-lost-at-relay-change.md) is fixed, but the run was not repeated. |
 | K31 | `apply` kept a rule that was added while it ran. | **[Fixed](bug-clients-concurrent-apply-duplicates-groups.md).** |
-| K32 | Requests within quota failed or applied in part. | **[Fixed](bug-replay-gets-permanent-500.md):** a retry's permanent 500. A large deletion still takes several epochs, but its [remainder is inert](bug-control-deletion-remainder-allows-more.md). [Also fixed](bug-api-large-network-cannot-be-disabled.md): the 413 for a large network's `admin_state_up`. |
-| K33 | Loss reports can be estimates, or late. | **[Impossible](leads-inspection.md#limits-of-the-loss-reports)** for `receive_overflow` and for a closing socket. **Open,** but narrowed: `tunnel_loss` is an estimate that [some duplicates lower](bug-duplicates-hide-tunnel-loss.md), and late with hundreds of peers. |
+| K32 | Requests within quota failed or applied in part. | **[Fixed](bug-replay-gets-permanent-500.md):** a retry's permanent 500. A large deletion still takes several epochs, but its [remainder is inert](bug-control-deletion-remainder-allows-more.md). [Also fixed](bug-api-large-network-cannot-be-disabled.md): the 413 for a large network's `admin_state_up`, except in a transaction and [during the upgrade](bug-upgrade-failover-half-disables-network.md). That change takes several epochs too, and the controller [finishes an interrupted one](bug-interrupted-network-update-never-finishes.md). `apply` now [fits an exact quota](bug-apply-fails-at-exact-quota.md). |
+| K33 | Loss reports can be estimates, or late. | **[Impossible](leads-inspection.md#limits-of-the-loss-reports)** for `receive_overflow` and for a closing socket. **Fixed** for [duplicates of TCP segments and UDP requests](bug-duplicates-hide-tunnel-loss.md), which lowered `tunnel_loss`. **Open** for other duplicates, a known issue. Unchanged and documented: the count is divided among a path's tenants, and is late with hundreds of peers. |
 | K34 | A closed connection can hold its entry for 3 hours. | **[Fixed](leads-forwarding.md#fixed)** after a keepalive probe. Otherwise unchanged and documented, so that a stray RST cannot end a live connection. |
-| K35 | Clients' conformance. | **[Fixed](bug-json-surrogate-pairs-refused.md):** surrogate pairs. **Open,** not attempted: [6 Identity tests and 7 plugin tests fail](openstack-clients.md), 5 quota tests never ran, and `import aws` omits port 0 with a warning. |
+| K35 | Clients' conformance. | **[Fixed](bug-json-surrogate-pairs-refused.md):** surrogate pairs. Not attempted, and outside what the manual promises: [6 Identity tests and 7 plugin tests fail](openstack-clients.md), 5 quota tests never ran, and `import aws` omits port 0 with a warning. |
 | K36 | After a pause, workers judge packets before the switch has read its edits. | **[No violation](leads-forwarding.md#not-faults):** leases keep that within the 2 s. 0.2.0's changelog holds only for worker 0. |
 | K37 | A paused successor kept a killed switch down. | **[Fixed](bug-review-paused-successor-blocks-start.md).** |
 | K38 | Runs missed documented times: 184 ms to leave a relay, 8.7 s for a large deletion, and rolling restarts on real machines, one of which lost 5,794 packets. | **Open,** [untraced](fleet.md) and not measured again. |
 
 ## Checks that changed between 0.1.0 and 0.2.0
+
+[changed-checks.md](changed-checks.md) has the later ones.
 
 | Commit | Change | Verdict |
 | --- | --- | --- |
@@ -71,5 +73,5 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | A rollback gets 409 if another project has taken an ID. | [Fixed](bug-clients-ids-cross-projects.md) for shared groups, and [for all others](bug-api-deleted-id-blocks-rollback.md). |
 | Older kernels pass another tenant's packet through a TUN read. | [Fixed](bug-tun-read-buffer-crosses-tenants.md), but never run on such a kernel. |
 
-Each of the other suspicions became a `bug-*.md`. The first testers had also listed what they did not try, and this review found no record of these:
-SCTP, TUN devices of 0.1.0 across the upgrade, faults while controllers of two releases run, and Terraform behind HAProxy during a fault.
+Each of the other suspicions became a `bug-*.md`. The first testers had also listed what they did not try. Later ones ran faults while controllers of
+two releases were up, which [found a bug](bug-upgrade-failover-half-disables-network.md), and Terraform behind HAProxy during faults. Nobody has run a kernel's own SCTP.

@@ -6,8 +6,9 @@
 
 **Cause.** Only a request's last step stores its key, and the controller's own steps have none.
 
-**Fix.** The first step stores a mark under the key. A marked request may continue its change or find it done, but gets a 503 after an opposite one.
+**Fix.** The controller's last step stores its result under the interrupted request's key, so the retry is replayed. If an opposite request comes first, the retry gets a 503:
+the first step stores a mark under the key. The mark alone, which was the first attempt, also gave the 503 for a finished change.
 
-**Cost.** One lookup for each keyed `PUT`. Such a retry still sets the body's other fields again, unless it has an `If-Match`.
+**Cost.** One lookup for each keyed `PUT`. That replay ignores `fields`.
 
-**Test.** `LargeNetworkTest.ARetryOfAFinishedUpdateDoesNotUndoALaterOne`.
+**Test.** `LargeNetworkTest.ARetryOfAnInterruptedUpdateDoesNotUndoALaterOne`.

@@ -170,8 +170,14 @@ void Job::PrepareWrite(const Call& call, const IdempotencyKey* key) {
   if (request_.deletion_phase != DeletionPhase::kAtomic) {
     edit_->StartDeletionStep(request_.deletion_phase == DeletionPhase::kAfterFirstStep);
   }
-  if (request_.is_resumed) edit_->MarkResumed();
-  if (key != nullptr && request_.method == "PUT" && key->HasStarted(*edit_)) edit_->MarkRepeated();
+  if (request_.is_resumed) {
+    edit_->MarkResumed();
+    resumed_key_ = IdempotencyKey::ParseIfUnused(*edit_, request_.resumed_key);
+    key = resumed_key_ ? &*resumed_key_ : nullptr;
+  } else if (key != nullptr && request_.method == "PUT") {
+    edit_->SetSerializedKey(key->Serialize(edit_->GetCaller()));
+    if (key->HasStarted(*edit_)) edit_->MarkRepeated();
+  }
   proto::WriteResult result = router.ExecuteWrite(*edit_, call);
   if (edit_->Settle().empty() && call.HasPath({"v1", "hosts"})) {  // Registered already.
     result.set_epoch(head_epoch_);

@@ -50,6 +50,7 @@ class Job {
   EpochPlaceholder placeholder_;
   std::optional<Edit> edit_;
   std::optional<ApiError> refusal_;  // Applies unless the write turns out to be a retry.
+  std::optional<IdempotencyKey> resumed_key_;
   std::optional<PreparedWrite> prepared_;
   std::optional<HttpResponse> response_to_store_;  // In place of `prepared_`.
   std::vector<std::string> record_parts_;

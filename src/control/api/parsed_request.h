@@ -67,6 +67,7 @@ class ParsedRequest : public HttpRequest {
   DeletionPhase deletion_phase = DeletionPhase::kAtomic;
   bool allows_update_steps = true;  // False while a controller of 0.2.0, which would ignore them, may take over.
   bool is_resumed = false;          // See Edit::MarkResumed().
+  std::string resumed_key;          // Of the interrupted request. See IdempotencyKey::ParseIfUnused().
   // For a keyed request that is decided outside the catalog. With either, the catalog replays the key's response if it
   // has one, and executes nothing.
   bool is_key_lookup = false;

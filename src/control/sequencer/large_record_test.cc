@@ -348,17 +348,19 @@ TEST_F(LargeNetworkTest, TheControllerFinishesAnInterruptedUpdate) {
   }
 }
 
-TEST_F(LargeNetworkTest, ARetryOfAFinishedUpdateDoesNotUndoALaterOne) {
+TEST_F(LargeNetworkTest, ARetryOfAnInterruptedUpdateDoesNotUndoALaterOne) {
   CreateLargeNetwork();
-  const HttpHeaders headers = {{"idempotency-key", "key"}};
-  SubmitAsProject(FormatUpdate(false), headers);
-  RunUntilNextEpochIsStored();
-  StartController(GetActiveIndex());
-  ExpectAgreement();
-  RunFor(10s);
-  EXPECT_EQ(Send(FormatUpdate(true)).status, 200);
-  EXPECT_EQ(Send(FormatUpdate(false), headers).status, 503);
-  EXPECT_EQ(GetState(), R"({"network":{"admin_state_up":true,"status":"ACTIVE"}})");
+  for (const bool is_finished : {true, false}) {
+    const HttpHeaders headers = {{"idempotency-key", is_finished ? "first" : "second"}};
+    SubmitAsProject(FormatUpdate(false), headers);
+    RunUntilNextEpochIsStored();
+    StartController(GetActiveIndex());
+    ExpectAgreement();
+    if (is_finished) RunFor(10s);
+    EXPECT_EQ(Send(FormatUpdate(true)).status, 200);
+    EXPECT_EQ(Send(FormatUpdate(false), headers).status, is_finished ? 200 : 503);
+    EXPECT_EQ(GetState(), R"({"network":{"admin_state_up":true,"status":"ACTIVE"}})");
+  }
 }
 
 TEST_F(LargeNetworkTest, ARepeatAfterAnotherWriteDoesNotDenyTheEarlierSteps) {

@@ -13,12 +13,13 @@ constexpr Duration kCheckInterval = 3s;
 std::shared_ptr<api::ParsedRequest> MakeRequest(const api::NetworkTransition& transition, std::string token) {
   const auto request = std::make_shared<api::ParsedRequest>(
       HttpRequest{.method = "PUT",
-                  .target = fmt::format("/v2.0/networks/{}?fields=id", transition.network_id),
+                  .target = fmt::format("/v2.0/networks/{}", transition.network_id),
                   .headers = {{"x-auth-token", std::move(token)}},
                   .body = fmt::format(R"({{"network": {{"admin_state_up": {}}}}})", !transition.is_down)});
   // A later step never begins a transition, so this undoes no request that came in between.
   request->deletion_phase = api::DeletionPhase::kAfterFirstStep;
   request->is_resumed = true;
+  request->resumed_key = transition.serialized_key;
   return request;
 }
 

@@ -53,6 +53,25 @@ std::optional<IdempotencyKey> IdempotencyKey::FromRequest(const HttpRequest& req
   return key;
 }
 
+std::optional<IdempotencyKey> IdempotencyKey::ParseIfUnused(const View& view, std::string_view serialized) {
+  if (serialized.empty()) return std::nullopt;
+  IdempotencyKey key;
+  key.key_digest_ = serialized.substr(0, kDigestBytes);
+  key.request_digest_ = serialized.substr(kDigestBytes, kDigestBytes);
+  const std::vector<uint64_t> numbers = ReadNumbers(serialized.substr(2 * kDigestBytes));
+  key.project_ = numbers.at(0);
+  key.is_generated_ = numbers.at(1) != 0;
+  if (view.GetStore().FindIdempotencyEntry(numbers.at(0), ReadNumber(key.key_digest_))) return std::nullopt;
+  return key;
+}
+
+std::string IdempotencyKey::Serialize(const Caller& caller) const {
+  std::string serialized = key_digest_ + request_digest_;
+  AppendNumber(serialized, ToNumber(caller.tenant));
+  AppendNumber(serialized, uint64_t{is_generated_});
+  return serialized;
+}
+
 std::optional<proto::WriteResult> IdempotencyKey::FindResult(const View& view) const {
   const uint64_t project = ToNumber(view.GetCaller().tenant);
   RowValue value = view.GetStore().FindIdempotencyEntry(project, refusal_tag_);
@@ -97,8 +116,8 @@ std::string IdempotencyKey::EncodeEntry(const Caller& caller, proto::WriteResult
 }
 
 void IdempotencyKey::StoreEntry(Edit& edit, std::string entry) const {
-  edit.AddRetainedRow(RowType::kIdempotency, ToNumber(edit.GetCaller().tenant), ReadNumber(key_digest_),
-                      std::move(entry), is_generated_);
+  edit.AddRetainedRow(RowType::kIdempotency, project_.value_or(ToNumber(edit.GetCaller().tenant)),
+                      ReadNumber(key_digest_), std::move(entry), is_generated_);
 }
 
 void IdempotencyKey::StoreResponse(Edit& edit, const HttpResponse& response) const {

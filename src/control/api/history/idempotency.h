@@ -16,6 +16,10 @@ class IdempotencyKey {
  public:
   // Returns nothing if the request has no such header.
   static std::optional<IdempotencyKey> FromRequest(const HttpRequest& request);
+  // Lets the controller store the result of an interrupted request that it finishes. Returns nothing if `serialized` is
+  // empty, or the key has a result.
+  static std::optional<IdempotencyKey> ParseIfUnused(const View& view, std::string_view serialized);
+  std::string Serialize(const Caller& caller) const;
 
   // Returns the result of the first request with this key. Throws a 409 if that was a different request, or if
   // it issued a secret to another token.
@@ -36,6 +40,7 @@ class IdempotencyKey {
   std::string key_digest_;
   std::string request_digest_;
   bool is_generated_ = false;
+  std::optional<uint64_t> project_;  // If it is not the caller's.
   uint64_t refusal_tag_ = 0;  // Also depends on the request, so a refusal leaves the key free for a corrected one.
 };
 

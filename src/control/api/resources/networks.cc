@@ -9,13 +9,14 @@
 namespace epochwall::api {
 namespace {
 
-// A change of admin_state_up that has reached only some ports. Its row holds these fields as numbers.
+// A change of admin_state_up that has reached only some ports. Its row holds these fields as numbers, and then the key.
 struct Transition {
   bool is_down;
-  uint64_t first_revision;  // The network's, before the steps.
-  uint64_t last_revision;   // After the latest step, or 0 if another write came between the steps.
-  uint64_t update_digest;   // Of the request that ran the steps since `first_revision`.
-  bool is_finished;         // By the controller. The row then stays, for a retry of the request.
+  uint64_t first_revision;     // The network's, before the steps.
+  uint64_t last_revision;      // After the latest step, or 0 if another write came between the steps.
+  uint64_t update_digest;      // Of the request that ran the steps since `first_revision`.
+  bool is_finished;            // By the controller. The row then stays, for a retry of the request.
+  std::string serialized_key;  // Of the request that ran the latest step, unless the controller did.
 };
 
 uint64_t ComputeUpdateDigest(const FieldReader& fields) {
@@ -24,7 +25,8 @@ uint64_t ComputeUpdateDigest(const FieldReader& fields) {
 
 Transition ParseTransition(std::string_view value) {
   const std::vector<uint64_t> numbers = ReadNumbers(value);
-  return {numbers.at(0) != 0, numbers.at(1), numbers.at(2), numbers.at(3), numbers.at(4) != 0};
+  return {numbers.at(0) != 0, numbers.at(1),      numbers.at(2),
+          numbers.at(3),      numbers.at(4) != 0, std::string(value.substr(5 * sizeof(uint64_t)))};
 }
 
 std::optional<Transition> FindTransition(const RowStore& store, uint64_t network) {
@@ -43,7 +45,7 @@ void WriteTransition(Edit& edit, uint64_t network, const Transition& transition)
                                 transition.update_digest, uint64_t{transition.is_finished}}) {
     AppendNumber(value, number);
   }
-  edit.SetRow(MakeKey(RowType::kNetworkTransition, network), std::move(value));
+  edit.SetRow(MakeKey(RowType::kNetworkTransition, network), value + transition.serialized_key);
 }
 
 void DeleteTransition(Edit& edit, uint64_t network) {
@@ -95,6 +97,7 @@ void ChangeAdminState(Edit& edit, const FieldReader& fields, Resource& resource,
   const bool has_only_own_steps = next.last_revision == resource.revision_number();
   edit.Put(resource);  // Advances the revision.
   next.last_revision = has_only_own_steps ? resource.revision_number() : 0;
+  if (!edit.IsResumed()) next.serialized_key = edit.GetSerializedKey();
   next.is_finished = !edit.NeedsAnotherStep();
   WriteTransition(edit, resource.number(), next);
 }
@@ -163,7 +166,8 @@ std::vector<NetworkTransition> ListUnfinishedTransitions(const RowStore& store) 
   std::vector<NetworkTransition> transitions;
   for (const auto& [number, transition] : rows) {
     const std::optional<Resource> network = transition.is_finished ? std::nullopt : store.FindResource(number);
-    if (network) transitions.push_back({network->id(), transition.is_down, transition.last_revision});
+    if (network)
+      transitions.push_back({network->id(), transition.is_down, transition.last_revision, transition.serialized_key});
   }
   return transitions;
 }

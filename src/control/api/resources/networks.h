@@ -13,6 +13,7 @@ struct NetworkTransition {
   std::string network_id;
   bool is_down;
   uint64_t last_revision;  // Changes with each step.
+  std::string serialized_key;
 
   bool operator==(const NetworkTransition&) const = default;
 };

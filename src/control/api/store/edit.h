@@ -80,6 +80,9 @@ class Edit : public View {
   // Makes this step the controller's own, in place of an interrupted request's.
   void MarkResumed() { is_resumed_ = true; }
   bool IsResumed() const { return is_resumed_; }
+  // The request's key, as IdempotencyKey::Serialize() gives it. Empty if it has none, or is no PUT.
+  void SetSerializedKey(std::string key) { serialized_key_ = std::move(key); }
+  const std::string& GetSerializedKey() const { return serialized_key_; }
   // An earlier attempt of this request has committed a step.
   void MarkRepeated() { is_repeated_ = true; }
   bool IsRepeated() const { return is_repeated_; }
@@ -111,6 +114,7 @@ class Edit : public View {
   bool is_later_step_ = false;
   bool is_resumed_ = false;
   bool is_repeated_ = false;
+  std::string serialized_key_;
   size_t resource_count_ = 0;
   size_t member_count_ = 0;
   std::optional<size_t> step_byte_count_;  // Set in a step of a deletion.

@@ -1,14 +1,21 @@
-# `trace` names the wrong owner of an address after the sender lost its entry (open)
+# `trace` named the wrong owner of an address after the sender lost its entry
 
 **Found by** an independent tester (a model).
 
 **Symptom.** A virtual IP's second owner opened a connection, and the server's switch was wiped before replication. `trace` of the
 server's next packet showed `policy_denied` at the preferred owner. The packet was delivered to the second.
 
-**Cause.** `Tracer::TraceOutbound` uses `ChooseRemotePort` alone. Forwarding corrects that choice by an owner query.
+**Cause.** `Tracer::TraceOutbound` used `ChooseRemotePort` alone. Forwarding corrects that choice by an owner query.
 
-**Fix.** None was attempted, for lack of time. A trace is one synchronous, read-only call on a switch, so it cannot wait for
-answers. The controller could trace at each owner's host and choose the one with the connection. A traced TCP segment has no
-sequence numbers, so it also matches no owner hint.
+**Fix.** The source's switch asks the owners under the same conditions as forwarding, and repeats the trace until they have answered.
+A traced segment has no sequence numbers, so its answers would misroute a real one: a trace has its own kind of query, which reports
+the time of the entry's last packet. It records no hint.
 
-**Test.** `test_trace_names_the_owner_that_retains_the_connection`, expected to fail.
+**Cost.** Such a trace waits a round trip, or 250 ms for a silent owner.
+
+**Limits.** If several owners retain the TCP tuple, a real segment's numbers may select another than the one that was used last.
+
+**Not chosen.** Tracing at every owner's host from the controller: it would repeat the choice among owners in a second place.
+
+**Test.** `test_trace_names_the_owner_that_retains_the_connection`, `LostOwnerTest.TraceNamesTheOwnerThatRetainsTheConnection` and
+`ReusedTupleTest.TraceDoesNotMisrouteASegment`.

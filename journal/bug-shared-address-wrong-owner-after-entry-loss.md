@@ -25,7 +25,7 @@ address one. A silent owner costs 250 ms once, then 20 ms. The fast path has one
 datagram. A restored entry's first outgoing packet takes the slow path.
 
 **Limits.** If the true owner's switch is silent, or runs 0.2.0, the old choice applies. A dead standby looks the same, and
-waiting for it would stop the new flows that a shared address exists to keep. `trace` does not ask.
+waiting for it would stop the new flows that a shared address exists to keep.
 
 **Test.** The last three tests of `test_virtual_addresses.py`; `LostOwnerTest`, `ReusedTupleTest`, `SharedUdpAddressTest` and
 `ScenarioTest.WipedEndRepliesOnlyToTheOwnerThatOpenedTheFlow`.

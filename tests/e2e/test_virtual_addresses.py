@@ -1,5 +1,6 @@
 """Live flows to an address that several ports own through allowed address pairs."""
 
+import json
 from collections.abc import Callable
 from pathlib import Path
 
@@ -164,3 +165,25 @@ def test_a_udp_flow_waits_for_no_owner_after_an_upgrade(start_cluster: Callable[
     Connection(client, other_server).open()  # switch-0 has now read the datagram, and has sent it unless it waits.
     with cluster.keep_paused("switch-0"):
         assert server.is_received(datagram, 2), "switch-0 holds the datagram"
+
+
+def test_trace_names_the_owner_that_retains_the_connection(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    tenant = Tenant(cluster)
+    server = tenant.create_vm(0, [tenant.create_open_security_group()])
+    group_id = tenant.create_security_group()
+    _, second_owner = (tenant.create_vm(index, [group_id], allowed_address_pairs=[{"ip_address": VIRTUAL_ADDRESS}])
+                       for index in (1, 2))
+    cluster.wait_until_switches_recovered()
+    flow = Connection(second_owner, server, "udp")
+    flow.addresses = VIRTUAL_ADDRESS, server.address
+    flow.open()
+    with cluster.keep_paused("switch-2"):  # Only the server's entry is lost, as in a wipe before replication.
+        wait_until(lambda: tenant.api.call("DELETE", "/v1/connections?all=true")["responder_count"], "it is deleted")
+    cluster.wait_until_switches_recovered()
+    output = cluster.run_command("trace", server.id, VIRTUAL_ADDRESS, "--protocol", "udp", "--src-port", 80,
+                                 "--dst-port", flow.src_port, "--json").stdout
+    wait_until(lambda: flow.try_send(from_client=False), "second_owner receives the reply")
+    result = json.loads(output)
+    assert result["destination"]["port_id"] == second_owner.id
+    assert [host["drop_reason"] for host in result["hosts"]] == [None, None]

@@ -10,4 +10,7 @@
 
 **Cost.** Only the tenant's share of the switch's time limits the messages to silent owners.
 
+**Open.** That removed the loss with 200 owners, and in the upgrade with 100. With 500 on 4 busy cores, 44% and 53% were still lost, instead
+of 83%. By reading: a query with a silent owner requests no replay when the others have answered, so waiting packets refill the window only every 4 ms.
+
 **Test.** `SharedUdpAddressTest.ManySilentOwnersDropNoNewFlow`.

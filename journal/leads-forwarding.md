@@ -36,6 +36,20 @@ by the current rules. That is a connection that opened after the deletion, as th
 **A wiped switch holds frames under the port number that they claim.** Their source is checked when they are replayed, so none
 is forwarded for another VM.
 
+**An ICMP error that quotes a later fragment is dropped.** It shows no ports, so it cannot be given a connection's verdict. RFC 1122
+forbids it in IPv4. In IPv6 the first fragment, which is as large, causes an error that passes.
+
+**A RST with data does not refuse a SYN.** That is deliberate: before a SYN-ACK, the opener's VM receives no data
+(`test_unanswered_syn_admits_only_its_answers`). Linux sends no such RST. With a stack that does, the open times out instead.
+
+**With SYN cookies and loss, a client stays established without a server.** The server's one RST was lost, as on any link.
+
+## Open
+
+**A kill loses the rest of a datagram whose first fragment was read.** The fragment state is in the process's memory, and only a
+planned restart hands it over. Keeping it in the table's file would fix that, with a new version of that format; that was not
+attempted. Matching a later fragment by its addresses alone would pass denied ones. The README lists it.
+
 ## Not fixable
 
 **A thread can be descheduled inside a send.** No check in user space is atomic with the kernel's work, and the guard's signal

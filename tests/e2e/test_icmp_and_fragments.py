@@ -6,7 +6,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 
 from support.cluster import Cluster
-from support.packets import build_fragments, build_icmp, build_udp
+from support.packets import SYN, build_fragments, build_icmp, build_tcp, build_udp
 from support.vm import Tenant, assert_delivered, send_until_delivered
 from support.waiting import wait_until
 
@@ -111,6 +111,28 @@ def test_a_restart_keeps_a_datagram_in_progress_among_complete_ones(start_cluste
         send_datagrams(range(2, 130))
         cluster.run_command("node", "restart", "switch-0")
         send_datagrams(range(130, 131))
+        client.send(last_fragment)
+        is_within_timeout = time.monotonic() - start_time < 1.8
+        assert server.is_received(last_fragment, 2.5) or not is_within_timeout, "last_fragment was dropped"
+        return is_within_timeout
+
+    wait_until(send_across_restart, "a restart ends within the fragments' timeout")
+
+
+def test_the_fragments_of_a_syn_pass_across_a_restart(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    client, server = (tenant.create_vm(index, [group_id]) for index in (0, 1))
+    syn = build_tcp(client.address, server.address, 700, 80, SYN, 100, 0, bytes(2000))
+    first_fragment, last_fragment = build_fragments(syn, 1200, identification=1)
+    send_until_delivered(client, server, first_fragment)
+    assert_delivered(client, server, last_fragment)
+
+    def send_across_restart() -> bool:
+        start_time = time.monotonic()
+        assert_delivered(client, server, first_fragment)
+        cluster.run_command("node", "restart", "switch-0")
         client.send(last_fragment)
         is_within_timeout = time.monotonic() - start_time < 1.8
         assert server.is_received(last_fragment, 2.5) or not is_within_timeout, "last_fragment was dropped"

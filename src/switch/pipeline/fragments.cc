@@ -19,7 +19,7 @@ std::vector<packet::Bytes> FragmentTracker::AddFirstFragment(Instant now, const 
     });
     datagrams_.erase(finished != datagrams_.end() ? finished : datagrams_.begin());
   }
-  datagrams_.push_back({id, now + kTimeout, fragment.tuple.protocol, fragment.GetInferredPorts(),
+  datagrams_.push_back({id, now + kTimeout, fragment.tuple.protocol, fragment.GetInferredPorts(), fragment.IsSyn(),
                         fragment.fragment_offset, fragment.fragment_size});
 
   std::vector<packet::Bytes> released;
@@ -38,6 +38,7 @@ FragmentTracker::Match FragmentTracker::ResolveLaterFragment(Instant now, packet
   if (fragment.fragment_offset < found->header_end) return Match::kOverlapsHeaders;
   fragment.tuple.protocol = found->protocol;
   fragment.SetInferredPorts(found->ports);
+  fragment.tcp_flags = found->is_syn ? packet::kTcpSyn : 0;
   found->received_size += fragment.fragment_size;
   if (!fragment.has_more_fragments) found->total_size = fragment.fragment_offset + fragment.fragment_size;
   return Match::kFound;
@@ -57,6 +58,7 @@ std::vector<FragmentTracker::SavedDatagram> FragmentTracker::ListDatagrams(Insta
     if (datagram.expiry <= now) continue;
     packet::IpPacket fragment;
     fragment.tuple = {datagram.id.source, datagram.id.destination, datagram.protocol, datagram.ports};
+    fragment.tcp_flags = datagram.is_syn ? packet::kTcpSyn : 0;
     fragment.fragment_id = datagram.id.fragment_id;
     fragment.fragment_offset = datagram.header_end;
     saved.push_back({fragment, datagram.received_size, datagram.total_size});

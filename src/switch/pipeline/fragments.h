@@ -29,7 +29,7 @@ class FragmentTracker {
 
   // Returns the fragments of the same datagram that were waiting.
   std::vector<packet::Bytes> AddFirstFragment(Instant now, const packet::IpPacket& fragment);
-  // On kFound, completes `fragment.tuple`.
+  // On kFound, completes `fragment.tuple`, and sets the SYN flag in a fragment of a SYN.
   Match ResolveLaterFragment(Instant now, packet::IpPacket& fragment);
   // Keeps a fragment until its first arrives. Returns false if that pushed out the oldest waiting one.
   bool AddWaitingFragment(Instant now, const packet::IpPacket& fragment);
@@ -56,6 +56,7 @@ class FragmentTracker {
     Instant expiry;
     uint8_t protocol;
     packet::FlowPorts ports;
+    bool is_syn;
     uint16_t header_end;
     size_t received_size = 0;
     size_t total_size = SIZE_MAX;  // Known from the last fragment.

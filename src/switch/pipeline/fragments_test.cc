@@ -4,6 +4,10 @@
 namespace epochwall::datapath::testing {
 namespace {
 
+using packet::kTcpAck;
+using packet::kTcpRst;
+using packet::kTcpSyn;
+
 class FragmentTest : public FleetTest {
  protected:
   // Of the three fragments of `ip_packet`, which has 3,000 bytes of data.
@@ -15,6 +19,46 @@ class FragmentTest : public FleetTest {
   const Bytes payload = Bytes(3000);
   uint32_t fragment_id = 0;
 };
+
+class SynFragmentTest : public FragmentTest {
+ protected:
+  Bytes BuildSyn() const { return client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpSyn, 100}, payload); }
+  Bytes BuildAnswer(uint8_t flags, uint32_t acknowledgement) const {
+    return server.BuildTo(client).BuildTcp({kServerPort, kClientPort, flags, 0, acknowledgement});
+  }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(SynFragmentTest, scenario.is_tcp);
+
+TEST_P(SynFragmentTest, AllowedSynPassesAndItsDataMayBeAcknowledged) {
+  for (const uint8_t flags : {uint8_t{kTcpRst | kTcpAck}, kTcpSynAck}) {
+    EXPECT_EQ(CountDeliveredFragments(client, server, BuildSyn()), 3);
+    EXPECT_TRUE(Passes(server, client, BuildAnswer(flags, 101 + payload.size())));
+  }
+}
+
+TEST_P(SynFragmentTest, SynHasItsOwnVerdictOnATupleInTheOppositeOrientation) {
+  AllowReverse();
+  ASSERT_TRUE(ConnectInReverse());
+  Revoke();
+  EXPECT_EQ(CountDeliveredFragments(client, server, BuildSyn()), 0);
+  fleet.Commit(1, {client.DeleteRule(kIngress), server.PutRule(kIngress)});
+  EXPECT_EQ(CountDeliveredFragments(client, server, BuildSyn()), 3);
+}
+
+TEST_P(SynFragmentTest, NoteAdmitsNoFragmentOfAnotherSegment) {
+  ASSERT_TRUE(PassesToServer(kTcpSyn));
+  const Bytes segment = client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpAck, 1, 1}, payload);
+  EXPECT_EQ(CountDeliveredFragments(client, server, segment), 0);
+}
+
+TEST_P(SynFragmentTest, FragmentsWaitForARestore) {
+  for (const Vm& vm : {client, server}) {
+    WipeAndStart({vm.host_index});
+    for (const Bytes& fragment : packet::SplitIntoFragments(BuildSyn(), 1280, ++fragment_id)) Send(client, fragment);
+    fleet.Run(1s);
+    EXPECT_EQ(fleet.TakeDeliveries().size(), 3);
+  }
+}
 
 class DatagramFragmentTest : public FragmentTest {
  protected:
@@ -58,6 +102,24 @@ TEST_P(DatagramFragmentTest, ErrorFollowsItsQueryWithoutTheRequestersEntry) {
   ASSERT_TRUE(Passes(server, client, BuildReply(8), 200ms));
   EXPECT_TRUE(Passes(client, server, BuildError(8)));
   EXPECT_FALSE(Passes(client, server, BuildError(7)));
+}
+
+TEST_P(DatagramFragmentTest, PacketsFromARemovedAddressExtendTheBlockedFlow) {
+  const Bytes reply = server.BuildTo(client).BuildUdp(kServerPort, kClientPort, payload);
+  const Vm renumbered{server.port, server.host_index, MakeAddress(9)};
+  for (const bool is_fragmented : {true, false}) {
+    ASSERT_TRUE(Connect());
+    fleet.Commit(1, {renumbered.PutPort()});
+    for (int round = 0; round < 5; ++round) {
+      EXPECT_FALSE(is_fragmented ? CountDeliveredFragments(server, client, reply) > 0 : Passes(server, client, reply));
+      fleet.Run(50s);
+    }
+    fleet.Commit(1, {server.PutPort()});
+    if (is_fragmented) {
+      EXPECT_EQ(CountEntries(), 2);
+    }
+    EXPECT_TRUE(PassesToClient());
+  }
 }
 
 }  // namespace

@@ -421,9 +421,7 @@ std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowS
   const IpPacket& ip = packet.ip;
   LocalPort& port = *packet.port;
   Tracker& tracker = core_.tracker;
-  if (ip.IsSyn())
-    return tracker.NoteSyn(port, packet.key, flow, {header.source_port, 0, ip.tcp_sequence, verdict},
-                           ip.GetPayloadSize());
+  if (ip.IsSyn()) return tracker.NoteSyn(port, packet.key, flow, {header.source_port, 0, ip.tcp_sequence, verdict}, ip);
   if (packet.key.key.IsTcp()) {
     if (requirement.is_admitted_by_note && IsEmptyAck(ip))
       table_.GetEntry(flow[EntryType::kSentSyn]).RecordChallenge(ip.tcp_acknowledgement);

@@ -16,6 +16,12 @@ bool IsIrregular(const IpPacket& ip) {
          ip.bytes.size() > packet::kOverlayMtu;
 }
 
+bool IsTooBig(const IpPacket& ip) {
+  return ip.bytes.size() > packet::kOverlayMtu &&
+         (ip.tuple.source.family == IpFamily::kV6 ||
+          (packet::Load<uint16_t>(&ip.bytes[6]) & packet::kIpv4DontFragment) != 0);
+}
+
 uint64_t HashSource(Endpoint source) { return uint64_t{source.address} << 16 | source.port; }
 
 // The header's flags that describe the sender's entry.
@@ -232,9 +238,10 @@ void Outbound::ProcessPacket(LocalPort& port, const IpPacket& ip) {
   Process({ip, &port, table_.Hash(*port.partition, conntrack::Key::FromTuple(ip.tuple))});
 }
 
-// An entry vouches for the addresses in its key. These packets act before, or apart from, that check.
 void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
-  if (!port.policy->OwnsAddress(packet::GetSourceAddress(ip))) {
+  // An entry vouches for the addresses in its key, but not for an error's source or a packet that never reaches it.
+  if ((ip.is_icmp_error || IsTooBig(ip)) && !port.policy->OwnsAddress(packet::GetSourceAddress(ip))) {
+    core_.tracker.ExtendTimeouts(*port.partition, ip);
     Refusal refusal = AwaitCurrentPolicy({.reason = DropReason::kSpoofedSource, .may_be_overtaken = true});
     const bool is_held = refusal.timeout != Duration() &&
                          TryHoldFrame(port.id, {port.udp_address, packet::BuildVmFrame(port.id, ip.bytes)}, refusal);
@@ -264,7 +271,7 @@ bool Outbound::TryResolveIcmpFlow(LocalPort& port, IpPacket& ip) {
 
 void Outbound::ProcessOversized(LocalPort& port, const IpPacket& ip) {
   const packet::Tuple& tuple = ip.tuple;
-  if (tuple.source.family == IpFamily::kV4 && (packet::Load<uint16_t>(&ip.bytes[6]) & packet::kIpv4DontFragment) == 0) {
+  if (!IsTooBig(ip)) {
     const uint16_t fragment_id = packet::Load<uint16_t>(&ip.bytes[4]);
     for (const packet::Bytes& bytes : packet::SplitIntoFragments(ip.bytes, packet::kOverlayMtu, fragment_id)) {
       IpPacket fragment;
@@ -456,15 +463,16 @@ void Outbound::ProcessOpen(const OutboundPacket& packet, FlowSlots& flow, PortId
   const Context& context = core_.context;
   const VersionedVerdict verdict = Classify(context, port, ip.tuple, context.store.FindPort(remote_port), true);
   const Slot note = flow[EntryType::kSentSyn];
-  const bool is_retransmission = note != kNoSlot && table_.GetEntry(note).sequence_or_id == ip.tcp_sequence;
+  const bool is_counted = ip.IsSyn() && (ip.fragment == FragmentKind::kLater ||
+                                         (note != kNoSlot && table_.GetEntry(note).sequence_or_id == ip.tcp_sequence));
   std::optional<Refusal> refusal = TryOpen(packet, flow, remote_port, verdict);
   if (!refusal) {
-    if (!is_retransmission) port.tenant_shard->CountRuleHits(verdict.verdict);
+    if (!is_counted) port.tenant_shard->CountRuleHits(verdict.verdict);
     return;
   }
   // A datagram may yet belong to a flow that only the other end retains.
   const bool may_have_flow = !ip.IsSyn() && refusal->reason != DropReason::kNoRoute;
-  const bool has_verdict = refusal->reason != DropReason::kNoRoute && !is_retransmission;
+  const bool has_verdict = refusal->reason != DropReason::kNoRoute && !is_counted;
   refusal->may_be_overtaken = may_be_stray;
   if (TryHold(packet, *refusal)) return;
   if (may_have_flow && verdict.IsAllowed()) {
@@ -490,7 +498,7 @@ std::optional<Refusal> Outbound::TryOpen(const OutboundPacket& packet, FlowSlots
                        ip.IsSyn() ? ip.tcp_sequence : static_cast<uint32_t>(context.random()), verdict};
   std::optional<Refusal> refusal;
   if (verdict.IsAllowed()) {
-    refusal = ip.IsSyn() ? core_.tracker.NoteSyn(port, packet.key, flow, entry, ip.GetPayloadSize())
+    refusal = ip.IsSyn() ? core_.tracker.NoteSyn(port, packet.key, flow, entry, ip)
                          : core_.tracker.CreateConnection(port, packet.key, flow, entry);
   } else {
     refusal = AwaitCurrentPolicy(verdict.GetRefusal());
@@ -518,7 +526,7 @@ std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, Flo
       return refusal;
   } else {
     const bool answers_note = AcknowledgesSyn(table_, note, packet.ip);
-    if (answers_note) core_.tracker.MarkSimultaneousOpen(flow);
+    core_.tracker.MarkSimultaneousOpen(flow);
     core_.tracker.DeleteNote(*packet.port, flow, EntryType::kSentSyn);
     if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator() ||
         (!answers_note && MayAnswerOtherOwner(*packet.port, table_.GetEntry(slot), packet.ip))) {

@@ -89,6 +89,7 @@ inline void CopyFlowToHeader(const IpPacket& ip, PacketHeader& header) {
   const packet::FlowPorts ports = ip.GetInferredPorts();
   header.entry_id = uint32_t{ports.src_port} << 16 | ports.dst_port;
   if (ports.is_icmp_reply) header.flags |= PacketHeader::kIcmpReply;
+  if (ip.IsSyn()) header.flags |= PacketHeader::kFromInitiator;  // Nothing else has it without kHasEntry.
 }
 
 // Whether the orientation in `header` is impossible for a query's flow. `ip` has an ambiguous flow.
@@ -104,6 +105,8 @@ inline bool ParseWithHeader(packet::ByteSpan bytes, const PacketHeader& header, 
     ip.tuple.protocol = header.protocol;
     ip.SetInferredPorts({static_cast<uint16_t>(header.entry_id >> 16), static_cast<uint16_t>(header.entry_id),
                          header.Has(PacketHeader::kIcmpReply)});
+    if (header.Has(PacketHeader::kFromInitiator) && !header.Has(PacketHeader::kHasEntry))
+      ip.tcp_flags = packet::kTcpSyn;
   } else if (HasAmbiguousIcmpFlow(ip)) [[unlikely]] {
     if (HasUnsolicitedOrientation(header, ip)) {
       ip.tuple.ports = GetUnsolicitedPorts(ip);

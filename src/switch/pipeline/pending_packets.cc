@@ -52,6 +52,7 @@ void ExportFragments(Instant now, const FragmentTracker& tracker, proto::Pending
     encoded.set_key(key.data(), writer.GetWritten().size());
     encoded.set_fragment_id(first.fragment_id);
     encoded.set_header_end(first.fragment_offset);
+    encoded.set_is_syn(first.IsSyn());
     encoded.set_received_size(received_size);
     encoded.set_total_size(total_size);
   }
@@ -65,6 +66,7 @@ void ImportFragments(Instant now, const proto::PendingPackets::Fragments& fragme
     packet::Reader key(AsBytes(encoded.key()));
     IpPacket first{};
     first.tuple = conntrack::ReadKey(key).ToTuple();
+    first.tcp_flags = encoded.is_syn() ? packet::kTcpSyn : 0;
     first.fragment_id = encoded.fragment_id();
     first.fragment_offset = encoded.header_end();
     tracker.RestoreDatagram(

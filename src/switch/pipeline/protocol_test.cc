@@ -336,6 +336,26 @@ TEST_P(TcpTest, SimultaneousOpenWithALateSynPassesASynAckDuringTheReversal) {
   EXPECT_TRUE(SendToClient(kTcpSynAck, 500, 101));
 }
 
+// The server abandons its SYN, and its listener answers each of the client's with a cookie. The client is in a
+// simultaneous open, which only the listener's RST ends.
+TEST_P(TcpTest, SimultaneousOpenWithAnAbandonedSynIsReset) {
+  AllowReverse();
+  for (const bool is_answered_at_once : {false, true}) {
+    ASSERT_TRUE(SendToClient(kTcpSyn, 500, 0) && SendToServer(kTcpSyn, 100, 0));
+    if (is_answered_at_once) SendToClient(kTcpSynAck, 7000, 101);
+    ASSERT_TRUE(SendToServer(kTcpSyn, 200, 0));
+    if (!is_answered_at_once) SendToClient(kTcpSynAck, 7000, 101);
+    Send(client, Build(client, server, {kClientPort, kServerPort, kTcpSynAck, 200, 501}));
+    Send(server, Build(server, client, {kServerPort, kClientPort, kTcpSynAck, 8000, 201}));
+    fleet.Run(30ms);
+    fleet.TakeDeliveries();
+    EXPECT_TRUE(SendToServer(kTcpSynAck, 200, 501)) << is_answered_at_once;
+    EXPECT_TRUE(SendToClient(kTcpRst, 501, 0));
+    DeleteConnections({client.host_index, server.host_index});
+    fleet.Run(150s);
+  }
+}
+
 TEST_P(TcpTest, RefusalOfReversalDoesNotWaitForRestore) {
   Handshake();
   AllowReverse();

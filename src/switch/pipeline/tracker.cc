@@ -287,18 +287,17 @@ std::optional<Refusal> Tracker::CreateConnection(LocalPort& port, const HashedKe
 }
 
 std::optional<Refusal> Tracker::NoteSyn(LocalPort& port, const HashedKey& key, FlowSlots& flow, NewEntry note,
-                                        size_t payload_size) {
+                                        const IpPacket& syn) {
   const EntryType type = (note.flags & Entry::kInitiator) != 0 ? EntryType::kSentSyn : EntryType::kReceivedSyn;
   if (auto refusal = CheckAdmission()) return refusal;
   if (flow[EntryType::kConnection] == kNoSlot && !port.replicas->AwaitRestore(key.key)) return kRestoreWait;
   if (auto refusal = flow[type] == kNoSlot ? AwaitCapacity(port) : std::nullopt) return refusal;
-  // A retransmission belongs to the same open.
-  if (flow[type] != kNoSlot && table_.GetEntry(flow[type]).sequence_or_id == note.sequence_or_id) {
-    note.flags |= table_.GetEntry(flow[type]).flags & Entry::kSimultaneousOpen;
-  }
+  if (syn.fragment == packet::FragmentKind::kLater) return std::nullopt;
+  // The local VM's SYN may be in flight still, and cross a SYN with another number too.
+  if (flow[type] != kNoSlot) note.flags |= table_.GetEntry(flow[type]).flags & Entry::kSimultaneousOpen;
   DeleteNote(port, flow, type);
   if (auto refusal = Insert(port, key, flow, type, note)) return refusal;
-  table_.GetEntry(flow[type]).version = payload_size;
+  table_.GetEntry(flow[type]).version = syn.has_more_fragments ? UINT16_MAX : syn.GetPayloadSize();
   // After SYNs have crossed, plain ACKs can establish a new connection.
   if (flow[EntryType::kConnection] != kNoSlot && flow[EntryType::kSentSyn] != kNoSlot &&
       flow[EntryType::kReceivedSyn] != kNoSlot) {

@@ -111,8 +111,9 @@ class Tracker {
   // Replaces a connection that has the opposite orientation. May take the slot of `answered_note`, and then clears it.
   std::optional<Refusal> CreateConnection(LocalPort& port, const HashedKey& key, FlowSlots& flow, const NewEntry& entry,
                                           Slot* answered_note = nullptr);
+  // A later fragment of `syn` gets the same refusals, but changes no note.
   std::optional<Refusal> NoteSyn(LocalPort& port, const HashedKey& key, FlowSlots& flow, NewEntry note,
-                                 size_t payload_size);
+                                 const IpPacket& syn);
   // Creates or restarts the connection of a SYN-ACK that answers the flow's note.
   std::optional<Refusal> CompleteHandshake(LocalPort& port, const HashedKey& key, FlowSlots& flow,
                                            conntrack::Sender sender, const IpPacket& syn_ack);

@@ -6,11 +6,16 @@
 
 **Cause.** The switch sent the datagram in case the other end retained the flow, and counted its own refusal without knowing the outcome.
 
-**Fix.** The receiving switch reports the outcome. The sender counts a drop only if neither end has an entry, or no report comes.
+**Fix.** The receiving switch reports the outcome. The sender counts a drop only if neither end has an entry, or no report comes. If a report is overdue, it asks
+whether the other end retains the flow. A port's flows beyond 1,024 share one record, which their reports resolve too.
 
-**Cost.** One message for each such datagram. Drops towards a silent switch are counted up to 3.25 s late. A delivered datagram still counts
-if its report is lost, if the receiver runs 0.2.0, or if the port awaits reports for 1,024 other flows.
+**Cost.** One message for each such datagram, and two queries for each flow without a report. Drops towards a silent switch are counted up to 3.25 s late.
 
-**Open.** An independent tester (a model) found that a deleted port's pending drops count only for the host, since `CountDrops` finds the tenant through the port.
+**Still open.** A delivered datagram counts if the receiver runs 0.2.0, or is not heard for 2 s. One lost report is enough if the flow shares a record, or if the sender's
+port or entry changes meanwhile. The sender sees the same from a switch that stopped before the datagram and from one that delivered it and then fell silent, so any count of its own is
+wrong in one case.
 
-**Test.** `PendingDropsTest`; `test_a_delivered_datagram_is_no_drop_at_the_quota`.
+**Not chosen.** If the receiver counted these drops, the sum would be exact. But a quota's or a full table's drops would show on the wrong host, those towards a dead
+switch would never show, and a later fragment's header has no room for the reason.
+
+**Test.** `PendingDropsTest`; `test_a_delivered_datagram_is_no_drop_at_the_quota`, whose case with a silent receiver is expected to fail.

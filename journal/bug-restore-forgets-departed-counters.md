@@ -1,12 +1,18 @@
-# A restore lowers drop and hit counts (open)
+# A restore lowered drop and hit counts
 
 **Found by** an independent tester (a model), as a lead.
 
-**Symptom.** After `restore`, a project loses its counts on each host where it no longer has a port. Its other counts stay.
+**Symptom.** After `restore`, a project lost its counts on each host where it no longer had a port. Its other counts stayed.
 
-**Cause.** `PortTable::RefreshGeneration` erases departed tenants, because the restored history may give their numbers to other projects.
+**Cause.** A switch erased departed tenants at a new generation, because the restored history may give their numbers to other projects.
+Keeping them by number alone would show one project's drop samples to another.
 
-**Options, none built.** Keeping the counters would show one project's drop samples to another. A fix needs the project's identity with the
-counters and in each query. A switch has only `Port.fingerprint`, which also depends on the port's ID.
+**Fix.** Each port, and each query of counters, carries a fingerprint of the project's ID. A switch keeps the counters, reports them only to that
+project, and clears them when another project's port arrives with the tenant's number.
 
-**Test.** `test_counters_of_a_former_host_survive_a_restore`, expected to fail.
+**Cost.** 9 bytes for each encoded port, and 8 in memory.
+
+**Limits.** A port that a node of 0.2.0 encoded has no fingerprint, so counters that only such ports left behind are still lost. A query of all projects
+omits the samples that were left behind before a restore, but not their counts.
+
+**Test.** `test_counters_of_a_former_host_survive_a_restore`; `test_a_project_with_a_departed_ones_number_gets_none_of_its_counters` checks the other side.

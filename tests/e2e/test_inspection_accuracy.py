@@ -3,6 +3,7 @@
 import contextlib
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
@@ -108,6 +109,55 @@ def test_counters_outlive_the_projects_last_port_on_a_host(start_cluster: Callab
     assert len(tenant.api.call("GET", "/v1/drops?host_id=host-2")["drops"]) == 1
     cluster.restart_nodes(*cluster.get_node_names("controller"))
     wait_until(lambda: fetch_counters() == expected, "the new controller has found the counters")
+
+
+def fetch_project_counters(tenant: Tenant) -> tuple[dict[str, int], int, list[int]]:
+    """Return the drop counts, the number of drop samples and the hit counts."""
+    drops, hits = (tenant.cluster.admin.call("GET", f"/v1/{path}?project_id={tenant.api.project_id}")
+                   for path in ("drops", "rule-hits"))
+    assert not drops["unanswered_hosts"] and not hits["unanswered_hosts"]
+    return drops["counts"], len(drops["drops"]), sorted(hits["hit_counts"].values())
+
+
+def leave_counters_on_host_0(tenant: Tenant) -> None:
+    client, server = create_client_and_server(tenant, 0)
+    Connection(client, server).open().reverse().assert_refused()
+    for vm in client, server:
+        tenant.api.delete_resource("port", vm.id)
+    tenant.api.wait_until_enforced()
+
+
+def test_counters_of_a_former_host_survive_a_restore(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    leave_counters_on_host_0(tenant)
+    counters = fetch_project_counters(tenant)
+    assert counters[:2] == ({"policy_denied": 1}, 1) and counters[2]
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("restore", tmp_path / "backup")
+    tenant.create_vm(1, [])
+    assert fetch_project_counters(tenant) == counters
+    tenant.create_vm(0, [])
+    assert fetch_project_counters(tenant) == counters
+
+
+def test_a_project_with_a_departed_ones_number_gets_none_of_its_counters(
+        start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    source, cluster = start_cluster(1), start_cluster(1)
+    imported, departed = Tenant(source), Tenant(cluster)  # Each is its cluster's first project.
+    create_client_and_server(imported, 0)  # Its rules get the same numbers too.
+    for port in imported.api.call("GET", "/v2.0/ports")["ports"]:
+        imported.api.delete_resource("port", port["id"])
+    source.run_command("backup", tmp_path / "backup")
+    leave_counters_on_host_0(departed)
+    cluster.run_command("restore", tmp_path / "backup", "--other-cluster")
+    cluster.start()
+    cluster.admin.wait_until_enforced()
+    imported.cluster = cluster
+    assert fetch_project_counters(imported) == ({}, 0, [])
+    assert not cluster.admin.call("GET", "/v1/drops")["drops"]
+    imported.create_vm(0, [])
+    assert fetch_project_counters(imported) == ({}, 0, [])
 
 
 def test_an_idle_connection_without_its_initiators_entry_is_listed(start_cluster: Callable[..., Cluster]) -> None:

@@ -3,7 +3,6 @@
 import socket
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 import pytest
 
@@ -13,7 +12,6 @@ from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.tunnel import read_tunnel_address
 from support.vm import Tenant
-from support.waiting import wait_until
 
 ETH_P_IP = 0x0800
 OUTER_HEADER_SIZE = 28
@@ -46,20 +44,3 @@ def test_duplicates_hide_no_tunnel_loss(
         time.sleep(0.5)
     time.sleep(5)
     check_promise(tenant.api.call("GET", "/v1/drops")["counts"].get("tunnel_loss") == 10, "the loss is not counted")
-
-
-@known_issue
-def test_counters_of_a_former_host_survive_a_restore(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
-    tenant = Tenant(start_cluster(2))
-    group_id = tenant.create_security_group()
-    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(0, [group_id])
-    Connection(client, server, "udp").assert_refused()
-    for vm in client, server:
-        tenant.api.delete_resource("port", vm.id)
-    tenant.api.wait_until_enforced()
-    expected = {"policy_denied": 1}
-    wait_until(lambda: tenant.api.call("GET", "/v1/drops")["counts"] == expected, "the refusal is counted")
-    tenant.cluster.run_command("backup", tmp_path / "backup")
-    tenant.cluster.run_command("restore", tmp_path / "backup")
-    open_connection(tenant, "udp")
-    check_promise(tenant.api.call("GET", "/v1/drops")["counts"] == expected, "the drop count fell")

@@ -15,6 +15,7 @@ proto::Port CompilePort(const Resource& resource) {
   proto::Port port;
   port.set_number(resource.number());
   port.set_fingerprint(ComputePortFingerprint(resource.project().id(), resource.id()));
+  port.set_project_fingerprint(ComputeProjectFingerprint(resource.project().id()));
   port.set_network(source.network().number());
   port.set_host(source.host().number());
   port.set_binding(source.binding());

@@ -124,6 +124,10 @@ void Inspection::SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::
   query.set_format_version(kQueryFormatVersion);
   query.set_min_epoch(replicator().store().applied_epoch());
   if (query.nonce() == 0) query.set_nonce(GenerateNonce());
+  if (query.has_drops() || query.has_rule_hits()) {
+    if (const std::optional<proto::Resource> project = catalog().FindResource(caller_, query.tenant()))
+      query.set_project_fingerprint(api::ComputeProjectFingerprint(project->id()));
+  }
   if (query.has_connections() || query.has_deletion() || query.has_dry_run()) {
     handle = [this, tenant = TenantId{query.tenant()}, next = std::move(handle)](Answers answers) {
       ReportMigrations(replicator().store(), tenant, start_epoch_, answers);

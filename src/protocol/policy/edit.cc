@@ -54,6 +54,7 @@ std::shared_ptr<Port> DecodePort(const proto::Port& message) {
   port.binding = std::max(message.binding(), kInitialBinding);
   port.udp_address = DecodeEndpoint("port.udp_address", message.udp_address());
   port.fingerprint = message.fingerprint();
+  port.project_fingerprint = message.project_fingerprint();
   port.disabled = message.disabled();
   port.port_security_disabled = message.port_security_disabled();
   port.addresses.reserve(message.addresses_size());
@@ -276,6 +277,7 @@ void EncodePort(const Port& port, proto::Port& message) {
   if (port.previous_host != HostNumber{}) message.add_previous_hosts(ToNumber(port.previous_host));
   message.set_udp_address(EncodeEndpoint(port.udp_address));
   message.set_fingerprint(port.fingerprint);
+  message.set_project_fingerprint(port.project_fingerprint);
   message.set_disabled(port.disabled);
   message.set_port_security_disabled(port.port_security_disabled);
 }

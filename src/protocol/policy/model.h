@@ -58,6 +58,7 @@ struct Port {
   absl::InlinedVector<IpPrefix, 1> addresses;
   HostNumber previous_host{};  // Keeps holding the tenant, to redirect late packets.
   uint64_t fingerprint = 0;
+  uint64_t project_fingerprint = 0;
 };
 
 enum class Direction : uint8_t { kIngress, kEgress };

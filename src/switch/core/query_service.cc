@@ -127,6 +127,7 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
     registry_.AnnounceDeletion(now, query.announced_deletion());
     answer.set_accepts_deletion(true);
   }
+  const bool has_counters = dependencies_.datapath.HasCounters(tenant, query.project_fingerprint());
   RunningScan running{.query_id = query_id, .tenant = tenant, .was_restoring = is_restoring};
   switch (query.kind_case()) {
     case proto::SwitchQuery::kTrace:
@@ -137,13 +138,17 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
                                         });
       return std::nullopt;
     case proto::SwitchQuery::kDrops:
-      *answer.mutable_drops() = AnswerDrops(tenant, query.drops());
+      *answer.mutable_drops() = has_counters ? AnswerDrops(tenant, query.drops()) : proto::DropAnswer();
       if (query.lists_counted_tenants()) {
         for (const TenantId id : dependencies_.datapath.ListCountedTenants()) answer.add_counted_tenants(ToNumber(id));
       }
       dependencies_.paths.AddFailures(now, tenant, *answer.mutable_drops());
       return answer;
     case proto::SwitchQuery::kRuleHits:
+      if (!has_counters) {
+        answer.mutable_rule_hits();
+        return answer;
+      }
       StartRuleHits(query_id, tenant);
       return std::nullopt;
     case proto::SwitchQuery::kStatus:

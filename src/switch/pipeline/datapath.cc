@@ -233,6 +233,10 @@ std::vector<TenantId> Datapath::ListCountedTenants() const {
   return ids;
 }
 
+bool Datapath::HasCounters(TenantId tenant, uint64_t project_fingerprint) const {
+  return dispatcher_->shared.ports.HasCounters(tenant, project_fingerprint);
+}
+
 ScanCursor Datapath::ScanConnections(TenantId tenant, ScanCursor cursor, uint32_t slot_count,
                                      absl::FunctionRef<void(const ConnectionView&)> visit) const {
   return ScanSlots(dispatcher_->shared, tenant, std::move(cursor), slot_count, [&](const LocalPort& port, Slot slot) {

@@ -130,6 +130,8 @@ class Datapath {
   std::vector<RuleHits> ListRuleHits(TenantId tenant) const;
   // Those with a port here, and those that had one and have drops or rule hits.
   std::vector<TenantId> ListCountedTenants() const;
+  // As PortTable::HasCounters.
+  bool HasCounters(TenantId tenant, uint64_t project_fingerprint) const;
 
   // Visits the entries of `tenant` (0: all) in the next `slot_count` slots. Start with a null `cursor`; returns the
   // next cursor, or null at the end. Packets may be processed between calls. 2,000 slots take well under a millisecond.

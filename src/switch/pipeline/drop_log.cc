@@ -72,7 +72,8 @@ DropCounts DropLog::GetCounts(TenantId tenant) const {
 std::vector<DropSample> DropLog::ListSamples(const PortTable& ports, TenantId tenant, uint64_t after_sequence) {
   std::vector<DropSample> samples;
   for (const auto& [id, state] : ports.tenants()) {
-    if (tenant != TenantId{} && tenant != id) continue;
+    // A query of all tenants cannot say which project has a number now.
+    if (tenant != TenantId{} ? tenant != id : !ports.HasCounters(id, /*project_fingerprint=*/0)) continue;
     const size_t first_index = samples.size();
     for (const TenantShard& shard : state.shards) {
       std::ranges::copy_if(shard.drop_samples, std::back_inserter(samples),

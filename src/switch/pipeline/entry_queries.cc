@@ -14,7 +14,9 @@ enum Kind : uint64_t {
   kOwnerChange,
   kRefusedOpen,
   kTraceQuery,
-  kTraceAnswer
+  kTraceAnswer,
+  kRetentionQuery,
+  kRetentionAnswer
 };
 // The flags of an owner's answer. Without kHasDistance the entry was restored, and its VM has not used it since.
 constexpr uint64_t kHasConnection = 1;
@@ -278,6 +280,20 @@ void EntryQueries::ReportRefusedOpen(const PacketHeader& header, const IpPacket&
                        .key = conntrack::Key::FromTuple(ip.tuple)});
 }
 
+void EntryQueries::SendRetentionQueries() {
+  pending_drops_.VisitOverdueFlows([&](PortId id, PortId remote_port, const conntrack::Key& key) {
+    const LocalPort* const port = ports_.Find(id);
+    const Endpoint peer = FindPeer(remote_port);
+    if (port == nullptr || peer == Endpoint{} || peer == context_.address) return;
+    // A flow that has opened since says nothing about the earlier datagrams.
+    if (FindRetainedFlow(*port, {.sending_port = remote_port, .key = key})[EntryType::kConnection] != kNoSlot) return;
+    Send(peer, {.receiving_port = remote_port,
+                .sending_port = id,
+                .kind = kRetentionQuery,
+                .key = conntrack::Key::FromTuple(key.ToTuple().Reverse())});
+  });
+}
+
 void EntryQueries::EraseExpired() {
   const Instant now = context_.now;
   for (auto& [source, queries] : owner_queries_)
@@ -310,6 +326,8 @@ void EntryQueries::Process(Endpoint peer, const Message& message) {
     return pending_drops_.ResolveDatagram(message.receiving_port, message.sending_port, message.key,
                                           message.first_value != 0);
   }
+  if (message.kind == kRetentionAnswer)
+    return pending_drops_.ResolveRetainedFlow(message.receiving_port, message.sending_port, message.key);
   if (message.kind == kListingAnswer) {
     const auto found = listing_queries_.find(message.nonce);
     const std::shared_ptr<ListingQueries> queries = found != listing_queries_.end() ? found->second.lock() : nullptr;
@@ -321,6 +339,12 @@ void EntryQueries::Process(Endpoint peer, const Message& message) {
   const LocalPort* const port = ports_.Find(message.receiving_port);
   if (port == nullptr) return;
   const FlowSlots flow = FindRetainedFlow(*port, message);
+  if (message.kind == kRetentionQuery && flow[EntryType::kConnection] != kNoSlot) {
+    Send(peer, {.receiving_port = message.sending_port,
+                .sending_port = port->id,
+                .kind = kRetentionAnswer,
+                .key = conntrack::Key::FromTuple(message.key.ToTuple().Reverse())});
+  }
   if (message.kind == kOwnerChange && !message.key.IsTcp() && flow[EntryType::kConnection] != kNoSlot)
     context_.table.GetEntry(flow[EntryType::kConnection]).local_sequence = kSupersededTime;
   if (message.kind != kOwnerQuery && message.kind != kListingQuery && message.kind != kTraceQuery) return;

@@ -40,6 +40,8 @@ class EntryQueries {
   void ReportOwnerChanges();
   // If the sender of `ip` has refused to open an allowed flow for it, tells it whether it must count the drop.
   void ReportRefusedOpen(const PacketHeader& header, const IpPacket& ip, bool is_senders_drop);
+  // Such a report may be lost. If the other end retains the flow, it has delivered or counted what arrived.
+  void SendRetentionQueries();
   void EraseExpired();
 
   // These messages have the type kVerdict and a receiving binding of 0, which makes 0.2.0 ignore them.

@@ -16,7 +16,8 @@ void PendingDrops::AddDatagram(const LocalPort& port, PortId remote_port, const 
   const bool is_shared = flows.size() >= kMaxFlowsPerPort && !flows.contains(id);
   // The shared record keeps no verdicts.
   if (is_shared) port.tenant_shard->CountRefusedOpen(context_.now, port.id, {.tuple = key.ToTuple()}, verdict);
-  const Flow added{port.tenant->id, id, reason, is_shared ? policy::Verdict{} : verdict, context_.now + kReportTimeout};
+  const Flow added{port.tenant->id, port.tenant->project_fingerprint,        id,
+                   reason,          is_shared ? policy::Verdict{} : verdict, context_.now + kReportTimeout};
   Flow& flow = flows.try_emplace(is_shared ? FlowId{} : id, added).first->second;
   flow.reason = reason;
   ++flow.datagram_count;
@@ -34,6 +35,18 @@ void PendingDrops::ResolveDatagram(PortId port, PortId remote_port, const conntr
   if (--flow.datagram_count == 0) flows->second.erase(found);
 }
 
+void PendingDrops::ResolveRetainedFlow(PortId port, PortId remote_port, const conntrack::Key& key) {
+  if (const auto flows = flows_.find(port); flows != flows_.end()) flows->second.erase(FlowId{remote_port, key});
+}
+
+void PendingDrops::VisitOverdueFlows(absl::FunctionRef<void(PortId, PortId, const conntrack::Key&)> visit) const {
+  for (const auto& [port, flows] : flows_) {
+    for (const auto& [id, flow] : flows) {
+      if (id == flow.id && context_.now >= flow.deadline - kMaxWait) visit(port, id.first, id.second);
+    }
+  }
+}
+
 void PendingDrops::CountUnanswered() {
   for (auto& port_flows : flows_) {
     absl::erase_if(port_flows.second, [&](const auto& item) {
@@ -46,7 +59,8 @@ void PendingDrops::CountUnanswered() {
 }
 
 void PendingDrops::CountDrops(PortId port_id, const FlowId& id, const Flow& flow, size_t count) {
-  Tenant& tenant = ports_.GetTenant(flow.tenant);
+  Tenant& tenant =
+      ports_.GetTenant(ports_.HasCounters(flow.tenant, flow.project_fingerprint) ? flow.tenant : TenantId{});
   const IpPacket ip{.tuple = id.second.ToTuple()};
   tenant.shards[context_.shard_index].CountRefusedOpen(context_.now, port_id, ip, flow.verdict);
   drops_.RecordSample({.reason = flow.reason,

@@ -18,13 +18,18 @@ class PendingDrops {
                    const policy::Verdict& verdict);
   // For one of the flow's datagrams.
   void ResolveDatagram(PortId port, PortId remote_port, const conntrack::Key& key, bool is_dropped);
+  // For all of them, once the other end is known to retain the flow.
+  void ResolveRetainedFlow(PortId port, PortId remote_port, const conntrack::Key& key);
+  // The flows whose reports are overdue. `visit` must not change this object.
+  void VisitOverdueFlows(absl::FunctionRef<void(PortId port, PortId remote_port, const conntrack::Key&)> visit) const;
   void CountUnanswered();
 
  private:
   using FlowId = std::pair<PortId, conntrack::Key>;  // The remote port, and the local port's key.
   struct Flow {
     TenantId tenant{};  // The port may be gone when the drop is counted.
-    FlowId id;          // In the shared record, that of the first datagram.
+    uint64_t project_fingerprint = 0;
+    FlowId id;  // In the shared record, that of the first datagram.
     DropReason reason{};
     policy::Verdict verdict;
     Instant deadline;

@@ -37,6 +37,15 @@ TEST_P(PendingDropsTest, UnansweredDatagramsAreDrops) {
   EXPECT_EQ(CountDrops(DropReason::kQuotaExceeded, TenantId{1}), 3);
 }
 
+TEST_P(PendingDropsTest, LostReportsChangeNoCount) {
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kVerdict; });
+  EXPECT_TRUE(PassesToServer());
+  EXPECT_FALSE(PassesToServer(packet::kTcpAck, kClientPort + 2));
+  fleet.filter = nullptr;
+  fleet.Run(5s);
+  EXPECT_EQ(CountDrops(DropReason::kQuotaExceeded, TenantId{1}), 1);
+}
+
 TEST_P(PendingDropsTest, ReportsResolveTheFlowsPastThePortsLimit) {
   for (uint16_t src_port = 1; src_port <= 1100; ++src_port)
     Send(client, Build(client, server, {src_port, kServerPort}));
@@ -56,6 +65,17 @@ TEST_P(PendingDropsTest, DropsOfADeletedPortCountForItsTenant) {
   fleet.Commit(1, {deletion});
   fleet.Run(5s);
   EXPECT_EQ(CountDrops(DropReason::kQuotaExceeded, TenantId{1}), 1100);
+}
+
+EPOCHWALL_FLEET_SUITE(DepartedTenantTest, !scenario.is_same_host);
+
+TEST_P(DepartedTenantTest, DropIsCountedAfterATenantWithoutCountsHasLeft) {
+  proto::Change deletion;
+  deletion.set_delete_port(client.port);
+  fleet.Commit(1, {deletion});
+  fleet.GetDatapath(0).RecordIoDrop(fleet.GetTime(),
+                                    {.reason = DropReason::kSendFailed, .tenant = TenantId{1}, .packet_count = 1});
+  EXPECT_EQ(CountDrops(DropReason::kSendFailed, TenantId{1}), 1);
 }
 
 }  // namespace

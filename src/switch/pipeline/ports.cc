@@ -73,6 +73,7 @@ LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
   RefreshPort(port);
   port.tenant = &AddTenant(port.policy->tenant->id());
   port.tenant_shard = &port.tenant->shards[partition.shard_index];
+  RefreshProject(port);
   port.tenant->ports.insert(&port);
   RefreshTenant(*port.tenant);
   context_.table.SetTenantUsage(partition, &port.tenant->usage);
@@ -103,14 +104,9 @@ void PortTable::MarkUnswept(LocalPort& port) const {
     ++port.tenant->unswept_port_count;
 }
 
+// Even if they are all 0: its last packets may yet be counted as lost.
 void PortTable::RetainCounters(Tenant& tenant) {
-  const auto has_counts = [](const TenantShard& shard) {
-    return shard.drop_sample_count > 0 || !shard.rule_hits.empty();
-  };
-  if (std::ranges::none_of(tenant.shards, has_counts) || generation_ != GetGeneration(context_.GetAppliedEpoch())) {
-    tenants_.erase(TenantId{tenant.id});
-    return;
-  }
+  tenant.departure_generation = generation_;
   for (TenantShard& shard : tenant.shards) {
     shard.classifier = {};
     shard.refused_opens = {};
@@ -121,12 +117,31 @@ void PortTable::RetainCounters(Tenant& tenant) {
   departed_tenants_.erase(departed_tenants_.begin());
 }
 
-// After a restore, the number of a departed tenant or of a port may belong to another project.
+// After a restore, the number of a port may belong to another project.
 void PortTable::RefreshGeneration() {
   const uint64_t generation = GetGeneration(context_.GetAppliedEpoch());
-  if (std::exchange(generation_, generation) == generation) return;
-  rebound_fragments_.clear();
-  for (const TenantId id : std::exchange(departed_tenants_, {})) tenants_.erase(id);
+  if (std::exchange(generation_, generation) != generation) rebound_fragments_.clear();
+}
+
+bool PortTable::HasCounters(TenantId id, uint64_t project_fingerprint) const {
+  const Tenant* const tenant = FindTenant(id);
+  if (tenant == nullptr) return false;
+  if (project_fingerprint != 0 && tenant->project_fingerprint != 0)
+    return project_fingerprint == tenant->project_fingerprint;
+  return id == TenantId{} || !tenant->ports.empty() ||
+         tenant->departure_generation == GetGeneration(context_.GetAppliedEpoch());
+}
+
+// Discards the counters of a previous project with the tenant's number.
+void PortTable::RefreshProject(const LocalPort& port) const {
+  Tenant& tenant = *port.tenant;
+  const uint64_t fingerprint = port.policy->project_fingerprint;
+  if (fingerprint != 0 && fingerprint == tenant.project_fingerprint) return;
+  if (!HasCounters(tenant.id, fingerprint)) {
+    for (TenantShard& shard : tenant.shards) shard = {};
+    tenant.project_fingerprint = 0;
+  }
+  if (fingerprint != 0) tenant.project_fingerprint = fingerprint;
 }
 
 void PortTable::Refresh(const policy::CommitResult& result) {
@@ -138,7 +153,10 @@ void PortTable::Refresh(const policy::CommitResult& result) {
   for (const ScopeId scope : result.changed_scopes) {
     const auto tenant = tenants_.find(scope);
     if (tenant == tenants_.end()) continue;
-    for (LocalPort* port : tenant->second.ports) RefreshPort(*port);
+    for (LocalPort* port : tenant->second.ports) {
+      RefreshPort(*port);
+      RefreshProject(*port);
+    }
     RefreshTenant(tenant->second);
   }
   absl::flat_hash_set<TenantId> visited_tenants;

@@ -38,6 +38,8 @@ struct LocalPort;
 // It outlives its last port on this host, so that its counters do.
 struct Tenant {
   TenantId id{};
+  uint64_t project_fingerprint = 0;   // 0 if no port has shown it.
+  uint64_t departure_generation = 0;  // In which its last port left.
   size_t quota = 0;
   absl::flat_hash_set<LocalPort*> ports;
   std::vector<TenantShard> shards;  // Indexed by Context::shard_index.
@@ -96,6 +98,9 @@ class PortTable {
   void Refresh(const policy::CommitResult& result);
 
   const Tenant* FindTenant(TenantId id) const;
+  // Whether the counters under `id` are those of that project: a restore may have given the number to another. If
+  // either fingerprint is 0, counters that were left behind before a restore are nobody's.
+  bool HasCounters(TenantId id, uint64_t project_fingerprint) const;
   // The tenant with ID 0 stands for all that have had no port here.
   Tenant& GetTenant(TenantId id) { return tenants_.at(tenants_.contains(id) ? id : TenantId{}); }
   Tenant& GetTenant(const LocalPort* port) { return port != nullptr ? *port->tenant : tenants_.at(TenantId{}); }
@@ -115,6 +120,7 @@ class PortTable {
   Tenant& AddTenant(TenantId id);
   void RetainCounters(Tenant& tenant);
   void RefreshGeneration();
+  void RefreshProject(const LocalPort& port) const;
   void RefreshPort(LocalPort& port);
   void RefreshTenant(Tenant& tenant) const;
 

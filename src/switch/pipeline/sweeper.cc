@@ -20,6 +20,7 @@ void Sweeper::Tick() {
     remaining_slot_count_ = table_.GetSlotLimit() / kRoundsPerPass;
     next_compacted_port_ = next_compacted_port_.value_or(PortId{});
     core_.pending_drops.CountUnanswered();
+    core_.entry_queries.SendRetentionQueries();
     core_.deletions.EraseExpired(core_.context.now);
     AwaitExcessTombstones();
     MarkPortsWithExpiries();

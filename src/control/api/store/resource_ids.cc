@@ -28,4 +28,6 @@ uint64_t ComputePortFingerprint(const std::string& project_id, const std::string
   return ComputeFingerprint(project_id + "/" + port_id);
 }
 
+uint64_t ComputeProjectFingerprint(const std::string& project_id) { return ComputeFingerprint(project_id); }
+
 }  // namespace epochwall::api

@@ -14,5 +14,6 @@ bool IsProjectId(std::string_view text);
 
 // Identifies a port to relays and switches, where its number cannot: across clusters and lost histories.
 uint64_t ComputePortFingerprint(const std::string& project_id, const std::string& port_id);
+uint64_t ComputeProjectFingerprint(const std::string& project_id);
 
 }  // namespace epochwall::api

@@ -69,6 +69,15 @@ TEST_F(LargeTransferTest, PreloadAtOneMegabitLetsNoLeaseLapse) {
   EXPECT_TRUE(HasScope(kLargeTenant));
 }
 
+TEST_F(LargeTransferTest, PreloadFinishesAlthoughEachFragmentOutlastsTheFailoverTimeout) {
+  StartRack(1, 0);
+  network.bottleneck_time_per_byte = 8us;
+  network.has_queue_per_sender = true;  // Another relay's grant passes the fragment.
+  Append({AddAddresses(kLargeTenant, 0, kAddressCount), PutPort(kLargeTenant, kPort, 1)});
+  EXPECT_TRUE(RunWithoutLapse(15s));
+  EXPECT_TRUE(HasScope(kLargeTenant));
+}
+
 TEST_F(LargeTransferTest, SmallEditsThatAccumulateCrossToTheLeafOnce) {
   has_hedging = false;
   StartRack(12, 1);

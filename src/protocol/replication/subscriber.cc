@@ -16,6 +16,8 @@ namespace {
 constexpr size_t kRoundsPerLinkTimeout = lease::kFirstAnswerTimeout / lease::kFailoverTimeout;
 // A failover may try all relays at once, so a switch uses only this many of its rack's leaves.
 constexpr size_t kMaxLeafCount = 2;
+// Enough for one fragment at 280 kbit/s.
+constexpr Duration kMaxFailoverTimeout = 2s;
 
 const proto::RelaySet* FindLastRelaySet(const proto::PolicyUpdate& update) {
   const proto::RelaySet* relay_set = nullptr;
@@ -120,12 +122,15 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
     // Moving would start a large message again, or add to the load. So if the relay's grants are merely late, the
     // switch stays until its lease has time for just one failover. If it has moved once for that reason, its own
     // link is the slow part, and it stays until the message has arrived.
-    const bool is_receiving = found->second.decoder.is_between_fragments() && found->second.has_fresh_lease;
+    const bool is_receiving =
+        (found->second.decoder.is_between_fragments() || message->has_preload_piece()) && found->second.has_fresh_lease;
     if (is_receiving || (message->is_overloaded() && lease_expiry_)) {
-      const bool stays = !lease_expiry_ || (is_receiving && has_abandoned_transfer_);
+      const bool stays = !lease_expiry_ || (is_receiving && abandoned_transfer_count_ > 0);
       const Instant last_failover_time = stays ? Instant::max() : *lease_expiry_ - lease::kFailoverTimeout;
-      fresh_until_ = std::max(fresh_until_, std::min(now + lease::kFailoverTimeout, last_failover_time));
+      fresh_until_ = std::max(fresh_until_, std::min(now + GetFailoverTimeout(), last_failover_time));
     }
+    // A slow link does not explain a relay that has no fresh lease to grant.
+    if (!found->second.has_fresh_lease) fresh_until_ = std::min(fresh_until_, now + lease::kFailoverTimeout);
     if (message->has_preload_piece() && !HandlePreloadPiece(now, *message->mutable_preload_piece()))
       return CloseLink(now, link);
     if (message->has_update() && !HandleUpdate(now, std::move(*message->mutable_update()))) return CloseLink(now, link);
@@ -212,6 +217,12 @@ size_t Subscriber::GetRank(const std::string& relay_name) const {
 }
 
 bool Subscriber::IsFresh(Instant now) const { return subscribed_link_ != LinkId::kNone && now < fresh_until_; }
+
+// Grants wait behind a fragment, which on a slow link outlasts kFailoverTimeout. Every relay would then seem silent,
+// and every move would restart the transfer.
+Duration Subscriber::GetFailoverTimeout() const {
+  return std::min<Duration>((1 + abandoned_transfer_count_) * lease::kFailoverTimeout, kMaxFailoverTimeout);
+}
 
 bool Subscriber::IsPreloadStalled() const {
   return MayLackTenant() && subscribed_link_ != LinkId::kNone && links_.at(subscribed_link_).is_behind;
@@ -370,16 +381,18 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
     // Where quorum leases are slow no grant is fresh, but a lease is of use only with the updates that satisfy it.
     const bool is_better = subscribed_link_ == LinkId::kNone ||
                            links_.at(subscribed_link_).lease_expiry + lease::kFailoverTimeout < lease->expiry;
-    if (!was_fresh && is_better) MoveSubscription(link);
+    if (!was_fresh && is_better) MoveSubscription(now, link);
     return;
   }
 
   if (link != subscribed_link_) {
-    const bool is_preferred = (GetRank(found->second.relay.name()) < GetRank(GetRelayName()) || IsPreloadStalled()) &&
-                              !(MayLackTenant() && found->second.is_behind);
+    // Rebalancing would restart a slow preload once more.
+    const bool is_rebalancing =
+        abandoned_transfer_count_ == 0 && GetRank(found->second.relay.name()) < GetRank(GetRelayName());
+    const bool is_preferred = (is_rebalancing || IsPreloadStalled()) && !(MayLackTenant() && found->second.is_behind);
     const bool is_better = !was_fresh || (is_preferred && !links_.at(subscribed_link_).decoder.is_between_fragments());
     if (!is_better) return CloseLink(now, link);
-    MoveSubscription(link);
+    MoveSubscription(now, link);
     CloseOtherLinks();
   }
   if (!was_fresh) {
@@ -394,7 +407,7 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
                  : was_fresh              ? "rebalancing"
                                           : "failover");
   }
-  fresh_until_ = now + lease::kFailoverTimeout;
+  fresh_until_ = now + GetFailoverTimeout();
   has_fresh_grant_ = may_extend_freshness_ = true;
   search_deadline_.reset();
   next_attempt_ = Instant::min();
@@ -403,9 +416,11 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   last_refusal_.clear();
 }
 
-void Subscriber::MoveSubscription(LinkId link) {
+void Subscriber::MoveSubscription(Instant now, LinkId link) {
+  // The first fragment of a preload may not have arrived yet.
+  const bool abandons_preload = !IsFresh(now) && !updates_.received().pending_scopes.empty();
   if (const auto previous = links_.extract(subscribed_link_)) {
-    has_abandoned_transfer_ |= previous.mapped().decoder.is_between_fragments();
+    if (abandons_preload || previous.mapped().decoder.is_between_fragments()) ++abandoned_transfer_count_;
     transport_.Close(subscribed_link_);
   }
   proto::ControlMessage message;
@@ -439,7 +454,7 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
   if (queued.update.preload_id() != 0) queued.preloads.push_back(std::exchange(preload_, nullptr));
   updates_.Add(now, std::move(queued));
   if (updates_.received().pending_scopes.empty()) {
-    has_abandoned_transfer_ = false;
+    abandoned_transfer_count_ = 0;
     DiscardPreload(now);
     DiscardSuspendedPreloads(now);
   }

@@ -109,6 +109,7 @@ class Subscriber final : public LinkEndpoint {
   void SetRelays(std::vector<proto::Relay> relays);
   size_t GetRank(const std::string& relay_name) const;
   bool IsFresh(Instant now) const;
+  Duration GetFailoverTimeout() const;
   // The policy cache does not show whether the previous process was preloading.
   bool MayLackTenant() const { return !has_received_update_ || !updates_.received().pending_scopes.empty(); }
   bool IsPreloadStalled() const;
@@ -125,7 +126,7 @@ class Subscriber final : public LinkEndpoint {
   void AddRenewal(Instant now, LinkId link, proto::ControlMessage& message);
   void AddReport(proto::ControlMessage& message);
   void HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& grant);
-  void MoveSubscription(LinkId link);
+  void MoveSubscription(Instant now, LinkId link);
   bool HandleUpdate(Instant now, proto::PolicyUpdate update);
   void ReportCommittedEpoch(Instant now);
   void ApplyQueuedUpdate(Instant now);
@@ -146,10 +147,10 @@ class Subscriber final : public LinkEndpoint {
   LinkId subscribed_link_ = LinkId::kNone;
   size_t fallback_count_ = 0;  // At the end of `options_.relays`.
   size_t next_relay_index_ = 0;
-  size_t closed_link_count_ = 0;         // Since the last fresh grant.
-  bool has_fresh_grant_ = false;         // Since the last renewal was sent.
-  bool may_extend_freshness_ = false;    // No renewal has been late since the last fresh grant.
-  bool has_abandoned_transfer_ = false;  // A move has restarted a large message that has yet to arrive.
+  size_t closed_link_count_ = 0;       // Since the last fresh grant.
+  bool has_fresh_grant_ = false;       // Since the last renewal was sent.
+  bool may_extend_freshness_ = false;  // No renewal has been late since the last fresh grant.
+  int abandoned_transfer_count_ = 0;   // Moves that restarted a large message or preload that has yet to arrive.
   Instant fresh_until_ = Instant::min();
   Instant next_attempt_ = Instant::min();
   std::optional<Instant> search_deadline_;  // Set from the first attempt until a fresh grant.

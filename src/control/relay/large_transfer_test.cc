@@ -78,6 +78,15 @@ TEST_F(LargeTransferTest, PreloadFinishesAlthoughEachFragmentOutlastsTheFailover
   EXPECT_TRUE(HasScope(kLargeTenant));
 }
 
+TEST_F(LargeTransferTest, InitialBurstOfASlowLinkLetsNoLeaseLapse) {
+  StartRack(1, 0);
+  Append({AddAddresses(kLargeTenant, 0, kAddressCount), PutPort(kLargeTenant, kPort, 1)});
+  ASSERT_TRUE(RunUntil(1s, [&] { return network.bottleneck_byte_count > replication::kFragmentBytes; }));
+  network.bottleneck_time_per_byte = 8us;  // The token bucket is empty.
+  EXPECT_TRUE(RunWithoutLapse(15s));
+  EXPECT_TRUE(HasScope(kLargeTenant));
+}
+
 TEST_F(LargeTransferTest, SmallEditsThatAccumulateCrossToTheLeafOnce) {
   has_hedging = false;
   StartRack(12, 1);

@@ -14,6 +14,8 @@ namespace {
 constexpr int kFragmentWindow = 4;
 // A slow link gets a smaller window for preloads and queries, so that they delay its lease grants by about this much.
 constexpr Duration kMaxBackgroundDelay = 400ms;
+// That window opens slowly, because a token bucket passes the first fragments at full speed.
+constexpr int kAcksPerWindowIncrement = 4;
 // 384 KiB is 8 ms at 400 Mbit/s.
 constexpr size_t kSharedFragmentWindow = 6;
 // So slow or distant receivers cannot hold a sender below 25 MB/s.
@@ -130,8 +132,8 @@ void FragmentSender::HandleAck(Instant now, LinkId link) {
   const auto found = transfers_.find(link);
   if (found == transfers_.end() || found->second.unacknowledged_count == 0) return;
   const Duration fragment_time = std::max<Duration>(now - std::exchange(found->second.wait_start, now), 1ms);
-  found->second.background_window =
-      std::clamp(static_cast<int>(kMaxBackgroundDelay / fragment_time), 1, kFragmentWindow);
+  const int max_window = std::min(1 + ++found->second.acknowledged_count / kAcksPerWindowIncrement, kFragmentWindow);
+  found->second.background_window = std::clamp(static_cast<int>(kMaxBackgroundDelay / fragment_time), 1, max_window);
   shared_window_.HandleAck(link, found->second.unacknowledged_count);
   background_window_.HandleAck(link, found->second.unacknowledged_count);
   if (--found->second.unacknowledged_count == 0 && found->second.messages.empty()) transfers_.erase(found);

@@ -83,6 +83,7 @@ class FragmentSender {
     std::deque<Message> messages;
     int update_count = 0;
     int unacknowledged_count = 0;
+    int acknowledged_count = 0;
     int background_window = 1;  // In fragments, while the link has no update. It follows the link's speed.
     Instant wait_start;         // Since when the oldest unacknowledged fragment has had the link to itself.
     uint64_t last_turn = 0;     // `fragment_count_` after the link's last fragment.

@@ -22,3 +22,4 @@ Second readers (models), who wrote none of these changes, compared each with the
 | 63368de | `test_recovery_is_refused_without_the_relays_log` accepts a later `updated_at`. | **Changed with the command,** rightly: [a restore now stamps it](bug-changed-since-misses-restore.md). Every other field must be equal. |
 | f11a9db | `SynAckMustAcknowledgeTheSynOrItsData` expects a drop 65,536 bytes beyond the SYN, instead of one byte beyond its data. | **Looser, with the switch:** the exact bound was [a bug](bug-fast-open-never-connects.md). |
 | 579f975 | A set-up step of two inspection tests requires one deleted end, instead of one initiator's. | **Looser** in that step only, and without need. Their assertions on listings and drops are unchanged. |
+| c28ec15 | The retry of a network update that the controller has finished expects a replayed 200, instead of a 503. | **Stricter.** The later state must still remain, and a second case keeps the 503 for an unfinished update. |

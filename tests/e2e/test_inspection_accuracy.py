@@ -33,7 +33,7 @@ def delete_entry_on_host_0(tenant: Tenant) -> None:
     """Leave the project's only connection with just its entry on host 1."""
     with tenant.cluster.keep_paused("switch-1"):
         deletion = tenant.api.call("DELETE", "/v1/connections?all=true")
-    assert deletion["initiator_count"] + deletion["responder_count"] == 1
+    assert deletion["initiator_count"] == 1
     wait_until(lambda: not tenant.api.call("GET", "/v1/connections")["unanswered_hosts"], "both switches answer")
     tenant.cluster.wait_until_healthy("switch-0", "switch-1")
 

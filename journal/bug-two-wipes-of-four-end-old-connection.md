@@ -14,7 +14,7 @@ an older connection within that host passed nothing.
   Until then the replica cannot become complete. After a restart, or another silence, the host needs another renewal.
 - Deletions still wait for the holder, so its replica is never stale. Every restore reads it.
 - Delisting the exception never brings back the host's older listing, under which the replica may still count as complete.
-- Version 0.2.0 sees an ordinary new listing, and as a holder discards the replica. A switch asks only once a controller has stored its `known_listing`.
+- Version 0.2.0 sees an ordinary new listing, and as a holder discards the replica. A switch asks only once a controller has stored its `known_listing`, and [adds a fallback](bug-old-controller-ignores-renewal.md).
 
 **Cost.** Each port waits for its own renewal, which takes about 0.3 s and a controller; one delisting served all ports. If the host too is wiped while two of its three holders are still
 down, new connections wait for one of them, as they do without such an open.

@@ -150,3 +150,25 @@ def test_holders_refill_each_other_soon_after_the_upgrade(cluster: Cluster, host
     cluster.wait_until_replicated()
     assert connection.try_send(from_client=False, timeout=2)
     assert connection.try_send(from_client=True, timeout=2)
+
+
+def test_a_connection_opens_within_a_host_after_an_earlier_controller_took_over(
+        start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> None:
+    cluster = start_cluster(3, build_directory=previous_build_directory)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(0, [group_id])
+    cluster.wait_until_switches_recovered()
+    previous_cluster = Cluster(cluster.directory, previous_build_directory)
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.run_command("node", "restart", *cluster.get_node_names("relay"), "controller-0", "switch-0")
+    cluster.kill_nodes("controller-1", "controller-2")
+    wait_until(lambda: cluster.fetch_metrics("controller-0")["epochwall_controller_active"], "controller-0 is active")
+    cluster.wait_until_switches_recovered()
+    time.sleep(2)  # controller-0 stores the known_listing of switch-0, which then asks for renewals.
+    cluster.kill_nodes("controller-0")
+    previous_cluster.start_nodes("controller-1")
+    wait_until(lambda: cluster.fetch_metrics("controller-1")["epochwall_controller_active"], "controller-1 is active")
+    Connection(client, server, "udp").open()
+    cluster.kill_nodes("switch-2")
+    assert any(Connection(client, server, "udp").try_send(from_client=True, timeout=2.5) for _ in range(4))

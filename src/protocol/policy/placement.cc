@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/policy/placement_fallback.h"
+
 namespace epochwall::policy {
 namespace {
 
@@ -55,7 +57,7 @@ void ChangeHost(PlacementRecord& record, const HostPlacement& host_placement, Ho
 
 bool SetHolders(HostPlacement& host_placement, HostNumber requester, const PlacementRequest& request, Epoch epoch) {
   if (!request.holders || request.holders_epoch != host_placement.epoch) return false;
-  if (request.holders->size() > kMaxHolderCount) return false;
+  if (request.holders->size() > kMaxHolderCount || request.known_listing == kFallbackKnownListing) return false;
   std::vector<Listing> holders;
   for (const HostNumber host : *request.holders) {
     if (host == requester || host == HostNumber{}) return false;

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "protocol/policy/placement_fallback.h"
 #include "tests/fixtures/policy/changes.h"
 
 namespace epochwall::policy {
@@ -95,6 +96,15 @@ TEST_F(PlacementTest, RenewedListingKeepsItsFirstEpochAndIsNeverUndone) {
   SetHolders(kA, {kC});
   EXPECT_TRUE(delist(7, /*is_renewal=*/false));
   EXPECT_THAT(GetPlacement().holders, ElementsAre(Listing{kC, 3}));
+}
+
+TEST_F(PlacementTest, RenewalIsAppliedWithoutItsFallback) {
+  EXPECT_TRUE(ExecuteRequest(kA, {.holders = std::vector{kC},
+                                  .holders_epoch = 1,
+                                  .delistings = {{kPort, 3, {kB, 3}, /*is_restored=*/true, /*is_renewal=*/true}},
+                                  .known_listing = kFallbackKnownListing}));
+  EXPECT_THAT(GetPlacement().holders, ElementsAre(Listing{kB, 4, true, 3}, Listing{kC, 3}));
+  EXPECT_EQ(store_.GetHostPlacement(kA).holders.size(), 2);
 }
 
 TEST_F(PlacementTest, OutdatedOrInvalidRequestsChangeNothing) {

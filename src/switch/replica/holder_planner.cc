@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "protocol/policy/placement_fallback.h"
 #include "switch/replica/holder_ranking.h"
 
 namespace epochwall::replica {
@@ -253,13 +254,18 @@ void HolderPlanner::Tick() {
 
   can_renew_listings_ = placement.known_listing != 0;
   const HolderStates listed = SummarizeHolders(placement);
-  policy::PlacementRequest request{.holders = PlanHolders(listed, placement.epoch == 0),
-                                   .holders_epoch = placement.epoch,
-                                   .known_listing = GetKnownListing(placement)};
-  for (const auto& [host, state] : listed) {
-    if (std::ranges::count(*request.holders, host) != 0) continue;
-    std::ranges::copy(state.dependent_ports, std::back_inserter(request.exempt_ports));
-  }
+  policy::PlacementRequest request{.holders_epoch = placement.epoch, .known_listing = GetKnownListing(placement)};
+  const auto plan_holders = [&](const HolderStates& states) {
+    request.holders = PlanHolders(states, placement.epoch == 0);
+    for (const auto& [host, state] : states) {
+      if (std::ranges::count(*request.holders, host) != 0) continue;
+      std::ranges::copy(state.dependent_ports, std::back_inserter(request.exempt_ports));
+    }
+  };
+  const auto keeps_holders = [&] {
+    return std::ranges::equal(*request.holders, placement.holders, {}, {}, &policy::Listing::host);
+  };
+  plan_holders(listed);
   for (const auto& [id, port] : ports_) PlanDelistings(port, listed, request);
   // After a wipe, this host's own listing would count as a holder without a replica. No packet waits for these.
   for (const auto& [id, port] : ports_) {
@@ -267,8 +273,14 @@ void HolderPlanner::Tick() {
     request.delistings.push_back({id, port.partition().header->binding, *port.own_listing(), /*is_restored=*/true});
   }
   const bool announces_upgrade = placement.epoch != 0 && request.known_listing != placement.known_listing;
-  if (!announces_upgrade && std::ranges::equal(*request.holders, placement.holders, {}, {}, &policy::Listing::host))
-    request.holders.reset();
+  // A controller of version 0.2.0 may have taken over. Any change of holders by it clears `known_listing`.
+  if (keeps_holders() && std::ranges::any_of(request.delistings, &policy::PlacementRequest::Delisting::is_renewal)) {
+    can_renew_listings_ = false;
+    plan_holders(SummarizeHolders(placement));
+    can_renew_listings_ = true;
+    request.known_listing = policy::kFallbackKnownListing;
+  }
+  if (!announces_upgrade && keeps_holders()) request.holders.reset();
   if (!request.holders && request.delistings.empty()) return;
   const std::pair key(placement.epoch, request.delistings.empty() ? PortId{} : request.delistings.front().port);
   if (std::exchange(last_request_key_, key) != key || next_request_ <= now) {

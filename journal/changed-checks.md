@@ -17,9 +17,10 @@ Second readers (models), who wrote none of these changes, compared each with the
 | 61a1c8f | In the oracle, a datagram from before its sender's wipe or binding selects no owner for that sender. | **Corrected.** No switch can know of that delivery. Later datagrams are still judged, against the preferred owner, and a scenario test has the case. |
 | 015ac9b | A TCP segment is not required once a later SYN-ACK on its 5-tuple was delivered, with an owner that has left. | **Looser,** rightly: [that handshake replaced the connection](bug-simulator-seed-500005398.md), which is limit 6. SYNs are not excused. |
 | 3a11206 | The oracle no longer excuses a stalled preload. `StalledPreloadTest`'s return to the only relay now needs an edit of over 16 KiB. | **Stricter.** It keeps its 1 s, compares the whole policy, and also runs with a leaf. The former small edit no longer stalls, which another case checks. |
-| 9320585 | `test_backlog_of_a_slow_vm_survives_an_edit` lost its mark, and looks for drops 2 s after the edit instead of after the whole backlog. Its file's waits apply to each packet. | **Looser,** rightly: the backlog can outlast [the limit of 10 s](bug-slow-vm-backlog-dropped-by-edit.md), and 2 s cover both former causes, the 250 ms and the lease. Another test still counts every packet. |
+| 9320585 | `test_backlog_of_a_slow_vm_survives_an_edit` lost its mark, and looks for drops 2 s after the edit instead of after the whole backlog. Its file's waits apply to each packet. | **Looser,** rightly: the backlog can outlast [the limit of 10 s](bug-slow-vm-backlog-dropped-by-edit.md), where a reader saw the former assertion fail with 1,536 of 4,096 packets dropped. The 2 s cover both former causes, the 250 ms and the lease. Another test still counts every packet. |
 | 8d6dbd1 | Two tests of etcd no longer start a member a second time, or ignore the first start's exit code. One uses `node restart` instead of a kill and a start. | **Stricter.** Both still require etcd's panic and the rejoin. |
 | 63368de | `test_recovery_is_refused_without_the_relays_log` accepts a later `updated_at`. | **Changed with the command,** rightly: [a restore now stamps it](bug-changed-since-misses-restore.md). Every other field must be equal. |
-| f11a9db | `SynAckMustAcknowledgeTheSynOrItsData` expects a drop 65,536 bytes beyond the SYN, instead of one byte beyond its data. | **Looser, with the switch:** the exact bound was [a bug](bug-fast-open-never-connects.md). |
-| 579f975 | A set-up step of two inspection tests requires one deleted end, instead of one initiator's. | **Looser** in that step only, and without need. Their assertions on listings and drops are unchanged. |
+| f11a9db | `SynAckMustAcknowledgeTheSynOrItsData` expects a drop 65,536 bytes beyond the SYN, instead of one byte beyond its data. | **Looser, with the switch:** the exact bound was [a bug](bug-fast-open-never-connects.md). A reader noted that the new bound follows a changed design rule, that this test does not check the last accepted number, and that the wider window let a SYN-ACK reach another owner, which 5095f90 fixed. |
+| 579f975 | A set-up step of two inspection tests requires one deleted end, instead of one initiator's. | **Looser** without need, since the former assertion still passed. **Restored:** `delete_entry_on_host_0` requires `initiator_count == 1`. |
 | c28ec15 | The retry of a network update that the controller has finished expects a replayed 200, instead of a 503. | **Stricter.** The later state must still remain, and a second case keeps the 503 for an unfinished update. |
+| several | Three mutants in `catalog.py` match renamed code. | **As strict.** They break the same conditions. |

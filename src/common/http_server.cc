@@ -16,6 +16,7 @@ using boost::system::error_code;
 constexpr size_t kMaxCopiedBodyBytes = 64 << 10;
 // A connection that has been idle for less is in use, so its next request may be on its way.
 constexpr Duration kMinIdleTimeForDrain = 1s;
+constexpr Duration kPauseCheckInterval = 5s;
 
 class Connection;
 using ConnectionList = std::list<std::shared_ptr<Connection>>;
@@ -86,9 +87,23 @@ class Connection : public std::enable_shared_from_this<Connection> {
 
   void WaitForClient() {
     MoveTo(server_->waiting);
-    deadline_ = BootClock::now() + server_->options.io_timeout;
-    timer_.StartAfter(server_->options.io_timeout, [this] { Close(); });
+    const Instant now = BootClock::now();
+    deadline_ = now + server_->options.io_timeout;
+    paused_duration_ = {};
+    StartTimer(now);
   }
+
+  // A late timer shows a pause of this process, for which a request may have waited in the socket.
+  void StartTimer(Instant now) {
+    timer_expiry_ = std::min(deadline_, now + kPauseCheckInterval);
+    timer_.StartAfter(timer_expiry_ - now, [this] {
+      const Instant time = BootClock::now();
+      paused_duration_ = GetPausedDuration(time);
+      time >= deadline_ ? Close() : StartTimer(time);
+    });
+  }
+
+  Duration GetPausedDuration(Instant now) const { return paused_duration_ + std::max(now - timer_expiry_, Duration()); }
 
   void SetBufferedBytes(size_t byte_count) {
     server_->buffered_bytes += byte_count - std::exchange(buffered_bytes_, byte_count);
@@ -169,7 +184,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     is_head_ = message.method() == boost::beast::http::verb::head;
     HttpRequest request{std::string(message.method_string()), std::string(message.target()), reader_.GetHeaders(),
                         std::move(message.body())};
-    request.arrival_time = now;
+    request.arrival_time = now - GetPausedDuration(now);
     if (PeerIdentity peer = stream_.GetPeerIdentity(); !peer.role.empty() && !stream_.AreCredentialsWithdrawn()) {
       request.peer_name = std::move(peer.name);
       request.peer_role = std::move(peer.role);
@@ -209,8 +224,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ConnectionList::iterator position_;
   Stream stream_;
   Timer timer_;
-  Instant deadline_;   // Of `timer_`.
-  Instant idle_time_;  // When `is_idle_` was last set.
+  Instant deadline_;
+  Instant timer_expiry_;
+  Duration paused_duration_{};  // Since WaitForClient(), until `timer_` was last started.
+  Instant idle_time_;           // When `is_idle_` was last set.
   HttpReader<true> reader_;
   std::array<char, 16384> input_;
   std::string output_;

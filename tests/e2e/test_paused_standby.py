@@ -41,3 +41,20 @@ def test_a_resumed_standby_executes_no_old_request(start_cluster: Callable[..., 
     cluster.resume_nodes(*standby_names)
     time.sleep(5)
     assert project.call("GET", "/v2.0/address-groups?fields=id") == groups
+
+
+def test_the_time_in_a_paused_controllers_socket_counts_as_age(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(0)
+    project = cluster.admin.create_project()
+    name = min(set(cluster.get_node_names("controller")) - {find_active_controller(cluster)})
+    connection = http.client.HTTPSConnection(cluster.get_node(name)["service_address"],
+                                             context=ssl.create_default_context(cafile=project.ca_file))
+    headers = {"X-Auth-Token": project.token}
+    connection.request("GET", "/v2.0/address-groups", headers=headers)
+    connection.getresponse().read()
+    with cluster.keep_paused(name):
+        connection.request("POST", "/v2.0/address-groups", '{"address_group": {}}', headers)
+        time.sleep(52)  # Less than the server's timeout.
+    assert connection.getresponse().status == 503
+    connection.close()
+    assert project.call("GET", "/v2.0/address-groups")["address_groups"] == []

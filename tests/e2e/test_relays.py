@@ -8,6 +8,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.control_plane import find_active_controller
 from support.network import PrivateNetwork
 from support.preload import is_loaded_from_lagging_relays
 from support.traffic import BackgroundTask, Traffic, edit_continuously
@@ -227,8 +228,13 @@ def test_a_relay_set_without_a_reachable_majority_is_refused(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(1)
     private_network.isolate_nodes(cluster, "relay-1")
-    wait_until(lambda: not all(relay["reachable"] for relay in cluster.admin.call("GET", "/v1/health")["relays"]),
-               "the controller reports relay-1 as unreachable")
+
+    def list_unreachable_relays() -> list[str]:
+        url = "https://" + cluster.get_node(find_active_controller(cluster))["service_address"]
+        relays = cluster.admin.send("GET", "/v1/health", url=url).body.get("relays", [])  # A standby lists none.
+        return [relay["name"] for relay in relays if not relay["reachable"]]
+
+    wait_until(lambda: list_unreachable_relays() == ["relay-1"], "the controller reports relay-1 as unreachable")
     for command in ("node", "relay"):
         result = cluster.run_command(command, "remove", "relay-0", "--timeout", 20, check=False)
         assert result.returncode == 1 and "relay-1" in result.stderr
@@ -238,3 +244,11 @@ def test_a_relay_set_without_a_reachable_majority_is_refused(
     cluster.run_command("node", "add", "relay")
     assert [relay["name"] for relay in cluster.admin.call("GET", "/v1/relays")["relays"]] == [
         f"relay-{index}" for index in range(4)]
+
+
+def test_a_relay_is_removed_directly_after_another_was_added(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(0)
+    relays = cluster.admin.call("GET", "/v1/relays")["relays"]
+    for _ in range(5):
+        for relay_set in (relays[:2], relays, relays[1:], relays):
+            cluster.admin.call("PUT", "/v1/relays", {"relays": relay_set})

@@ -83,6 +83,7 @@ void Replicator::Append(Instant now, std::vector<SealedRecord> records, PartBatc
   if (append_times_.size() < kMaxAppendTimeCount) append_times_.emplace_back(head().epoch, now);
   if (replica_.relay_set_epoch() > previous_epoch) {
     probe_links_.SetRelays({});
+    probe_start_ = now;
     links_.SetRelays(relays());
     links_.Poll(now);
   }
@@ -193,7 +194,9 @@ std::vector<std::string> Replicator::ListNeededRelays(Instant now, const std::ve
 }
 
 bool Replicator::ProbeAddedRelay(Instant now, const std::vector<proto::Relay>& relays) {
-  if (relays.size() != replica_.relays().size() + 1 || ListNeededRelays(now, relays).empty()) return false;
+  if (ListNeededRelays(now, relays).empty()) return false;
+  // The link to a relay that the previous change added may still be opening.
+  if (relays.size() != replica_.relays().size() + 1) return now < probe_start_ + kProbeTimeout;
   const auto added =
       std::ranges::find_if(relays, [&](const auto& relay) { return !ContainsRelay(replica_.relays(), relay); });
   if (added == relays.end() || !Endpoint::Parse(added->address())) return false;

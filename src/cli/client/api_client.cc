@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/client/output.h"
+#include "control/api/parsed_request.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/call.h"
 #include "control/api/store/caller.h"
@@ -111,6 +112,7 @@ HttpResponse ApiClient::SendWithFailover(const HttpRequest& request) {
   for (size_t attempt = 1;; ++attempt) {
     const Duration timeout = std::max<Duration>(deadline - BootClock::now(), kProbeTimeout);
     HttpResponse response = SendHedged(request, timeout, unknown_outcome_count);
+    if (api::NeedsNewRequest(response)) throw InterruptedRequest(DescribeFailure(response));
     if (!IsRetryable(response.status)) {
       if (request.method != "GET" && unknown_outcome_count > 0 && response.status >= 300 &&
           !api::IsFinalRefusal(response.status)) {

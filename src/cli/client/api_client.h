@@ -46,6 +46,12 @@ class RefusedRequest : public CommandError {
   int status_;
 };
 
+// The request has had a part of its effect, and only a new one can finish it.
+class InterruptedRequest : public CommandError {
+ public:
+  explicit InterruptedRequest(const std::string& message) : CommandError(ExitCode::kUnavailable, message) {}
+};
+
 struct WriteResult {
   json::value body;
   Epoch epoch = 0;

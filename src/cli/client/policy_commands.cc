@@ -38,6 +38,8 @@ void ApplyPolicy(ApiClient& client, const ApplyOptions& options) {
       return ExecutePlan(client, options, MakePlan(declared, current, options.prunes));
     } catch (const RefusedRequest& refusal) {
       if (refusal.status() != kPreconditionFailedStatus || BootClock::now() >= deadline) throw;
+    } catch (const InterruptedRequest&) {
+      if (BootClock::now() >= deadline) throw;
     }
   }
 }

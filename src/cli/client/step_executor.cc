@@ -100,6 +100,8 @@ Epoch StepExecutor::Run() {
     SendUnits(SelectUnits(Effect::kPreparation, Effect::kPreparation), /*is_divisible=*/true);
     SendUnits(SelectUnits(Effect::kRestriction, Effect::kRelaxation), allows_partial_states_);
     SendUnits(SelectUnits(Effect::kCleanup, Effect::kCleanup), /*is_divisible=*/true);
+  } catch (const InterruptedRequest&) {
+    throw;  // `apply` plans again.
   } catch (const CommandError& error) {
     if (step_count_ == 0) throw;
     throw CommandError(ExitCode::kUnavailable,

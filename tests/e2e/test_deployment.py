@@ -35,7 +35,7 @@ def test_each_machine_gets_only_its_own_secrets(deployment: Deployment, subnet: 
         directory = deployment.operator.directory / "machines" / f"127.5.{subnet}.{machine}"
         return {str(path.relative_to(directory)) for path in directory.rglob("*") if path.is_file()}
 
-    assert list_files(2) == {"cluster.json", "ca.pem", "secrets/admin.token", "nodes/etcd-1/bootstrap",
+    assert list_files(2) == {"cluster.json", "switches.json", "ca.pem", "secrets/admin.token", "nodes/etcd-1/bootstrap",
                              *(f"nodes/{role}-1/identity.pem" for role in ("etcd", "controller", "relay"))}
     assert list_files(11) == {"cluster.json", "ca.pem", "secrets/tunnel.keys",
                               *(f"nodes/{role}-{i}/identity.pem" for role in ("switch", "host") for i in (2, 3))}

@@ -103,7 +103,8 @@ def test_nodes_join_a_deployment_beside_stopped_ones(
     operator = deployment.operator
     deployment.machines["127.5.0.3"].stop()
     for role, machine in (("switch", "127.5.0.20"), ("relay", "127.5.0.20"), ("relay", "127.5.0.21")):
-        operator.run_command("node", "add", role, "--machine", machine)
+        output = operator.run_command("node", "add", role, "--machine", machine).stdout
+        assert role != "switch" or "directories of the controllers' machines" in output
     deployment.copy_directories()
     deployment.machines["127.5.0.20"].start()
 

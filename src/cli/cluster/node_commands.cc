@@ -133,6 +133,8 @@ void RunAdd(const ClusterDirectory& directory, const NodeOptions& options) {
   if (options.machine.name.empty()) return;
   fmt::print("Copy {} to that machine and run `epochwall up` there, then here.\n",
              (directory.GetMachinesDirectory() / options.machine.name).string());
+  if (options.added_role == kSwitchRole)
+    fmt::print("Also copy the directories of the controllers' machines: `restore` reads the switches from them.\n");
 }
 
 void RunRemove(const ClusterDirectory& directory, const NodeOptions& options) {

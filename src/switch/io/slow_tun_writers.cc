@@ -154,6 +154,8 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
     const bool is_abandoned = message.enqueue_time <= drain_time_ && start_time >= message.enqueue_time + kMaxQueueTime;
     writer.write_barrier = std::max(message.passed_barrier, writer.last_barrier);
     lock.unlock();
+    // Elapsed time would charge the device for a pause of the switch.
+    const Duration start_cpu_time = GetThreadCpuTime();
     Duration write_time{};
     bool is_finished = true;
     if (message.device->is_detached) {
@@ -168,9 +170,10 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
       }
     }
     if (is_finished) message.device.reset();  // Closing a queue may block.
+    const Duration service_time = GetThreadCpuTime() - start_cpu_time;
     lock.lock();
     writer.write_barrier.reset();
-    queue.virtual_time += BootClock::now() - start_time;
+    queue.virtual_time += service_time;
     if (!is_finished) {
       writer.has_work.wait_for(lock, kVerdictRetryInterval, [&] { return is_stopping_; });
       continue;

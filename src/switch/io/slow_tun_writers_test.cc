@@ -157,6 +157,16 @@ TEST_F(SlowTunWritersTest, OtherDeviceIsServedBeforeAFullQueue) {
   EXPECT_EQ(UnblockWriter(dropped_count).at(1), SendResult::kNoDevice);
 }
 
+TEST_F(SlowTunWritersTest, PauseDuringAWriteIsNotChargedToItsDevice) {
+  BlockWriter();
+  Enqueue(kTenant, 1);
+  const auto paused_device = std::exchange(device_, std::make_shared<AttachedDevice>(PortId{2}));
+  device_->is_detached = true;
+  for (int count = 0; count < 30000; ++count) Enqueue(kTenant, 1);
+  std::this_thread::sleep_for(500ms);
+  EXPECT_EQ(UnblockWriter().back(), SendResult::kNoDevice);
+}
+
 TEST_F(SlowTunWritersTest, FullQueueDropsAtOnce) {
   BlockWriter();
   for (int count = 1; count < 40000; ++count) Enqueue(kTenant, 1, BootClock::now());

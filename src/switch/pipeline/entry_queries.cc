@@ -418,7 +418,8 @@ void EntryQueries::RecordOwnerAnswer(const Message& answer) {
     if (--count->second == 0) answers.counts_by_deadline.erase(count);
   }
   *owner = {owner->port, owner->deadline, context_.now, answer.first_value, answer.second_value};
-  if (std::ranges::all_of(owners, [](const Owner& each) { return each.answer_time.has_value(); }))
+  // Silent owners may still delay this query, but it has left the window, so a waiting packet can start its own.
+  if (std::ranges::all_of(owners, [](const Owner& each) { return each.answer_time || each.was_silent; }))
     held_.RequestReplay(answer.receiving_port);
 }
 

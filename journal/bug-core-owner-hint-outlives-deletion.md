@@ -19,3 +19,4 @@ So for 7 s after it deletes a flow that its VM opened to a standby, a switch tak
 **Limits.** That record does not survive a restart. If the standby's switch deletes later than that, the deletion is reported as incomplete.
 
 **Test.** `SharedUdpAddressTest.HintDoesNotOutliveTheOwnersEntry` and `FlowThatSendsDuringItsDeletionMovesToThePreferredOwner`.
+`test_a_deleted_flow_leaves_the_standby_despite_a_restart` is expected to fail. The deletion names the restarted host as unanswered, and a repeat moves the flow.

@@ -16,3 +16,4 @@ since a full segment at first lost every route. The others are freed once all ro
 cannot make up for that: without a sequence number, its new packets look exactly like old ones that waited at the previous host.
 
 **Test.** `RedirectOrderTest.CutOffSenderKeepsAnAnnouncedRouteAcrossARestart` and `LearnedRoutesTest`.
+`test_a_cut_off_sender_loses_no_packet_in_its_upgrade` shows the limit of 0.2.0, and is expected to fail.

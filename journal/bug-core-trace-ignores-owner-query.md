@@ -19,3 +19,4 @@ the time of the entry's last packet. It records no hint.
 
 **Test.** `test_trace_names_the_owner_that_retains_the_connection`, `LostOwnerTest.TraceNamesTheOwnerThatRetainsTheConnection` and
 `ReusedTupleTest.TraceDoesNotMisrouteASegment`.
+`test_trace_names_the_receiver_among_owners_that_retain_a_tuple` shows the limit, and is expected to fail.

@@ -25,3 +25,5 @@ the receiving IP layer discards it, as RFC 791 requires. A translation to any bu
 `net.core.tstamp_allow_data=1`. The frames then still arrive, and count as before.
 
 **Test.** `test_a_frame_that_a_nat_rule_delivers_is_no_drop`.
+`test_a_frame_that_a_source_port_nat_rule_delivers_is_no_drop` is expected to fail. With a switch that runs as root,
+`tstamp_allow_data=0` did not reproduce the limit.

@@ -19,3 +19,4 @@ delivers to its own device until it learns of the migration or its lease ends.
 **Not chosen.** Holding direct packets until the previous host has drained: it may be dead, and every connection would stall.
 
 **Test.** `test_a_redirected_packet_is_not_overtaken` and `RedirectOrderTest`.
+`test_a_packet_is_not_overtaken_after_the_order_record_is_lost` shows the loss of the record, and is expected to fail.

@@ -6,6 +6,7 @@ import time
 from collections.abc import Callable
 
 from support.cluster import Cluster
+from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.packets import build_udp
 from support.vm import Tenant, Vm, assert_delivered
@@ -25,22 +26,24 @@ def trace_drop_reasons(tenant: Tenant, client: Vm, server: Vm) -> set[str | None
     return {host["drop_reason"] for host in tenant.api.call("GET", f"/v1/trace?{query}")["hosts"]}
 
 
-def assert_delivered_through_nat(tenant: Tenant) -> tuple[Vm, Vm]:
+def create_vms_with_nat(tenant: Tenant, matches_source_port: bool = False) -> tuple[Vm, Vm]:
     group = tenant.create_open_security_group()
     client = tenant.create_vm(0, [group])
     server = tenant.create_vm(1, [group], None, **{"binding:profile": {"udp_address": "127.0.0.1:7000"}})
     rule = "ip daddr 127.0.0.1 udp dport 7000 dnat to %s:%d" % server.socket.getsockname()
+    if matches_source_port:
+        rule = f"udp sport {server.vm_link.split(':')[1]} {rule}"
     subprocess.run(["nft", f"table ip vm {{ chain output {{ type nat hook output priority -100; {rule}; }}; }}"],
                    check=True)
-    assert trace_drop_reasons(tenant, client, server) == {None}
-    assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
     return client, server
 
 
 def test_a_frame_that_a_nat_rule_delivers_is_no_drop(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     tenant = Tenant(start_cluster(2))
-    client, server = assert_delivered_through_nat(tenant)
+    client, server = create_vms_with_nat(tenant)
+    assert trace_drop_reasons(tenant, client, server) == {None}
+    assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
     time.sleep(2)  # A worker reports its counts after it has sent.
     assert "no_device" not in tenant.api.call("GET", "/v1/drops")["counts"]
     assert not server.receive_all(), "a probe reached the hypervisor"
@@ -49,3 +52,14 @@ def test_a_frame_that_a_nat_rule_delivers_is_no_drop(
     assert "no_device" in trace_drop_reasons(tenant, client, server)
     client.send(build_udp(client.address, server.address, 1000, 53))
     wait_until(lambda: tenant.api.call("GET", "/v1/drops")["counts"].get("no_device") == 1, "the frame is counted")
+
+
+@known_issue
+def test_a_frame_that_a_source_port_nat_rule_delivers_is_no_drop(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    tenant = Tenant(start_cluster(2))
+    client, server = create_vms_with_nat(tenant, matches_source_port=True)
+    assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
+    check_promise("no_device" not in trace_drop_reasons(tenant, client, server), "trace reports no_device")
+    time.sleep(2)  # A worker reports its counts after it has sent.
+    check_promise("no_device" not in tenant.api.call("GET", "/v1/drops")["counts"], "drops counts no_device")

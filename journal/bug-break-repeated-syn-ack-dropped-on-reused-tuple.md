@@ -1,12 +1,16 @@
-# After a migration or wipe, a repeated SYN-ACK to a shared address is dropped on a reused tuple (open)
+# After a wipe, a repeated SYN-ACK to a shared address was dropped on a reused tuple
 
-**Found by** an independent tester (a model). It is a regression of [the SYN-ACK's check](bug-core-syn-answer-reaches-previous-owner.md).
+**Found by** an independent tester (a model). It was a regression of [the SYN-ACK's check](bug-core-syn-answer-reaches-previous-owner.md).
 
-**Symptom.** An owner reuses an unclosed tuple, its final ACK is lost, and the server migrates or is wiped. The connection hangs.
+**Symptom.** An owner reused an unclosed tuple, its final ACK was lost, and the server migrated or was wiped. The connection hung.
 
-**Cause.** The new handshake is not replicated, so the restored entry has the earlier connection's number.
+**Cause.** The new handshake was not replicated, so the restored entry had the earlier connection's number.
 
-**Fix.** Not yet applied: `Tracker::CompleteHandshake` should mark a responder's entry as changed if the handshake changes that number.
-That passed the test below and 1,000 seeds.
+**Fix.** A responder replicates a handshake that changes that number.
 
-**Test.** `test_a_repeated_syn_ack_passes_on_a_reused_tuple_after_a_migration`, expected to fail.
+**Cost.** One push for such a handshake, which a connection within one host awaits.
+
+**Limits.** A wipe before that push, or a replica from 0.2.0, still restores the earlier number.
+
+**Tests.** `ReusedTupleTest.RetransmittedSynAckPassesAfterAWipeIfItsOwnerReusedTheTuple` and
+`test_a_repeated_syn_ack_passes_on_a_reused_tuple_after_a_migration`.

@@ -11,7 +11,7 @@ from support.connection import Connection
 from support.network import PrivateNetwork
 from support.packets import ACK, SYN, build_tcp, build_udp
 from support.programs import BUILD_DIRECTORY
-from support.vm import SILENCE_TIMEOUT, Tenant, Vm, send_until_delivered
+from support.vm import SILENCE_TIMEOUT, Tenant, Vm, assert_delivered, send_until_delivered
 from support.waiting import wait_until
 
 VIRTUAL_ADDRESS = "10.0.200.1"
@@ -187,3 +187,21 @@ def test_trace_names_the_owner_that_retains_the_connection(start_cluster: Callab
     result = json.loads(output)
     assert result["destination"]["port_id"] == second_owner.id
     assert [host["drop_reason"] for host in result["hosts"]] == [None, None]
+
+
+def test_a_repeated_syn_ack_passes_on_a_reused_tuple_after_a_migration(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    server = tenant.create_vm(0, [group_id])
+    owner, _ = (tenant.create_vm(index, [group_id], allowed_address_pairs=[{"ip_address": VIRTUAL_ADDRESS}])
+                for index in (1, 2))
+    cluster.wait_until_switches_recovered()
+    for sequence in (100_000_000, 200_000_000):
+        assert_delivered(owner, server, build_tcp(VIRTUAL_ADDRESS, server.address, 40000, 80, SYN, sequence))
+        syn_ack = build_tcp(server.address, VIRTUAL_ADDRESS, 80, 40000, SYN | ACK, sequence, sequence + 1)
+        assert_delivered(server, owner, syn_ack)
+        cluster.wait_until_replicated()
+    tenant.migrate_vm(server, 3)
+    cluster.wait_until_switches_recovered()
+    assert_delivered(server, owner, syn_ack)

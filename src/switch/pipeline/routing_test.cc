@@ -525,6 +525,15 @@ TEST_P(ReusedTupleTest, SynAckReachesTheOwnerWithTheNearestSyn) {
   EXPECT_TRUE(Passes(client, server, Build(client, server, {kClientPort, kServerPort, kTcpSynAck, 7, 2001})));
 }
 
+TEST_P(ReusedTupleTest, RetransmittedSynAckPassesAfterAWipeIfItsOwnerReusedTheTuple) {
+  ConnectFrom(server, 100'000'000);
+  ConnectFrom(server, 200'000'000);
+  WipeAndStart({client.host_index});
+  fleet.Run(1s);
+  EXPECT_TRUE(
+      Passes(client, server, Build(client, server, {kClientPort, kServerPort, kTcpSynAck, 200'000'000, 200'000'001})));
+}
+
 TEST_P(ReusedTupleTest, RetransmittedSynAckReachesItsOwnerAfterAWipe) {
   ConnectFrom(preferred, 100'000'000);
   ASSERT_TRUE(PassesFrom(server, 200'000'000, packet::kTcpSyn));

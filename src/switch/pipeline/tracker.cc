@@ -336,6 +336,8 @@ std::optional<Refusal> Tracker::CompleteHandshake(LocalPort& port, const HashedK
   } else if (table_.GetEntry(slot).HasAny(conntrack::kCloseFlags)) {
     table_.MarkChanged(*port.partition, slot);
     ++context_.counters.admitted_connections;
+  } else if (!is_initiator && table_.GetEntry(slot).sequence_or_id != syn_ack.tcp_acknowledgement) {
+    table_.MarkChanged(*port.partition, slot);  // A restored entry matches a repeated SYN-ACK by this number.
   }
   SelectOwner(port, key, slot);
   table_.GetProvenance(slot) = provenance;

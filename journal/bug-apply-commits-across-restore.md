@@ -11,7 +11,10 @@ until the project is edited, so it would have been refused forever.
 
 **Fix.** The transaction gets 412 if a restore has discarded the epoch of `if_unchanged`, and `apply` plans again.
 That missed a restore which only brought back a deleted group, as another tester (a model) showed. So if the epoch precedes a restore, each selected
-group must also be among the IDs that the client read. An import that reverts a group to the other cluster's older epoch, within that same moment, is not detected.
+group must also be among the IDs that the client read.
+
+**Still open.** An import that reverts a group to an older epoch is not detected if its backup's epoch exceeds the plan's. No fix was attempted.
+`test_apply_detects_a_concurrent_import_that_reverts_its_group` is expected to fail.
 
 **Cost.** One more row read for each conditional transaction.
 

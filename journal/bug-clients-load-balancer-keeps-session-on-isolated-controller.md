@@ -9,7 +9,8 @@
 **Fix.** A 503 closes its connection, and [the next one goes elsewhere](bug-load-balancer-chooses-failed-controller.md). The CLI also sends its request to the
 next controller when the check shows `X-Epochwall-Ready: false`.
 
-**Remainder.** Each kept connection still gets one 503, also if it was idle long after the cut.
+**Still open.** Each kept connection still gets one 503, also if it was idle long after the cut.
+`test_an_idle_connection_to_a_cut_off_standby_gets_no_503` is expected to fail.
 
 **Not attempted.** Closing such connections beforehand. HAProxy cannot tell which are idle, and closing the others [loses responses](bug-storage-load-balancer-drops-committed-writes.md).
 If the controller closed them, every stall of etcd would cut the connections of direct clients too.

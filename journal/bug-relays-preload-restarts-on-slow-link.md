@@ -17,6 +17,7 @@ arrived, the switch does not rebalance either. A relay that has no fresh lease t
 failover takes longer. From the third abandoned attempt at one transfer, the lease can lapse first.
 
 **Limits.** Below about 280 kbit/s, one fragment outlasts the longest timeout, and a preload may not finish.
+`test_a_preload_finishes_at_200_kilobits` is expected to fail.
 
 **Test.** `PreloadFinishesAlthoughEachFragmentOutlastsTheFailoverTimeout`. The tester's script loads the tenant in 15 s at 1 Mbit/s,
 and in 30 s at 500 kbit/s.

@@ -12,7 +12,9 @@ project, and clears them when another project's port arrives with the tenant's n
 
 **Cost.** 9 bytes for each encoded port, and 8 in memory.
 
-**Limits.** A port that a node of 0.2.0 encoded has no fingerprint, so counters that only such ports left behind are still lost. A query of all projects
-omits the samples that were left behind before a restore, but not their counts.
+**Still open.** A port that a node of 0.2.0 encoded has no fingerprint, so counters that only such ports left behind are still lost. No fix was attempted.
+`test_counters_of_ports_from_the_previous_release_survive_a_restore` is expected to fail.
+
+**Limits.** A query of all projects omits the samples that were left behind before a restore, but not their counts.
 
 **Test.** `test_counters_of_a_former_host_survive_a_restore`; `test_a_project_with_a_departed_ones_number_gets_none_of_its_counters` checks the other side.

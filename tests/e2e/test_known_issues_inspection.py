@@ -3,6 +3,7 @@
 import socket
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
@@ -10,8 +11,10 @@ from support.cluster import Cluster
 from support.connection import Connection
 from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
+from support.programs import BUILD_DIRECTORY
 from support.tunnel import read_tunnel_address
 from support.vm import Tenant
+from support.waiting import wait_until
 
 ETH_P_IP = 0x0800
 OUTER_HEADER_SIZE = 28
@@ -44,3 +47,27 @@ def test_duplicates_hide_no_tunnel_loss(
         time.sleep(0.5)
     time.sleep(5)
     check_promise(tenant.api.call("GET", "/v1/drops")["counts"].get("tunnel_loss") == 10, "the loss is not counted")
+
+
+@known_issue
+def test_counters_of_ports_from_the_previous_release_survive_a_restore(
+        start_cluster: Callable[..., Cluster], previous_build_directory: Path, tmp_path: Path) -> None:
+    cluster = start_cluster(2, build_directory=previous_build_directory)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_security_group()
+    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(0, [group_id])
+    cluster.stop()
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.start()
+    cluster.wait_until_switches_recovered()
+    Connection(client, server, "udp").assert_refused()
+    for vm in client, server:
+        tenant.api.delete_resource("port", vm.id)
+    tenant.api.wait_until_enforced()
+    wait_until(lambda: "policy_denied" in tenant.api.call("GET", "/v1/drops")["counts"], "the refusal is counted")
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("restore", tmp_path / "backup")
+    tenant.create_vm(1, [])
+    drops = tenant.api.call("GET", "/v1/drops")
+    assert not drops["unanswered_hosts"]
+    check_promise("policy_denied" in drops["counts"], "the restore erased the policy_denied count")

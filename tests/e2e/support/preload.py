@@ -20,10 +20,11 @@ def run_tc(command: str) -> None:
     subprocess.run(["tc", *command.split()], check=True)
 
 
-def limit_control_link(cluster: Cluster, switch_name: str, blocked_names: Sequence[str] = ()) -> None:
-    """Limit the switch's incoming TCP to 1 Mbit/s, with none from `blocked_names`. Call it only in a PrivateNetwork."""
+def limit_control_link(cluster: Cluster, switch_name: str, blocked_names: Sequence[str] = (),
+                       htb_parameters: str = "rate 1mbit") -> None:
+    """Limit the switch's incoming TCP, with none from `blocked_names`. Call it only in a PrivateNetwork."""
     run_tc("qdisc add dev lo root handle 1: htb")
-    run_tc("class add dev lo parent 1: classid 1:1 htb rate 1mbit quantum 65536")
+    run_tc(f"class add dev lo parent 1: classid 1:1 htb {htb_parameters} quantum 65536")
     run_tc("class add dev lo parent 1: classid 1:2 htb rate 1mbit quantum 65536")
     run_tc("qdisc add dev lo parent 1:2 pfifo limit 0")
     match = f"protocol ip u32 match ip protocol 6 0xff match ip dst {cluster.get_node(switch_name)['address']}/32"

@@ -1,0 +1,74 @@
+"""README.md's known issues of `apply`."""
+
+import json
+import ssl
+import threading
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+from support.cluster import Cluster
+from support.known_issues import check_promise, known_issue
+from support.programs import run_epochwall
+
+
+@contextmanager
+def intercept_first_transaction(cluster: Cluster, callback: Callable[[], object]) -> Iterator[str]:
+    """Yield the URL of a proxy for the API that calls `callback` before it forwards the first transaction."""
+    lock, pending_callbacks = threading.Lock(), [callback]
+
+    class Handler(BaseHTTPRequestHandler):
+        def forward_request(self) -> None:
+            body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
+            if self.path.startswith("/v1/transactions"):
+                with lock:
+                    if pending_callbacks:
+                        pending_callbacks.pop()()
+            headers = {name: self.headers[name] for name in ("X-Auth-Token", "Idempotency-Key") if name in self.headers}
+            response = cluster.admin.request(self.command, self.path, body, headers)
+            contents = b"" if response.body is None else json.dumps(response.body).encode()
+            self.send_response(response.status)
+            for name, value in response.headers.items():
+                if name.lower().startswith("x-epochwall"):
+                    self.send_header(name, value)
+            self.send_header("Content-Length", str(len(contents)))
+            self.send_header("Connection", "close")
+            self.end_headers()
+            self.wfile.write(contents)
+
+        do_GET = do_POST = do_OPTIONS = forward_request
+
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(cluster.directory / "nodes/controller-0/identity.pem")
+    address = cluster.get_node("controller-0")["address"]
+    with ThreadingHTTPServer((address, 0), Handler) as proxy:
+        proxy.socket = context.wrap_socket(proxy.socket, server_side=True)
+        threading.Thread(target=proxy.serve_forever, daemon=True).start()
+        try:
+            yield f"https://{address}:{proxy.server_port}"
+        finally:
+            proxy.shutdown()
+
+
+@known_issue
+def test_apply_detects_a_concurrent_import_that_reverts_its_group(
+        start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster, clone = start_cluster(1), start_cluster(1)
+    project = cluster.admin  # An import invalidates the tokens of other projects.
+    group_id = project.create_resource("security_group", name="web", default_rules=False)["id"]
+    rule_id = project.create_resource("security_group_rule", security_group_id=group_id, direction="ingress")["id"]
+    cluster.run_command("backup", tmp_path / "original")
+    clone.run_command("restore", tmp_path / "original", "--other-cluster")
+    clone.run_command("backup", tmp_path / "clone")  # Its epoch exceeds every epoch of `cluster`.
+    project.delete_resource("security_group_rule", rule_id)
+    path = tmp_path / "policy.json"
+    path.write_text(json.dumps({"security_groups": {"web": {"rules": [{"protocol": "tcp", "dst_port": 443}]}}}))
+
+    with intercept_first_transaction(
+            cluster, lambda: cluster.run_command("restore", tmp_path / "clone", "--other-cluster")) as url:
+        run_epochwall("apply", "-f", path, environment={
+            "OS_ENDPOINT": url, "OS_TOKEN": project.token, "OS_CACERT": project.ca_file})
+    protocols = [rule["protocol"] for rule in project.get_resource("security_group", group_id)["security_group_rules"]]
+    assert "tcp" in protocols
+    check_promise(protocols == ["tcp"], "apply exited with 0, but the group has a rule that the file does not declare")

@@ -137,3 +137,22 @@ def test_reversed_tuple_keeps_its_new_orientation_after_an_immediate_wipe(tenant
     tenant.cluster.wait_until_switches_recovered()
     pair.revoke()
     assert_all_blocked([connection])
+
+
+@pytest.mark.parametrize("wiped_switch", ["switch-0", "switch-1"])
+def test_a_repeated_syn_ack_passes_after_one_wipe(start_cluster: Callable[..., Cluster], wiped_switch: str) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])
+    for _ in range(5):  # A round shows nothing if the entry is replicated before the kill.
+        cluster.wait_until_switches_recovered()
+        connection = Connection(client, server)
+        connection.assert_delivered(True, SYN)
+        syn_ack = connection.build_packet(False, SYN | ACK)
+        server.send(syn_ack)
+        assert client.is_received(syn_ack, 2)
+        cluster.restart_nodes(wiped_switch, wipe=True)  # The client's ACK is lost meanwhile.
+        cluster.wait_until_switches_recovered()
+        assert_delivered(server, client, syn_ack)
+        connection.wait_until_flowing()

@@ -3,6 +3,7 @@
 #include "absl/hash/hash.h"
 #include "switch/pipeline/icmp_queries.h"
 #include "switch/pipeline/owner_sequences.h"
+#include "switch/pipeline/syn_ack_retransmission.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -314,6 +315,17 @@ Requirement FindRequirement(const conntrack::Table& table, const InboundPacket& 
   const Slot received_syn = flow[EntryType::kReceivedSyn];
   const Orientations local = slot != kNoSlot ? GetOrientation(table.GetEntry(slot)) : 0;
   const Orientations remote = GetOrientation(packet.header);
+
+  // One end's entry carries only a retransmitted SYN-ACK, so that a first one is recorded at both ends.
+  if (ip.IsSynAck() && remote == 0) {
+    const bool is_retransmitted = local == kDestinationOpened && MatchesHandshake(table.GetEntry(slot), ip) &&
+                                  !AcknowledgesSyn(table, sent_syn, ip);
+    return is_retransmitted ? Requirement{kDestinationOpened} : Requirement{};
+  }
+  if (ip.IsSynAck() && remote == kDestinationOpened && IsFlowUnknown(flow) &&
+      packet.header.entry_id == GetRetransmissionId(ip)) {
+    return {kDestinationOpened};
+  }
 
   // An end that is changing to responder has no entry while its holders delete the old one.
   const bool is_simultaneous_open =

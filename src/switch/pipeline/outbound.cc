@@ -4,6 +4,7 @@
 #include "switch/pipeline/icmp_queries.h"
 #include "switch/pipeline/owner_sequences.h"
 #include "switch/pipeline/send_time.h"
+#include "switch/pipeline/syn_ack_retransmission.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -374,7 +375,7 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
     refusal = Refusal{DropReason::kQuotaExceeded};
   } else if (ip.IsSyn() || (slot == kNoSlot && CanOpenFlow(ip) && port.replicas->AwaitRestore(packet.key.key))) {
     return ProcessOpen(packet, flow, remote_port, may_be_stray);
-  } else if (ip.IsSynAck()) {
+  } else if (ip.IsSynAck() && !IsFlowUnknown(flow)) {
     refusal = TrySendSynAck(packet, flow, remote_port);
   } else if (RefusesSyn(table_, flow, ip)) {
     // The refusal of a SYN says nothing about a connection in the opposite direction.
@@ -521,6 +522,7 @@ std::optional<Refusal> Outbound::TryOpen(const OutboundPacket& packet, FlowSlots
 std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port) {
   const Slot slot = flow[EntryType::kConnection];
   const Slot note = flow[EntryType::kReceivedSyn];
+  bool is_retransmitted_syn_ack = false;
   if (AcknowledgesSyn(table_, note, packet.ip) && table_.GetEntry(note).IsAllowed()) {
     if (auto refusal = core_.tracker.CompleteHandshake(*packet.port, packet.key, flow, Sender::kLocal, packet.ip))
       return refusal;
@@ -532,8 +534,9 @@ std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, Flo
         (!answers_note && MayAnswerOtherOwner(*packet.port, table_.GetEntry(slot), packet.ip))) {
       return Refusal{DropReason::kNoConnection};
     }
+    is_retransmitted_syn_ack = MatchesHandshake(table_.GetEntry(slot), packet.ip);
   }
-  return TrySend(packet, flow, remote_port);
+  return TrySend(packet, flow, remote_port, is_retransmitted_syn_ack);
 }
 
 // A datagram flow stays with the owner that it has fallen back to. A TCP connection cannot move, so only a segment that
@@ -605,7 +608,8 @@ SendPlan PlanSend(const Core& core, const LocalPort& port, const IpPacket& ip, c
 }
 
 // Sends the packet with this end's entry, if there is one, unless the other end would certainly drop it.
-std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port) {
+std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port,
+                                         bool is_retransmitted_syn_ack) {
   LocalPort& port = *packet.port;
   const Slot slot = flow[EntryType::kConnection];
   if (slot != kNoSlot) core_.tracker.RecordPacket(port, slot, Sender::kLocal, packet.ip);
@@ -630,11 +634,14 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
     if (packet.key.key.IsTcp() && port.owner_hints.FindOwner(core_.context.now, packet.ip) == remote_port)
       plan.header.entry_id = kKnownOwnerId;
   }
-  Send(packet, plan.header, plan.peer);
+  if (is_retransmitted_syn_ack) plan.header.entry_id = GetRetransmissionId(packet.ip);
+  // With a send time, a serial number would replace that ID.
+  Send(packet, plan.header, plan.peer, /*has_send_time=*/!is_retransmitted_syn_ack);
   return std::nullopt;
 }
 
-[[gnu::always_inline]] inline void Outbound::Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer) {
+[[gnu::always_inline]] inline void Outbound::Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer,
+                                                  bool has_send_time) {
   Context& context = core_.context;
   const LocalPort& port = *packet.port;
   peer = core_.routes.Resolve(header.destination_port, {header.destination_binding, peer}).peer;
@@ -647,7 +654,7 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
     if (context.IsInShard(header.destination_port)) return inbound_.ProcessPacket(header, packet.ip);
     return context.worker->QueueLocalPacket(header, packet.ip.bytes);
   }
-  if (!packet.ip.HasInferredPorts()) header.protocol = EncodeSendTime(context.now);
+  if (has_send_time && !packet.ip.HasInferredPorts()) header.protocol = EncodeSendTime(context.now);
   context.worker->SendPacket(port.tenant->id, peer, header, packet.ip.bytes, packet.key.hash);
 }
 

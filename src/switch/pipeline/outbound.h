@@ -66,8 +66,9 @@ class Outbound {
   void UpdateOwner(const OutboundPacket& packet, Slot slot);
   // Returns true if it sent the packet to any.
   bool SendToOtherOwners(const OutboundPacket& packet, const conntrack::SlotList& slots, PortId chosen_port);
-  std::optional<Refusal> TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port);
-  void Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer);
+  std::optional<Refusal> TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port,
+                                 bool is_retransmitted_syn_ack = false);
+  void Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer, bool has_send_time = true);
   bool TryHold(const OutboundPacket& packet, Refusal& refusal);
   void Refuse(const OutboundPacket& packet, Refusal refusal, PortId destination = {});
   void Drop(const LocalPort& port, const IpPacket& ip, Refusal refusal, PortId destination = {});

@@ -50,6 +50,60 @@ TEST_P(RecoveryTest, SurvivesAWipeRightAfterAVmHasSeenTheConnection) {
   ExpectOpener(client);
 }
 
+class HandshakeWipeTest : public FleetTest {
+ protected:
+  bool PassesSynAck(uint32_t server_sequence, uint32_t acknowledgement) {
+    return Passes(server, client,
+                  Build(server, client, {kServerPort, kClientPort, kTcpSynAck, server_sequence, acknowledgement}));
+  }
+  void WipeAndRestore(const Vm& vm) {
+    WipeAndStart({vm.host_index});
+    fleet.Run(3s);
+  }
+  // Wipes the switch of `vm` after the SYN-ACK, before it has replicated its entry.
+  void WipeAfterSynAck(const Vm& vm) {
+    ASSERT_TRUE(PassesToServer(kTcpSyn));
+    LoseMessages([](MessageType type, const TunnelSend&) { return type >= MessageType::kOpen; });
+    ASSERT_TRUE(PassesSynAck(0, 1));
+    fleet.Wipe(vm.host_index);
+    CutTunnels({});
+    WipeAndRestore(vm);
+    ASSERT_EQ(CountEntries(), 1);
+  }
+  void ExpectOnlyAllowedRetransmissionPasses() {
+    EXPECT_FALSE(PassesSynAck(kReversedSequence, kReversedSequence));
+    EXPECT_FALSE(Passes(client, server, Build(client, server, {kClientPort, kServerPort, kTcpSynAck, 0, 1})));
+    AllowReverse();
+    Revoke();
+    EXPECT_FALSE(PassesSynAck(0, 1));
+    Allow();
+    EXPECT_TRUE(PassesSynAck(0, 1));
+    ExpectOpener(client);
+    EXPECT_EQ(CountEntries(), 1);
+  }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(HandshakeWipeTest, scenario.is_tcp && !scenario.is_same_host);
+
+TEST_P(HandshakeWipeTest, ClientsEntryCarriesARetransmittedSynAck) {
+  WipeAfterSynAck(server);
+  ExpectOnlyAllowedRetransmissionPasses();
+}
+
+TEST_P(HandshakeWipeTest, ServersEntryCarriesARetransmittedSynAck) {
+  WipeAfterSynAck(client);
+  ExpectOnlyAllowedRetransmissionPasses();
+}
+
+TEST_P(HandshakeWipeTest, FirstSynAckNeedsTheNotesOfBothEnds) {
+  for (const Vm* vm : {&server, &client}) {
+    ASSERT_TRUE(PassesToServer(kTcpSyn));
+    WipeAndRestore(*vm);
+    EXPECT_FALSE(PassesSynAck(0, 1));
+  }
+  EXPECT_TRUE(Connect());
+  EXPECT_EQ(CountEntries(), 2);
+}
+
 TEST_P(RecoveryTest, RestartWithTheTableSendsOnlyWhatHoldersLack) {
   ConnectMany(5000);
   fleet.Run(1s);

@@ -49,7 +49,15 @@ void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& c
     return deletion.step.first == node.index() && deletion.step.second > node.delivered_step().number;
   };
   const bool had_entry = receiver.copies[node.index()] || std::ranges::any_of(receiver.deletions, is_after_gate);
-  if (opens && (!had_entry || (!is_datagram && sender.past_openers == 0))) {
+  // The sender's entry alone may carry a SYN-ACK that its switch has seen before.
+  const auto is_same_syn_ack = [&](const std::pair<RealTime, size_t>& input) {
+    const SentPacket& other = context_.vms.record().sent[input.second];
+    return other.segment.kind == PacketKind::kSynAck && other.side == sent.side &&
+           other.segment.answered_syn.isn == sent.segment.answered_syn.isn;
+  };
+  const bool lacks_entry =
+      !had_entry && !(is_answer && std::ranges::count_if(sender.selecting_inputs, is_same_syn_ack) > 1);
+  if (opens && (lacks_entry || (!is_datagram && sender.past_openers == 0))) {
     context_.ledger.ReportViolation("recording", connection, 1 - sent.side, "an open left no entry");
   }
   const bool echoes_id = is_datagram && has_entry && sender.HasTableEntry(sent.host) && sender.changed_at < sent.time &&

@@ -1,0 +1,25 @@
+// Lets one end's entry carry a retransmitted SYN-ACK. If the final ACK is lost, the opener retransmits nothing.
+#pragma once
+
+#include <algorithm>
+
+#include "switch/pipeline/owner_sequences.h"
+
+namespace epochwall::datapath {
+
+// Whether `flow` has no entry, note or tombstone, as after a wipe.
+inline bool IsFlowUnknown(const FlowSlots& flow) {
+  return std::ranges::all_of(flow.slots, [](Slot slot) { return slot == kNoSlot; });
+}
+
+// Whether `syn_ack` has the remote VM's number of the handshake that `entry` records. Fast Open data may offset it.
+inline bool MatchesHandshake(const Entry& entry, const IpPacket& syn_ack) {
+  const uint32_t remote_sequence = entry.IsInitiator() ? syn_ack.tcp_sequence + 1 : syn_ack.tcp_acknowledgement;
+  return !entry.IsAbandoned() && GetSequenceDistance(remote_sequence, entry.sequence_or_id) <= UINT16_MAX;
+}
+
+// As PacketHeader::entry_id: the sender's entry recorded this handshake before `syn_ack`. Any other SYN-ACK has a
+// serial number there, or the entry's remote number, which is normally its acknowledgement number.
+inline uint32_t GetRetransmissionId(const IpPacket& syn_ack) { return syn_ack.tcp_acknowledgement ^ 0x8000'0000; }
+
+}  // namespace epochwall::datapath

@@ -15,7 +15,7 @@ Second readers (models), who wrote none of these changes, compared each with the
 | 6dbb70e | `test_token_rotation.py` no longer expects a refusal when a project's only token is rotated with a longer `--expires-in`. | **Changed with the command,** rightly: [that refusal was a bug](bug-clients-token-rotate-keeps-old-expiry.md), and the test now checks the unchanged expiry. **Restored:** the same check without the option, which had gone too. |
 | 0b359ac | `CutOffEndReceivesFromAnEndWithoutAnEntry` loses every push again, also during the restore. | **Restored.** Letting them through had hidden [a bug](bug-restore-needs-a-push.md). |
 | 61a1c8f | In the oracle, a datagram from before its sender's wipe or binding selects no owner for that sender. | **Corrected.** No switch can know of that delivery. Later datagrams are still judged, against the preferred owner, and a scenario test has the case. |
-| 015ac9b | A TCP segment is not required once a later SYN-ACK on its 5-tuple was delivered, with an owner that has left. | **Looser,** rightly: [that handshake replaced the connection](bug-simulator-seed-500005398.md), which is limit 6. SYNs are not excused. |
+| 015ac9b | A TCP segment is not required once a later SYN-ACK on its 5-tuple was delivered, with an owner that has left. | **Looser,** rightly: [that handshake replaced the connection](bug-simulator-seed-500005398.md), which is limit 6. SYNs are not excused. A reader found that an active owner's handshake was excused too. **Tightened:** the oracle now checks that the owner is inactive. |
 | 3a11206 | The oracle no longer excuses a stalled preload. `StalledPreloadTest`'s return to the only relay now needs an edit of over 16 KiB. | **Stricter.** It keeps its 1 s, compares the whole policy, and also runs with a leaf. The former small edit no longer stalls, which another case checks. |
 | 9320585 | `test_backlog_of_a_slow_vm_survives_an_edit` lost its mark, and looks for drops 2 s after the edit instead of after the whole backlog. Its file's waits apply to each packet. | **Looser,** rightly: the backlog can outlast [the limit of 10 s](bug-slow-vm-backlog-dropped-by-edit.md), where a reader saw the former assertion fail with 1,536 of 4,096 packets dropped. The 2 s cover both former causes, the 250 ms and the lease. Another test still counts every packet. |
 | 8d6dbd1 | Two tests of etcd no longer start a member a second time, or ignore the first start's exit code. One uses `node restart` instead of a kill and a start. | **Stricter.** Both still require etcd's panic and the rejoin. |

@@ -112,9 +112,16 @@ bool LivenessChecker::IsReplacedByInactiveOwner(const SentPacket& sent, const Co
                                                 const Connection* other) const {
   const End& end = connection.ends[sent.side];
   const RealTime selection_time = std::max(end.GetSelectionTime(), end.retained_since);
+  const auto is_active_owner = [&](PortId port) {
+    return std::ranges::any_of(kVirtualSlots, [&](size_t slot) {
+      const Attachment& owner = context_.editor.GetAttachment(connection.vms[1 - sent.side].vm.tenant, slot);
+      return owner.port == port && owner.settings.IsActive() && owner.settings.owns_virtual_address;
+    });
+  };
   return std::ranges::any_of(
       context_.ledger.ListConnections(sent.flow, sent.side, sent.port), [&](const Connection* each) {
-        return each != other && std::ranges::max(each->ends[sent.side].syn_ack_passed_at) > selection_time;
+        return each != &connection && each != other && !is_active_owner(each->ports[1 - sent.side]) &&
+               std::ranges::max(each->ends[sent.side].syn_ack_passed_at) > selection_time;
       });
 }
 

@@ -1,8 +1,8 @@
 # What the fixes of 0.3.0 cost
 
-Version 0.2.0 (`39eb41c`) and the fixed code ran alternately, 0.2.0 first, three times each and without a warm-up. Each of the three
+Version 0.2.0 (`39eb41c`) and the fixed code ran alternately, 0.2.0 first, three times each and without a warm-up. Each
 series had a new virtual machine of 32 AMD EPYC vCPUs that ran nothing else. Values in a cell are in the order of the runs.
-A series compares all fixes up to its commit together with 0.2.0, not each one. Fixes after `08a0905` were not measured.
+A series compares all fixes up to its commit together with 0.2.0, not each one. Fixes after `036d690` were not measured.
 
 ```sh
 make programs EXTRA_TARGETS=datapath-load
@@ -15,9 +15,10 @@ sudo bench/datapath/run.py --suites tcp --systems epochwall --workers 8 --repeti
 ## Results
 
 - **16 TCP streams through TUN ports have half their former rate** between 8 pairs of VMs, and 35 to 47% less between one pair.
-- One stream was unchanged in the second series, and 18% slower in the third.
-- The peak of small packets with 8 workers was 12% lower in the second series, but not lower in the third. The search for a peak has steps of about 4%.
-- `baseline` and one worker show no clear change, except that the switches take 2 to 3% more memory.
+- One stream was unchanged in the second series, 18% slower in the third, and 6% slower in the fourth.
+- The peak of small packets with 8 workers was 12% lower in the second series, not lower in the third, and 16% lower in the fourth. The search for a peak has steps of about 4%.
+- In the first three series, `baseline` and one worker show no clear change, except that the switches take 2 to 3% more memory.
+  Both were slower in the fourth, where the fixed code's runs also waited longer for the hypervisor.
 
 ## First series, at `710c041`
 
@@ -87,6 +88,26 @@ Every run passed `baseline`, with no broken promise, lost packet or retried edit
 | 16 streams, one pair | 15.3, 19.0, 18.2 | 9.6, 9.4, 10.5 |
 | 16 streams, 8 pairs | 16.7, 23.2, 28.9 | 9.2, 10.9, 13.2 |
 | the same without offloads | 9.0, 11.2, 18.1 | 9.2, 10.6, 11.9 |
+
+## Fourth series, at `036d690`
+
+Every run passed `baseline`, with no retried edit. An attempt before it, at `07a7842`, had a wrong command and showed only that `baseline` passed three times.
+
+| Measure | 0.2.0 | `036d690` |
+| --- | --- | --- |
+| seconds that the vCPUs waited for the hypervisor | 8.5, 2.8, 3.6 | 17, 9.9, 143 |
+| `baseline`: enforcement on 100+ hosts, p50 / p99 / max ms | 10.5 / 19 / 20, 9.0 / 18 / 19, 9.8 / 19 / 21 | 11.9 / 26 / 27, 11.9 / 24 / 24, 28.6 / 75 / 86 |
+| acknowledgement, p50 / p99 ms | 5.8 / 15, 5.3 / 13, 5.6 / 14 | 6.1 / 17, 6.1 / 17, 17.5 / 67 |
+| forwarding, p50 / p99 ms | 2.3 / 4.6, 2.3 / 4.6, 2.3 / 4.6 | 2.3 / 4.6, 2.3 / 4.6, 2.8 / 8.2 |
+| control-plane cores | 1.68, 1.61, 1.68 | 1.69, 1.71, 1.84 |
+| `small`, one worker: peak Mpps | 4.2, 4.4, 4.5 | 2.9, 3.8, 1.9 |
+| `small`, 8 workers: peak Mpps | 15.8, 16.9, 15.8 | 13.3, 14.4, 11.7 |
+| its lost packets; a peak may lose 0.1% | 0, 0, 0 | 0, 4,981, 4,217 |
+| `tcp`, Gbit/s: one stream | 8.4, 6.7, 8.2 | 7.9, 7.7, 7.1 |
+| the same with one worker | 5.6, 5.9, 5.8 | 5.3, 5.9, 4.8 |
+| 16 streams, one pair | 19.7, 13.7, 14.8 | 9.7, 10.8, 8.6 |
+| 16 streams, 8 pairs | 26.5, 24.5, 24.8 | 10.5, 13.5, 11.4 |
+| the same without offloads | 13.5, 15.2, 14.0 | 10.3, 10.4, 10.0 |
 
 ## The cause of the lower TCP rate
 

@@ -62,7 +62,6 @@ def test_a_packet_is_not_overtaken_after_the_order_record_is_lost(
     check_promise(not connection.server.is_received(first_packet, 5), "first_packet arrived after a later packet")
 
 
-@intermittent_known_issue
 def test_a_cut_off_sender_loses_no_packet_in_its_upgrade(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> None:
     cluster = start_cluster(4, build_directory=previous_build_directory)
@@ -86,4 +85,4 @@ def test_a_cut_off_sender_loses_no_packet_in_its_upgrade(
         cluster.restart_nodes("switch-0")
         time.sleep(2)
     drop_count = count_overtaken_packets() - initial_count
-    check_promise(drop_count == 0, f"switch-2 dropped {drop_count} packets as overtaken")
+    assert drop_count == 0, f"switch-2 dropped {drop_count} packets as overtaken"

@@ -61,7 +61,8 @@ std::optional<QueryEntry> FindQueryEntry(const Core& core, const LocalPort& port
 
 void RecordSenderRelease(const Context& context, Slot slot, const PacketHeader& header, const IpPacket& ip) {
   if (ip.HasInferredPorts()) return;
-  const bool is_old = header.sender != context.address && !IsSendTime(header.protocol);
+  const bool is_old =
+      header.sender != context.address && !IsSendTime(header.protocol) && header.protocol != kUnsavedRouteMark;
   Entry& entry = context.table.GetEntry(slot);
   entry.flags = (entry.flags & ~Entry::kUnpairedReplies) | (is_old ? Entry::kUnpairedReplies : 0);
 }

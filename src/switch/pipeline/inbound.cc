@@ -463,7 +463,7 @@ std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowS
 [[gnu::always_inline]] inline void Inbound::Deliver(const InboundPacket& packet, Orientations orientations,
                                                     bool has_entry, lease::Lease lease) {
   const LocalPort& port = *packet.port;
-  if (port.redirect_order) [[unlikely]]
+  if (port.redirect_order && !MayHaveUnsavedRoute(packet.header, port.binding)) [[unlikely]]
     port.redirect_order->RecordDelivery(packet.header, HashFlow(packet));
   const Context& context = core_.context;
   if (packet.header.source_binding > context.leases.GetFloor(context.now).epoch) [[unlikely]]

@@ -1,6 +1,6 @@
 // The announced routes whose bindings this switch has not applied.
 //
-// They are kept with the table, because RedirectOrder drops the packets of a sender that returns to an earlier binding.
+// They are kept with the table, because RedirectOrder cannot order a sender that may return to an earlier binding.
 // One page stays allocated, because entries may fill the storage.
 #pragma once
 
@@ -27,6 +27,13 @@ class LearnedRoutes {
       return known;
     const auto found = routes_.find(port);
     return found != routes_.end() && found->second.route.binding > known.binding ? found->second.route : known;
+  }
+  // Whether ResolveRoute returns a route that only this process has.
+  bool HasUnsavedRoute(PortId port, Epoch known_binding) const {
+    if (routes_.empty()) [[likely]]
+      return false;
+    const auto found = routes_.find(port);
+    return found != routes_.end() && found->second.route.binding > known_binding && found->second.row == nullptr;
   }
   // Ignores a route with an earlier binding. If no row can be allocated, only this process has the route.
   void PutRoute(PortId port, Route route);

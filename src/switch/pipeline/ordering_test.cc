@@ -62,49 +62,60 @@ TEST_P(OrderingTest, NoPacketOvertakesThoseThatWaitedForTheBinding) {
   ExpectAllInOrder();
 }
 
-class RedirectOrderTest : public OrderingTest {};
+class RedirectOrderTest : public OrderingTest {
+ protected:
+  // Returns the tunnel datagrams of one packet from kClientPort and of one from port 1, which do not arrive.
+  std::vector<Bytes> CapturePackets() {
+    std::vector<Bytes> datagrams;
+    fleet.filter = [&](const TunnelSend& send) {
+      if (packet::HasInnerPacket(send.bytes)) datagrams.push_back(send.bytes);
+      return !packet::HasInnerPacket(send.bytes);
+    };
+    EXPECT_FALSE(PassesToServer() || PassesToServer(packet::kTcpAck, 1));
+    CutTunnels({});
+    return datagrams;
+  }
+  void ExpectOnlyFirstOvertaken(size_t host_index, const std::vector<Bytes>& datagrams) {
+    for (const size_t index : {0, 1}) {
+      fleet.SendTunnel(host_index, datagrams.at(index));
+      fleet.Run(30ms);
+      EXPECT_EQ(fleet.TakeDeliveries().size(), index);
+    }
+    EXPECT_EQ(CountDrops(DropReason::kOvertaken), 1);
+  }
+  void ExpectNoLossAtCutOffSendersRestart() {
+    fleet.SetRelay(client.host_index, false);
+    Migrate(server, 2);
+    fleet.Run(8s);
+    ASSERT_TRUE(PassesToServer());
+    LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kAnnouncement; });
+    Restart(client.host_index);
+    SendPackets(100);
+    ExpectAllInOrder();
+    EXPECT_EQ(CountDrops(DropReason::kOvertaken), 0);
+  }
+};
 
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(RedirectOrderTest, !scenario.is_same_host);
 
 TEST_P(RedirectOrderTest, OnlyAPacketThatItsOwnConnectionHasOvertakenIsDropped) {
   ASSERT_TRUE(Connect() && Connect(1));
-  std::vector<Bytes> delayed;
-  fleet.filter = [&](const TunnelSend& send) {
-    if (packet::HasInnerPacket(send.bytes)) delayed.push_back(send.bytes);
-    return !packet::HasInnerPacket(send.bytes);
-  };
-  ASSERT_FALSE(PassesToServer() || PassesToServer(packet::kTcpAck, 1));
+  const std::vector<Bytes> delayed = CapturePackets();
   CutTunnels({1});  // The previous host does not acknowledge the new binding.
   Migrate(server, 2);
   fleet.Run(20s);
   ASSERT_TRUE(PassesToServer());
   CutTunnels({});
-  for (const size_t index : {0, 1}) {
-    fleet.SendTunnel(1, delayed.at(index));
-    fleet.Run(30ms);
-    EXPECT_EQ(fleet.TakeDeliveries().size(), index);
-  }
-  EXPECT_EQ(CountDrops(DropReason::kOvertaken), 1);
+  ExpectOnlyFirstOvertaken(1, delayed);
 }
 
 TEST_P(RedirectOrderTest, OnlyAnOvertakenPacketFromTheSendersPreviousHostIsDropped) {
   ASSERT_TRUE(Connect() && Connect(1));
   fleet.Run(200ms);
-  std::vector<Bytes> delayed;
-  fleet.filter = [&](const TunnelSend& send) {
-    if (packet::HasInnerPacket(send.bytes)) delayed.push_back(send.bytes);
-    return !packet::HasInnerPacket(send.bytes);
-  };
-  ASSERT_FALSE(PassesToServer() || PassesToServer(packet::kTcpAck, 1));
-  CutTunnels({});
+  const std::vector<Bytes> delayed = CapturePackets();
   Migrate(client, 2);
   ASSERT_TRUE(PassesToServer());
-  for (const size_t index : {0, 1}) {
-    fleet.SendTunnel(server.host_index, delayed.at(index));
-    fleet.Run(30ms);
-    EXPECT_EQ(fleet.TakeDeliveries().size(), index);
-  }
-  EXPECT_EQ(CountDrops(DropReason::kOvertaken), 1);
+  ExpectOnlyFirstOvertaken(server.host_index, delayed);
   Migrate(client, 0);
   EXPECT_TRUE(PassesToServer());
 }
@@ -112,15 +123,21 @@ TEST_P(RedirectOrderTest, OnlyAnOvertakenPacketFromTheSendersPreviousHostIsDropp
 TEST_P(RedirectOrderTest, CutOffSenderKeepsAnAnnouncedRouteAcrossARestart) {
   ASSERT_TRUE(Connect());
   fleet.Run(1s);
-  fleet.SetRelay(client.host_index, false);
-  Migrate(server, 2);
-  fleet.Run(8s);
-  ASSERT_TRUE(PassesToServer());
-  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kAnnouncement; });
+  ExpectNoLossAtCutOffSendersRestart();
+}
+
+TEST_P(RedirectOrderTest, CutOffSenderThatCannotSaveARouteLosesNoPacketAtARestart) {
+  using conntrack::PageStore;
+  ASSERT_TRUE(Connect());
+  fleet.Run(1s);
+  PageStore& pages = fleet.GetDatapath(client.host_index).GetPages();
+  for (conntrack::PageNumber page = 0; page < pages.page_count(); ++page) {
+    if (pages.GetTag(page) == PageStore::kRouteTag) pages.FreePage(page);
+  }
+  while (pages.AllocatePage(PageStore::kUpdateLogTag) != 0) continue;
   Restart(client.host_index);
-  SendPackets(100);
-  ExpectAllInOrder();
-  EXPECT_EQ(CountDrops(DropReason::kOvertaken), 0);
+  fleet.Run(1s);
+  ExpectNoLossAtCutOffSendersRestart();
 }
 
 class HeadOfLineTest : public OrderingTest {};

@@ -654,7 +654,10 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
     if (context.IsInShard(header.destination_port)) return inbound_.ProcessPacket(header, packet.ip);
     return context.worker->QueueLocalPacket(header, packet.ip.bytes);
   }
-  if (has_send_time && !packet.ip.HasInferredPorts()) header.protocol = EncodeSendTime(context.now);
+  if (has_send_time && !packet.ip.HasInferredPorts()) {
+    const bool is_unsaved = core_.routes.HasUnsavedRoute(header.destination_port, header.destination_binding);
+    header.protocol = is_unsaved ? kUnsavedRouteMark : EncodeSendTime(context.now);
+  }
   context.worker->SendPacket(port.tenant->id, peer, header, packet.ip.bytes, packet.key.hash);
 }
 

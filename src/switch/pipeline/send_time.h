@@ -12,6 +12,8 @@ inline constexpr int kSendTimeShift = 26;  // Ticks of 67 ms.
 // No IP protocol has one of these numbers, so packets without a send time are recognized.
 inline constexpr int kFirstSendTime = 160;
 inline constexpr int kSendTimeCount = 64;
+// Replaces the send time of a packet whose route the sender would forget at a restart. See redirect_order.h.
+inline constexpr uint8_t kUnsavedRouteMark = kFirstSendTime + kSendTimeCount;
 
 inline uint8_t EncodeSendTime(Instant time) {
   return kFirstSendTime + (static_cast<uint64_t>(time.time_since_epoch().count()) >> kSendTimeShift) % kSendTimeCount;

@@ -20,7 +20,6 @@ A barrier waits only for the write in progress. A project's devices have separat
 
 **Cost.** A worker records one `Admission` for each run of a flow's TUN frames; this was not measured. A slow VM under sustained overload now sees up to 10 s of delay, not 1.8 s.
 
-**Still open.** A planned restart waits 250 ms for the queues and drops the rest. Waiting longer would stall every tenant, and the handover has no format for merged TUN writes.
-`test_backlog_of_a_slow_vm_survives_a_planned_restart` is expected to fail.
+[A planned restart](bug-slow-vm-backlog-dropped-by-restart.md) dropped the backlog too.
 
 **Test.** `test_backlog_of_a_slow_vm_survives_an_edit`, `test_backlog_of_an_ended_flow_is_not_delivered`, `AdmissionTest` and `SlowTunWritersTest`.

@@ -1,12 +1,14 @@
 """A write to a TUN device runs the VM's own firewall, which must delay only that VM's tenant."""
 
 import json
+import os
+import select
+import signal
 import time
 
 import pytest
 
 from support.connection import Connection
-from support.known_issues import check_promise, known_issue
 from support.namespace_vm import AttachVm, NamespaceVm
 from support.packets import build_udp
 from support.vm import Tenant, Vm, assert_delivered
@@ -103,11 +105,16 @@ def test_backlog_of_an_ended_flow_is_not_delivered(tenant: Tenant, attach_vm: At
     assert read_received_count(slow_vm) == received_count + (action == "delete")
 
 
-@known_issue
-def test_backlog_of_a_slow_vm_survives_a_planned_restart(tenant: Tenant, attach_vm: AttachVm) -> None:
+@pytest.mark.parametrize("method", ["handover", "sigint"])
+def test_backlog_of_a_slow_vm_survives_a_planned_restart(tenant: Tenant, attach_vm: AttachVm, method: str) -> None:
     _, slow_vm = send_backlog(tenant, attach_vm)
-    tenant.cluster.run_command("node", "restart", "switch-0")
+    if method == "handover":
+        tenant.cluster.run_command("node", "restart", "switch-0")
+    else:
+        with open(os.pidfd_open(tenant.cluster.get_process_id("switch-0")), "rb") as process:
+            tenant.cluster.signal_nodes(signal.SIGINT, "switch-0")
+            assert select.select([process], [], [], 30)[0], "switch-0 is still running"
+        tenant.cluster.start_nodes("switch-0")
     received_count = read_received_count(slow_vm)
     time.sleep(1)
-    check_promise(read_received_count(slow_vm) >= min(received_count + 2, BURST_PACKET_COUNT),
-                  "the switch dropped packets of the backlog")
+    assert read_received_count(slow_vm) >= min(received_count + 2, BURST_PACKET_COUNT)

@@ -14,6 +14,7 @@
 #include "common/segment_path.h"
 #include "switch/daemon/state_file_import.h"
 #include "switch/daemon/switch_metrics.h"
+#include "switch/io/tun_backlog.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -132,6 +133,7 @@ void SwitchDaemon::Run() {
   if (signal_number != SIGINT) return keeper_.StopKeeper();
   proto::KeptSockets kept;
   core_->datapath().ExportPendingPackets(*kept.mutable_packets());
+  kept.set_tun_backlog(ExportTunBacklog(io_->tun_ports().slow_writers(), processors_.front()));
   keeper_.StoreBeforeExit(std::move(kept));
 }
 
@@ -165,6 +167,7 @@ void SwitchDaemon::StartAlone() {
   proto::KeptSockets kept;
   std::optional<LocalMessage> message = keeper_.FetchSockets(kept);
   OpenPacketIo(kept.sockets(), message ? &*message : nullptr);
+  if (message) ImportTunBacklog(kept.tun_backlog(), io_->tun_ports().slow_writers());
   const Endpoint tunnel_address = options_.datapath.tunnel_address;
   FileDescriptor attach_listener =
       message ? message->TakeDescriptor(kept.attach_listener_descriptor()) : ListenForAttachments(tunnel_address);

@@ -13,6 +13,7 @@
 #include "switch/conntrack/prepared_index.h"
 #include "switch/daemon/switch_daemon.h"
 #include "switch/io/flow_class.h"
+#include "switch/io/tun_backlog.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -68,6 +69,7 @@ bool SwitchDaemon::ExportState(proto::HandoverState& state, DescriptorList& desc
   if (keeper_.connection().is_open()) state.set_keeper_descriptor(descriptors.Add(keeper_.connection()));
   io_->ExportSockets(*state.mutable_sockets(), descriptors);
   state.set_fragment_classes(ExportFragmentClasses());
+  state.set_tun_backlog(ExportTunBacklog(io_->tun_ports().slow_writers(), processors_.front()));
   attach_server_->ExportState(*state.mutable_attachments(), descriptors);
   core_->ExportState(BootClock::now(), *state.mutable_core());
   return segment_->IsPersistent() && is_offered_segment_current_ && !core_->datapath().GetStatus().has_pending_import;
@@ -128,6 +130,7 @@ void SwitchDaemon::TakeOver() {
   if (state.has_keeper_descriptor()) keeper_.AdoptConnection(message.TakeDescriptor(state.keeper_descriptor()));
   OpenPacketIo(state.sockets(), &message);
   ImportFragmentClasses(state.fragment_classes());
+  ImportTunBacklog(state.tun_backlog(), io_->tun_ports().slow_writers());
   SwitchCore::Options options = options_;
   options.datapath.prepared_index = index.get();
   core_.emplace(BootClock::now(), options, GetCoreDependencies(), std::move(policy));

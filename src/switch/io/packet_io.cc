@@ -93,6 +93,7 @@ std::unique_ptr<LaneScheduler> PacketIo::MakeLaneScheduler() {
 
 void PacketIo::StartThreads() {
   tun_ports_.slow_writers().SetProcessor(processors_.front());
+  tun_ports_.slow_writers().ResumeWrites();
   for (size_t index = threads_.size() + 1; index < workers_.size(); ++index) {
     threads_.emplace_back([this, index] {
       pthread_setname_np(pthread_self(), fmt::format("worker-{}", index).c_str());
@@ -198,9 +199,7 @@ void PacketIo::Drain() {
   }
   Flush();
   first_worker_->Drain();
-  tun_ports_.slow_writers().SetProcessor(processors_.front());
-  tun_ports_.slow_writers().WaitUntilEmpty();
-  tun_ports_.slow_writers().SetProcessor(nullptr);
+  tun_ports_.slow_writers().SuspendWrites();
   loop_.Post([this] { StartThreads(); });
 }
 
@@ -254,6 +253,7 @@ void PacketIo::Maintain(Instant now) {
   maintenance_time_ = now + kMaintenanceInterval;
   for (SocketGroup* link : {&tunnel_, &vm_link_}) link->Maintain(now);
   for (const auto& [port, count] : std::exchange(early_overflow_counts_, {})) tun_ports_.ReportOverflow(port, count);
+  tun_ports_.slow_writers().ExpireInheritedMessages(now);
   // A switch that has several cores keeps their caches.
   if (workers_.size() == 1) {
     PrefetchList list;

@@ -55,8 +55,8 @@ class PacketIo final : public datapath::Output {
   Instant GetTunnelReadTime(Instant now) const override { return first_worker_->GetTunnelReadTime(now); }
   // Sends what was reserved outside a pass, and does periodic work. Call it at least once a second.
   void Flush();
-  // Processes and sends every packet that has been read, so that another process can continue. No worker reads another
-  // until the loop runs again.
+  // Processes and sends every packet that has been read, so that another process can continue. Until the loop runs
+  // again, no worker reads another, and the backlogs of slow VMs are suspended.
   void Drain();
   // Must precede the destruction of what the processors use.
   void StopThreads();

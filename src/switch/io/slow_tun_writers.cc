@@ -23,8 +23,8 @@ constexpr Duration kCpuReadInterval = 1ms;
 // A VM that alternates between slow and fast writes gets about one part in this many of a worker.
 constexpr int kWriterTimeFactor = 100;
 constexpr Duration kMaxWriterTime = 60s;
-// For messages that a handover waits for.
-constexpr Duration kMaxQueueTime = 250ms;
+// For the writes in progress, while every tenant's packets wait.
+constexpr Duration kSuspendTimeout = 250ms;
 // A message whose lease ends sooner gets a new one before its write.
 constexpr Duration kMinRemainingLeaseTime = 1s;
 constexpr Duration kVerdictRetryInterval = 1ms;
@@ -109,7 +109,6 @@ bool SlowTunWriters::TryEnqueue(TenantId tenant, absl::FunctionRef<Message()> ma
     FinishMessage(std::move(message));
     return true;
   }
-  message.enqueue_time = BootClock::now();
   ++writer.message_count;
   writer.byte_count += message.bytes.size();
   queue.byte_count += message.bytes.size();
@@ -143,6 +142,10 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
   std::unique_lock lock(mutex_);
   const auto has_work = [&] { return is_stopping_ || !writer.queues.empty(); };
   while (writer.has_work.wait_for(lock, writer.stop_time - BootClock::now(), has_work) && !is_stopping_) {
+    if (is_suspended_) {
+      writer.has_work.wait(lock, [&] { return is_stopping_ || !is_suspended_; });
+      continue;
+    }
     const auto next =
         std::ranges::min_element(writer.queues, {}, [](const auto& item) { return item.second.virtual_time; });
     DeviceQueue& queue = next->second;
@@ -151,7 +154,7 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
     const Instant start_time = BootClock::now();
     const bool needs_verdict =
         message.passed_barrier < writer.last_barrier || message.lease_expiry < start_time + kMinRemainingLeaseTime;
-    const bool is_abandoned = message.enqueue_time <= drain_time_ && start_time >= message.enqueue_time + kMaxQueueTime;
+    writer.current_message = &message;
     writer.write_barrier = std::max(message.passed_barrier, writer.last_barrier);
     lock.unlock();
     // Elapsed time would charge the device for a pause of the switch.
@@ -160,7 +163,7 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
     bool is_finished = true;
     if (message.device->is_detached) {
       message.result = SendResult::kNoDevice;
-    } else if (!is_abandoned) {
+    } else {
       is_finished = !needs_verdict || TryReadmit(message);
       if (is_finished && message.lease_expiry != Instant::min()) {
         iovec buffer{message.bytes.data(), message.bytes.size()};
@@ -172,7 +175,9 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
     if (is_finished) message.device.reset();  // Closing a queue may block.
     const Duration service_time = GetThreadCpuTime() - start_cpu_time;
     lock.lock();
+    writer.current_message = nullptr;
     writer.write_barrier.reset();
+    if (is_suspended_) has_progress_.notify_all();
     queue.virtual_time += service_time;
     if (!is_finished) {
       writer.has_work.wait_for(lock, kVerdictRetryInterval, [&] { return is_stopping_; });
@@ -185,7 +190,6 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
     FinishMessage(std::move(message));
     queue.messages.pop_front();
     if (queue.messages.empty()) writer.queues.erase(next);
-    if (writer.queues.empty()) has_progress_.notify_all();
   }
   const std::jthread previous_thread = std::exchange(stopped_thread_, std::move(writer.thread));
   writers_.erase(tenant);
@@ -223,12 +227,66 @@ bool SlowTunWriters::HasPassedBarrier(uint64_t barrier) const {
   });
 }
 
-void SlowTunWriters::WaitUntilEmpty() {
+void SlowTunWriters::SuspendWrites() {
   std::unique_lock lock(mutex_);
-  drain_time_ = BootClock::now();
-  has_progress_.wait_for(lock, kMaxQueueTime, [&] {
-    return std::ranges::all_of(writers_, [](const auto& item) { return item.second.queues.empty(); });
+  is_suspended_ = true;
+  has_progress_.wait_for(lock, kSuspendTimeout, [&] {
+    return std::ranges::all_of(writers_, [](const auto& item) { return !item.second.write_barrier; });
   });
+}
+
+void SlowTunWriters::ResumeWrites() {
+  const std::lock_guard lock(mutex_);
+  is_suspended_ = false;
+  for (auto& [tenant, writer] : writers_) writer.has_work.notify_one();
+}
+
+std::vector<SlowTunWriters::Backlog> SlowTunWriters::ListBacklogs() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<Backlog> backlogs;
+  for (const auto& [tenant, writer] : writers_) {
+    if (writer.queues.empty()) continue;
+    std::multimap<size_t, const DeviceQueue*> queues;
+    for (const auto& [device, queue] : writer.queues) queues.emplace(queue.byte_count, &queue);
+    Backlog& backlog = backlogs.emplace_back();
+    for (const auto& [byte_count, queue] : queues) {
+      for (const Message& message : queue->messages) {
+        if (&message != writer.current_message) backlog.push_back(&message);
+      }
+    }
+  }
+  return backlogs;
+}
+
+void SlowTunWriters::AddInheritedMessage(PortId port, Message message) {
+  const std::lock_guard lock(mutex_);
+  inherited_messages_[port].push_back(std::move(message));
+  inherited_expiry_ = BootClock::now() + datapath::kMaxAdmissionAge;
+}
+
+void SlowTunWriters::EnqueueInheritedMessages(const std::shared_ptr<const AttachedDevice>& device) {
+  std::unique_lock lock(mutex_);
+  const auto messages = inherited_messages_.extract(device->port);
+  lock.unlock();
+  if (!messages) return;
+  for (Message& message : messages.mapped()) {
+    message.device = device;
+    StartWriter(message.tenant, {});
+    if (TryEnqueue(message.tenant, [&] { return std::move(message); })) continue;
+    const std::lock_guard finish_lock(mutex_);
+    FinishMessage(std::move(message));
+  }
+}
+
+void SlowTunWriters::ExpireInheritedMessages(Instant now) {
+  const std::lock_guard lock(mutex_);
+  if (now < inherited_expiry_) return;
+  for (auto& [port, messages] : std::exchange(inherited_messages_, {})) {
+    for (Message& message : messages) {
+      message.result = SendResult::kNoDevice;
+      FinishMessage(std::move(message));
+    }
+  }
 }
 
 }  // namespace epochwall::vswitch

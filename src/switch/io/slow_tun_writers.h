@@ -63,11 +63,11 @@ class SlowTunWriters {
     size_t packet_count = 0;
     Instant lease_expiry{};
     uint64_t passed_barrier = 0;  // The last delivery barrier that started before the packets were reserved.
-    Instant enqueue_time{};
     std::vector<datapath::Admission> admissions;
     std::optional<SendResult> result;
     datapath::DropReason refusal = datapath::DropReason::kReceiveOverflow;  // If `result` stays empty.
   };
+  using Backlog = std::vector<const Message*>;
 
   ~SlowTunWriters();
 
@@ -81,8 +81,16 @@ class SlowTunWriters {
   std::vector<Message> TakeFinishedMessages();
   void StartBarrier(uint64_t barrier, absl::FunctionRef<bool(TenantId)> is_affected);
   bool HasPassedBarrier(uint64_t barrier) const;
-  // Gives up after a timeout. The messages that are still queued then are dropped.
-  void WaitUntilEmpty();
+
+  // No write starts until ResumeWrites. Waits, up to a timeout, for those in progress.
+  void SuspendWrites();
+  void ResumeWrites();
+  // Each tenant's messages whose writes have not started, its shortest queue first. Valid until ResumeWrites.
+  std::vector<Backlog> ListBacklogs() const;
+  // A previous process's message waits for a device of its port, until it is too old to be written.
+  void AddInheritedMessage(PortId port, Message message);
+  void EnqueueInheritedMessages(const std::shared_ptr<const AttachedDevice>& device);
+  void ExpireInheritedMessages(Instant now);
 
  private:
   struct DeviceQueue {
@@ -95,7 +103,8 @@ class SlowTunWriters {
     size_t message_count = 0;
     size_t byte_count = 0;
     Duration virtual_time{};
-    std::optional<uint64_t> write_barrier;  // The last barrier that the verdict of the message in progress follows.
+    const Message* current_message = nullptr;
+    std::optional<uint64_t> write_barrier;  // The last barrier that the verdict of `current_message` follows.
     uint64_t last_barrier = 0;              // That may affect the tenant.
     Instant stop_time{};
     std::condition_variable has_work;
@@ -115,8 +124,10 @@ class SlowTunWriters {
   mutable std::mutex mutex_;
   std::condition_variable has_progress_;
   bool is_stopping_ = false;
-  Instant drain_time_ = Instant::min();  // Of the last call of WaitUntilEmpty.
+  bool is_suspended_ = false;
   std::map<TenantId, Writer> writers_;
+  std::map<PortId, std::vector<Message>> inherited_messages_;
+  Instant inherited_expiry_{};
   std::vector<Message> finished_messages_;
   std::jthread stopped_thread_;  // The next one to stop joins it.
 };

@@ -5,6 +5,7 @@
 
 #include "common/cpu_time.h"
 #include "common/local_socket.h"
+#include "switch/io/tun_backlog.h"
 #include "switch/io/tun_ports.h"
 
 namespace epochwall::vswitch {
@@ -102,12 +103,36 @@ TEST_F(SlowTunWritersTest, MessageIsNotWrittenToADetachedDevice) {
   EXPECT_FALSE(HasUnreadBytes());
 }
 
-TEST_F(SlowTunWritersTest, MessageThatADrainHasGivenUpOnIsDropped) {
+TEST_F(SlowTunWritersTest, SuspendedMessageIsWrittenOnlyOnceResumed) {
   BlockWriter();
   Enqueue(kTenant, 1);
-  writers_.WaitUntilEmpty();
-  EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, std::nullopt));
+  writers_.SuspendWrites();
+  EXPECT_EQ(writers_.ListBacklogs().at(0).size(), 1);
+  EXPECT_THAT(UnblockWriter(1), ElementsAre(SendResult::kSent));
+  EXPECT_FALSE(WaitUntilReadable(vm_socket_, BootClock::now() + 50ms));
+  writers_.ResumeWrites();
+  EXPECT_TRUE(WaitUntilReadable(vm_socket_, BootClock::now() + 30s));
+}
+
+TEST_F(SlowTunWritersTest, InheritedMessageNeedsTheVerdictsOfBothProcesses) {
+  writers_.SuspendWrites();
+  Enqueue(kTenant, 100);
+  EXPECT_EQ(ExportTunBacklog(writers_, *this), "");
+  const datapath::Readmission denial = std::exchange(readmission_, {.expiry = Instant::max()});
+  SlowTunWriters successor;
+  ImportTunBacklog(ExportTunBacklog(writers_, *this), successor);
+  readmission_ = denial;
+  successor.SetProcessor(this);
+  successor.EnqueueInheritedMessages(device_);
+  while (!successor.has_finished_messages()) std::this_thread::sleep_for(1ms);
+  EXPECT_EQ(successor.TakeFinishedMessages().at(0).refusal, denial.refusal);
   EXPECT_FALSE(HasUnreadBytes());
+}
+
+TEST_F(SlowTunWritersTest, InheritedMessageWithoutADeviceIsCountedAsDropped) {
+  writers_.AddInheritedMessage(PortId{2}, {});
+  writers_.ExpireInheritedMessages(BootClock::now() + datapath::kMaxAdmissionAge);
+  EXPECT_EQ(writers_.TakeFinishedMessages().at(0).result, SendResult::kNoDevice);
 }
 
 TEST_F(SlowTunWritersTest, OldMessageIsWrittenIfNoBarrierWaitsForIt) {

@@ -12,9 +12,11 @@ namespace epochwall::vswitch {
 void TunPorts::Attach(PortId port, std::vector<FileDescriptor> queues) {
   Detach(port);
   for (const FileDescriptor& queue : queues) fcntl(queue.get(), F_SETFL, O_NONBLOCK);
+  auto device = std::make_shared<AttachedDevice>(port, std::move(queues));
+  slow_writers_.EnqueueInheritedMessages(device);  // Before a worker can write a later packet.
   std::unique_lock lock(mutex_);
   Attachment& attachment = attachments_[port];
-  attachment.device = std::make_shared<AttachedDevice>(port, std::move(queues));
+  attachment.device = std::move(device);
   lock.unlock();
   handlers_.on_attach(port);
   const auto home = std::ranges::min_element(readers_, {}, &ReaderLoad::device_count);

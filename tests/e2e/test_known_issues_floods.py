@@ -43,7 +43,6 @@ def test_flood_costs_a_neighbour_in_its_gso_batches_no_packet(start_cluster: Cal
                   "the neighbour's packet was lost in the second flood")
 
 
-@intermittent_known_issue
 def test_flood_from_thousands_of_ports_costs_a_neighbour_no_packet(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)
     tenants = [Tenant(cluster), Tenant(cluster)]
@@ -57,5 +56,4 @@ def test_flood_from_thousands_of_ports_costs_a_neighbour_no_packet(start_cluster
             flood.client.socket.sendto(port_number.to_bytes(8, "big") + flood_packet, (address, int(port)))
         victim.client.send(victim_packet)
 
-    check_promise(is_isolated_after_a_first_flood(cluster, send_batch, flood, victim),
-                  "the neighbour's packet was lost in the second flood")
+    assert is_isolated_after_a_first_flood(cluster, send_batch, flood, victim)

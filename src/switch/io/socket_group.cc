@@ -132,10 +132,12 @@ void SocketGroup::AttachProgram() {
   const FileDescriptor& socket = GetSharedQueue().socket;
   const bool lists_all_keys =
       TryAttachProgram(socket, BuildSteeringProgram(layout, rules, find_index(kUnknownTenant))) ||
-      TryAttachProgram(socket, BuildSteeringProgram(layout, rules, std::nullopt));
+      TryAttachProgram(socket, BuildSteeringProgram(layout, rules, std::nullopt)) ||
+      TryAttachProgram(socket, BuildBitmapSteeringProgram(layout, rules, find_index(kUnknownTenant)));
   if (!lists_all_keys) {
     std::erase_if(rules, [&](const SteeringRule& rule) { return !keys_.at(rule.key).has_backlog; });
-    if (!TryAttachProgram(socket, BuildSteeringProgram(layout, rules, kSharedQueueIndex)))
+    if (!TryAttachProgram(socket, BuildSteeringProgram(layout, rules, kSharedQueueIndex)) &&
+        !TryAttachProgram(socket, BuildBitmapSteeringProgram(layout, rules, kSharedQueueIndex)))
       ThrowSystemError(fmt::format("attach a BPF program for {} keys to {}", rules.size(), address_.ToString()));
   }
   lists_all_keys_ = lists_all_keys;

@@ -132,8 +132,22 @@ TEST_F(SocketGroupTest, NoneOfManyInterleavedKeysIsInAnotherTenantsQueue) {
     ASSERT_EQ(FindAccount(key), tenant == kFlooder ? kFlooder : kSharedAccount) << key;
 }
 
+TEST_F(SocketGroupTest, ThousandsOfAlternatingKeysLeaveWithTheirTenants) {
+  constexpr uint64_t kRestoredKey = uint64_t{3} << 40 | 0xf0000000;
+  std::mt19937 random(1);
+  std::map<uint64_t, TenantId> tenants;
+  for (uint64_t key = 100; key < 6000; ++key) tenants[key] = TenantId{1 + random() % 3};
+  while (tenants.size() < 7000) tenants[kRestoredKey + random() % 100'000] = TenantId{1 + random() % 3};
+  for (const auto& [key, tenant] : tenants) group_.AddKey(key, tenant);
+  Flood(10);
+  Flood(11);
+  for (const auto& [key, tenant] : tenants)
+    ASSERT_EQ(FindAccount(key), tenant != TenantId{3} ? tenant : kSharedAccount) << key;
+  EXPECT_EQ(FindAccount(6001), kSharedAccount);
+}
+
 TEST_F(SocketGroupTest, FloodingKeysLeaveInOrderIfTheProgramCannotHoldAll) {
-  for (uint32_t key = 100; key < 10'000; ++key) group_.AddKey(key, key % 2 == 0 ? kFlooder : kNeighbour);
+  for (uint32_t key = 100; key < 100'000; ++key) group_.AddKey(key, key % 2 == 0 ? kFlooder : kNeighbour);
   for (const uint32_t key : {100, 5000}) {
     EXPECT_EQ(FindAccount(key), kSharedAccount);
     Send(key, 4 * kFloodSize);

@@ -29,5 +29,9 @@ struct SteeringRule {
 // they follow a nearby rule, and the program's size depends only on how often the queue changes from rule to rule.
 std::vector<sock_filter> BuildSteeringProgram(LinkLayout layout, std::span<const SteeringRule> rules,
                                               std::optional<uint32_t> default_index);
+// The same for keys whose queues alternate. It takes one instruction for each key outside `default_index`, but at most
+// three for 32 consecutive numbers.
+std::vector<sock_filter> BuildBitmapSteeringProgram(LinkLayout layout, std::span<const SteeringRule> rules,
+                                                    uint32_t default_index);
 
 }  // namespace epochwall::vswitch

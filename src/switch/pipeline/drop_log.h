@@ -14,14 +14,18 @@ struct Refusal {
   bool may_be_denied = false;  // It would be denied as a new connection, so it waits apart from allowed packets.
   Duration retry_interval = replica::ReplicatedPort::kAwaitInterval;  // Unless an event causes a replay sooner.
   bool may_be_overtaken = false;  // By its VM's later segments without the SYN flag.
+  bool awaits_budget = false;     // Its tenant may lack time for verdicts, or room in its window of owner queries.
 };
 
 inline constexpr Duration kMaxWait = 2s;
 // For what one round trip brings.
 inline constexpr Duration kAnswerTimeout = 250ms;
 inline constexpr Refusal kRestoreWait{.reason = DropReason::kRestoreTimeout, .timeout = kMaxWait};
-inline constexpr Refusal kClassifierWait{
-    .reason = DropReason::kClassificationLimit, .timeout = kMaxWait, .may_be_denied = true, .retry_interval = 2ms};
+inline constexpr Refusal kClassifierWait{.reason = DropReason::kClassificationLimit,
+                                         .timeout = kMaxWait,
+                                         .may_be_denied = true,
+                                         .retry_interval = 2ms,
+                                         .awaits_budget = true};
 inline constexpr Refusal kHolderWait{.reason = DropReason::kHolderTimeout, .timeout = kMaxWait};
 
 // What is known of a dropped packet.

@@ -1,5 +1,8 @@
 #include "switch/pipeline/entry_queries.h"
 
+#include <bit>
+
+#include "google/protobuf/io/coded_stream.h"
 #include "switch/pipeline/owner_sequences.h"
 
 namespace epochwall::datapath {
@@ -36,29 +39,52 @@ constexpr Duration kSilenceLifetime = 60s;
 constexpr Duration kResultLifetime = 250ms;
 constexpr Duration kTraceResultLifetime = 10ms;  // For concurrent traces.
 constexpr size_t kMaxQueryCountPerPort = 3584;
-constexpr size_t kMaxBatchOwnerCount = 1024;
-// One packet causes an answer from each owner, in a queue that all tenants share. So a tenant starts no query while it
+constexpr size_t kMaxGroupSize = 64;  // The bits of a mask.
+// One packet causes an answer from each group, in a queue that all tenants share. So a tenant starts no query while it
 // awaits kMaxAwaitedCount answers. From kBacklogCount, a missing one is more likely queued than lost.
 constexpr size_t kMaxAwaitedCount = 1024;
 constexpr size_t kBacklogCount = 256;
-// No window limits the messages to silent owners, so a query with more of them asks each only once.
-constexpr int kMaxResentSilentCount = 16;
+// No window limits the messages to a silent owner, so only one of a shard's queries in this interval asks it.
+constexpr Duration kProbeInterval = 4ms;
 
 uint64_t EncodeTime(Instant time) { return time.time_since_epoch().count(); }
+
+// Calls `visit` with each of `ports` that `mask` selects, and with its bit.
+template <typename Visitor>
+void VisitPorts(std::span<const PortId> ports, uint64_t mask, Visitor visit) {
+  for (; mask != 0; mask &= mask - 1) visit(ports[std::countr_zero(mask)], mask & -mask);
+}
 
 }  // namespace
 
 struct EntryQueries::Message {
+  // Both values are 0.
+  Message MakeAnswer() const {
+    return {.receiving_port = sending_port,
+            .sending_port = receiving_port,
+            .nonce = nonce,
+            .kind = kind + 1,
+            .key = conntrack::Key::FromTuple(key.ToTuple().Reverse()),
+            .group_index = group_index,
+            .answered_mask = answered_mask,
+            .owners = owners};
+  }
+
   PortId receiving_port{};
   PortId sending_port{};
   uint64_t nonce = 0;
   uint64_t kind = 0;
-  // An owner query: the segment's sequence and acknowledgement numbers. Its answer: Owner::flags and Owner::distance.
+  // An owner query: the segment's sequence and acknowledgement numbers. Its answer: the flags and the distance.
   // A listing query: 0 and its index. Its answer: whether the entry is listed, and that index.
   // A refused open: whether the datagram's sender must count it as dropped, and 0.
   uint64_t first_value = 0;
   uint64_t second_value = 0;
   conntrack::Key key;  // As the receiving port has it.
+  // The rest is only in owner and trace queries, and in their answers.
+  uint64_t group_index = 0;
+  uint64_t pending_mask = 0;   // The `owners` that a query has yet to look up.
+  uint64_t answered_mask = 0;  // Those for which an answer holds. In a query, those found without an entry so far.
+  std::span<const PortId> owners;
 };
 
 std::optional<PortId> EntryQueries::FindOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port,
@@ -73,7 +99,7 @@ std::optional<PortId> EntryQueries::FindOwner(const LocalPort& port, const IpPac
   if (slot == kNoSlot && !port.replicas->AwaitRestore(key)) return PortId{};
   OwnerQuery* const query = StartOwnerQuery(port.id, key);
   if (query == nullptr) return std::nullopt;
-  if (query->owners.empty()) AddAllOwners(*query, port, ip.tuple.destination, chosen_port);
+  if (query->groups.empty()) AddAllOwners(*query, port, ip.tuple.destination, chosen_port);
   if (!PollOwnerQuery(port, ip, *query)) return std::nullopt;
   const PortId owner = key.IsTcp() ? SelectTcpOwner(*query, port, key, slot != kNoSlot)
                                    : SelectLatestOwner(*query, port, ip.tuple, chosen_port, slot);
@@ -86,48 +112,48 @@ std::optional<PortId> EntryQueries::FindTracedOwner(const LocalPort& port, const
   if (port.policy->tenant->ListOtherOwners(port.network, ip.tuple.destination, chosen_port, 1).empty()) return PortId{};
   OwnerQuery* const query = StartOwnerQuery(port.id, conntrack::Key::FromTuple(ip.tuple), /*is_traced=*/true);
   if (query == nullptr) return std::nullopt;
-  if (query->owners.empty()) AddAllOwners(*query, port, ip.tuple.destination, chosen_port);
+  if (query->groups.empty()) AddAllOwners(*query, port, ip.tuple.destination, chosen_port);
   if (!PollOwnerQuery(port, ip, *query)) return std::nullopt;
   if (hinted_port != PortId{} && query->MayRetainFlow(hinted_port)) return hinted_port;
   return SelectLatestOwner(*query, port, ip.tuple, chosen_port, slot);
 }
 
 bool EntryQueries::OwnerQuery::MayRetainFlow(PortId owner) const {
-  return std::ranges::none_of(owners, [&](const Owner& each) {
-    return each.port == owner && each.answer_time && (each.flags & kHasConnection) == 0;
-  });
+  for (const OwnerGroup& group : groups) {
+    if (const auto found = std::ranges::find(group.ports, owner); found != group.ports.end())
+      return (group.pending_mask >> (found - group.ports.begin()) & 1) != 0 || answers.contains(owner);
+  }
+  return true;
 }
 
 void EntryQueries::AddAllOwners(OwnerQuery& query, const LocalPort& port, const IpAddress& address,
-                                PortId chosen_port) {
-  query.unasked_owners = port.policy->tenant->ListOtherOwners(port.network, address, chosen_port, SIZE_MAX);
-  query.unasked_owners.push_back(chosen_port);
-  StartNextBatch(query, port.id);
+                                PortId chosen_port) const {
+  std::vector<PortId> owners = port.policy->tenant->ListOtherOwners(port.network, address, chosen_port, SIZE_MAX);
+  owners.push_back(chosen_port);
+  AddOwners(query, owners);
 }
 
-void EntryQueries::StartNextBatch(OwnerQuery& query, PortId port) {
-  query.batch_index = query.owners.size();
-  query.next_send_time = context_.now;
-  query.expiry = context_.now + kAnswerTimeout + kResultLifetime;
-  std::vector<PortId>& unasked = query.unasked_owners;
-  for (size_t count = std::min(unasked.size(), kMaxBatchOwnerCount); count > 0; --count, unasked.pop_back())
-    AddOwner(query, port, unasked.back());
-}
-
-void EntryQueries::AddOwner(OwnerQuery& query, PortId port, PortId owner) {
-  if (silent_owners_.contains(owner))
-    return query.owners.push_back({.port = owner, .deadline = context_.now + kSilentOwnerTimeout, .was_silent = true});
-  query.owners.push_back({owner, context_.now + kAnswerTimeout});
-  AwaitedAnswers& answers = GetAwaitedAnswers(port);
-  ++answers.count;
-  ++answers.counts_by_deadline[query.owners.back().deadline];
+void EntryQueries::AddOwners(OwnerQuery& query, std::span<const PortId> owners) const {
+  absl::flat_hash_map<std::pair<Endpoint, bool>, size_t> open_group_indexes;
+  for (const PortId owner : owners) {
+    const bool is_silent = silent_owners_.contains(owner);
+    const auto [position, is_new] = open_group_indexes.try_emplace({FindPeer(owner), is_silent}, query.groups.size());
+    if (is_new) {
+      query.groups.push_back(
+          {.deadline = is_silent ? context_.now + kSilentOwnerTimeout : Instant::max(), .is_silent = is_silent});
+    }
+    OwnerGroup& group = query.groups[position->second];
+    group.pending_mask |= uint64_t{1} << group.ports.size();
+    group.ports.push_back(owner);
+    if (group.ports.size() == kMaxGroupSize) open_group_indexes.erase(position);
+  }
 }
 
 std::optional<bool> EntryQueries::MayRetainFlow(const LocalPort& port, const IpPacket& ip, PortId owner) {
   const conntrack::Key key = conntrack::Key::FromTuple(ip.tuple);
   OwnerQuery* const query = StartOwnerQuery(port.id, key);
   if (query == nullptr) return std::nullopt;
-  if (query->owners.empty()) AddOwner(*query, port.id, owner);
+  if (query->groups.empty()) AddOwners(*query, std::array{owner});
   if (!PollOwnerQuery(port, ip, *query)) return std::nullopt;
   const bool may_retain = query->MayRetainFlow(owner);
   owner_queries_.at({port.id, false}).by_key.erase(key);
@@ -157,41 +183,83 @@ EntryQueries::AwaitedAnswers& EntryQueries::GetAwaitedAnswers(PortId port) {
   return answers;
 }
 
-bool EntryQueries::PollBatch(const LocalPort& port, const IpPacket& ip, OwnerQuery& query) {
+bool EntryQueries::PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query) {
+  if (query.is_finished) return true;
   const Instant now = context_.now;
-  const std::span batch = std::span(query.owners).subspan(query.batch_index);
-  const auto is_awaited = [&](const Owner& owner) { return !owner.answer_time && now < owner.deadline; };
-  if (now >= query.next_send_time) {
-    const bool resends_promptly = GetAwaitedAnswers(port.id).count < kBacklogCount &&
-                                  std::ranges::count_if(batch, &Owner::was_silent) <= kMaxResentSilentCount;
-    const Duration min_interval = resends_promptly ? kOwnerWait.retry_interval : kMaxResendInterval;
+  AwaitedAnswers& awaited = GetAwaitedAnswers(port.id);
+  const bool is_resend_due = now >= query.next_send_time;
+  if (is_resend_due) {
+    const Duration min_interval =
+        awaited.count + query.groups.size() < kBacklogCount ? kOwnerWait.retry_interval : kMaxResendInterval;
     query.next_send_time = now + std::clamp(now - query.start_time, min_interval, kMaxResendInterval);
-    for (const Owner& owner : batch) {
-      if (!is_awaited(owner)) continue;
-      Send(FindPeer(owner.port),
-           {owner.port, port.id, EncodeTime(query.start_time), query.is_traced ? kTraceQuery : kOwnerQuery,
-            ip.tcp_sequence, ip.tcp_acknowledgement, conntrack::Key::FromTuple(ip.tuple.Reverse())});
+  }
+  // A query may overrun the window, so that smaller ones cannot starve it.
+  size_t startable_count = awaited.count < kMaxAwaitedCount ? kMaxAwaitedCount : 0;
+  for (size_t index = 0; index < query.groups.size(); ++index) {
+    OwnerGroup& group = query.groups[index];
+    if (!group.IsAwaited()) continue;
+    if (group.is_silent && (is_resend_due || now >= group.deadline)) RefreshSilence(group);
+    if (group.deadline == Instant::max()) {
+      if (startable_count == 0) continue;
+      --startable_count;
+      group.deadline = now + kAnswerTimeout;
+      query.expiry = group.deadline + kResultLifetime;
+      ++awaited.count;
+      ++awaited.counts_by_deadline[group.deadline];
+      SendGroupQuery(port, ip, query, index);
+    } else if (now >= group.deadline) {
+      group.has_timed_out = true;
+      VisitPorts(group.ports, group.pending_mask,
+                 [&](PortId owner, uint64_t) { silent_owners_[owner].timeout_time = now; });
+    } else if (is_resend_due && (!group.is_silent || TryStartProbe(group))) {
+      SendGroupQuery(port, ip, query, index);
     }
   }
-  if (std::ranges::any_of(batch, is_awaited)) return false;
-  for (const Owner& owner : batch) {
-    if (!owner.answer_time) silent_owners_[owner.port] = now;
-  }
+  if (std::ranges::any_of(query.groups, &OwnerGroup::IsAwaited)) return false;
+  query.is_finished = true;
+  query.expiry = now + (query.is_traced ? kTraceResultLifetime : kResultLifetime);
   return true;
 }
 
-bool EntryQueries::PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query) {
-  while (!query.is_finished && PollBatch(port, ip, query)) {
-    if (query.unasked_owners.empty()) {
-      query.is_finished = true;
-      query.expiry = context_.now + (query.is_traced ? kTraceResultLifetime : kResultLifetime);
-    } else if (GetAwaitedAnswers(port.id).count < kMaxAwaitedCount) {
-      StartNextBatch(query, port.id);
-    } else {
-      break;
-    }
+// An owner that has answered another query's probe may not have been asked by this one, so the group starts again.
+void EntryQueries::RefreshSilence(OwnerGroup& group) const {
+  VisitPorts(group.ports, group.pending_mask,
+             [&](PortId owner, uint64_t) { group.is_silent &= silent_owners_.contains(owner); });
+  if (!group.is_silent) group.deadline = Instant::max();
+}
+
+bool EntryQueries::TryStartProbe(OwnerGroup& group) {
+  if (group.is_probe) return true;
+  VisitPorts(group.ports, group.pending_mask, [&](PortId owner, uint64_t) {
+    Instant& next_probe_time = silent_owners_.at(owner).next_probe_time;
+    if (context_.now < next_probe_time) return;
+    next_probe_time = context_.now + kProbeInterval;
+    group.is_probe = true;
+  });
+  return group.is_probe;
+}
+
+// Takes one message, unless some of the owners have migrated since the query began.
+void EntryQueries::SendGroupQuery(const LocalPort& port, const IpPacket& ip, const OwnerQuery& query,
+                                  size_t group_index) {
+  const OwnerGroup& group = query.groups[group_index];
+  Message message{.sending_port = port.id,
+                  .nonce = EncodeTime(query.start_time),
+                  .kind = query.is_traced ? kTraceQuery : kOwnerQuery,
+                  .first_value = ip.tcp_sequence,
+                  .second_value = ip.tcp_acknowledgement,
+                  .key = conntrack::Key::FromTuple(ip.tuple.Reverse()),
+                  .group_index = group_index,
+                  .owners = group.ports};
+  for (uint64_t unsent_mask = group.pending_mask; unsent_mask != 0;) {
+    message.receiving_port = group.ports[std::countr_zero(unsent_mask)];
+    const Endpoint peer = FindPeer(message.receiving_port);
+    VisitPorts(group.ports, unsent_mask, [&](PortId owner, uint64_t bit) {
+      if (FindPeer(owner) == peer) message.pending_mask |= bit;
+    });
+    Send(peer, message);
+    unsent_mask &= ~std::exchange(message.pending_mask, 0);
   }
-  return query.is_finished;
 }
 
 // The owner whose numbers are nearest. They may be far off, with large windows or after a restore, and then it wins
@@ -202,17 +270,16 @@ PortId EntryQueries::SelectTcpOwner(const OwnerQuery& query, const LocalPort& po
   const conntrack::Table& table = context_.table;
   const conntrack::SlotList slots = table.FindAll(*port.partition, table.Hash(*port.partition, key));
   const bool may_eliminate =
-      !has_entry && std::ranges::all_of(query.owners, [](const Owner& owner) { return owner.answer_time.has_value(); });
+      !has_entry && std::ranges::none_of(query.groups, &OwnerGroup::pending_mask);
   PortId nearest{};
   uint64_t min_distance = UINT64_MAX;
-  for (const Owner& owner : query.owners) {
-    if ((owner.flags & kHasConnection) == 0) continue;
-    const Slot slot = table.SelectFlow(slots, owner.port)[EntryType::kConnection];
+  for (const auto& [owner, answer] : query.answers) {
+    const Slot slot = table.SelectFlow(slots, owner)[EntryType::kConnection];
     const bool may_fit = slot != kNoSlot && table.GetEntry(slot).IsAbandoned()
-                             ? owner.distance == 0
-                             : may_eliminate || owner.distance <= kMaxSequenceDistance;
-    if (!may_fit || owner.distance > min_distance) continue;
-    nearest = std::exchange(min_distance, owner.distance) != owner.distance ? owner.port : PortId{};
+                             ? answer.distance == 0
+                             : may_eliminate || answer.distance <= kMaxSequenceDistance;
+    if (!may_fit || answer.distance > min_distance) continue;
+    nearest = std::exchange(min_distance, answer.distance) != answer.distance ? owner : PortId{};
   }
   return nearest;
 }
@@ -227,28 +294,29 @@ PortId EntryQueries::SelectLatestOwner(const OwnerQuery& query, const LocalPort&
     return owner != nullptr && tuple.protocol != IPPROTO_TCP ? policy::GetMatchLength(*owner, tuple.destination) : 0;
   };
   // An owner answered between the query's start and the answer's arrival.
-  const auto get_datagram_time = [&](const Owner& owner) -> std::optional<Instant> {
-    if ((owner.flags & kHasConnection) == 0) return std::nullopt;
-    if ((owner.flags & kIsSuperseded) != 0) return kSuperseded;
-    if ((owner.flags & kHasDistance) == 0) return kUnknown;
-    return (owner.port == chosen_port ? *owner.answer_time : query.start_time) -
-           std::chrono::milliseconds(owner.distance);
+  const auto get_datagram_time = [&](PortId owner) -> std::optional<Instant> {
+    const auto found = query.answers.find(owner);
+    if (found == query.answers.end()) return std::nullopt;
+    const OwnerAnswer& answer = found->second;
+    if ((answer.flags & kIsSuperseded) != 0) return kSuperseded;
+    if ((answer.flags & kHasDistance) == 0) return kUnknown;
+    return (owner == chosen_port ? answer.arrival_time : query.start_time) -
+           std::chrono::milliseconds(answer.distance);
   };
-  const auto chosen = std::ranges::find(query.owners, chosen_port, &Owner::port);
-  std::optional<Instant> latest_time = chosen != query.owners.end() ? get_datagram_time(*chosen) : std::nullopt;
+  std::optional<Instant> latest_time = get_datagram_time(chosen_port);
   if (slot != kNoSlot) {
     latest_time = latest_time.value_or(kUnknown);
     if (latest_time == kUnknown && !context_.table.GetEntry(slot).HasMark(Entry::kPreviousOwner)) return {};
   }
   PortId latest{};
-  for (const Owner& owner : query.owners) {
+  for (const auto& [owner, answer] : query.answers) {
     // A datagram flow that the local VM opened moves to an owner with a longer prefix.
-    if ((owner.flags & kIsInitiator) == 0 && get_match_length(owner.port) < get_match_length(chosen_port)) continue;
+    if ((answer.flags & kIsInitiator) == 0 && get_match_length(owner) < get_match_length(chosen_port)) continue;
     if (get_datagram_time(owner) <= latest_time ||
-        port.owner_hints.IsDeleted(conntrack::Key::FromTuple(tuple), owner.port))
+        port.owner_hints.IsDeleted(conntrack::Key::FromTuple(tuple), owner))
       continue;
     latest_time = get_datagram_time(owner);
-    latest = owner.port;
+    latest = owner;
   }
   return latest;
 }
@@ -299,7 +367,7 @@ void EntryQueries::EraseExpired() {
   for (auto& [source, queries] : owner_queries_)
     absl::erase_if(queries.by_key, [&](const auto& item) { return now >= item.second.expiry; });
   absl::erase_if(owner_queries_, [](const auto& item) { return item.second.by_key.empty(); });
-  absl::erase_if(silent_owners_, [&](const auto& item) { return now >= item.second + kSilenceLifetime; });
+  absl::erase_if(silent_owners_, [&](const auto& item) { return now >= item.second.timeout_time + kSilenceLifetime; });
   absl::erase_if(awaited_answers_, [&](const auto& item) {
     const auto& counts = item.second.counts_by_deadline;
     return counts.empty() || now >= counts.rbegin()->first;
@@ -316,12 +384,25 @@ bool EntryQueries::HandleMessage(Endpoint peer, packet::Reader body) {
       ReadFields<kFieldCount>(body);
   const conntrack::Key key = conntrack::ReadKey(body);
   if (!body.is_valid() || second_value > UINT32_MAX) return false;
-  Process(peer, {PortId{receiving_port}, PortId{sending_port}, nonce, kind, first_value, second_value, key});
+  Message message{PortId{receiving_port}, PortId{sending_port}, nonce, kind, first_value, second_value, key};
+  absl::InlinedVector<PortId, kMaxGroupSize> owners;
+  if (!body.rest().empty()) {
+    google::protobuf::io::CodedInputStream input(body.rest().data(), static_cast<int>(body.rest().size()));
+    for (uint64_t* field : {&message.group_index, &message.pending_mask, &message.answered_mask}) {
+      if (!input.ReadVarint64(field)) return false;
+    }
+    for (uint64_t number = 0, difference = 0; input.ReadVarint64(&difference);)
+      owners.push_back(PortId{number ^= difference});
+    if (std::cmp_greater(std::bit_width(message.pending_mask | message.answered_mask), owners.size())) return false;
+    message.owners = owners;
+  }
+  Process(peer, message);
   return true;
 }
 
 void EntryQueries::Process(Endpoint peer, const Message& message) {
   if (message.kind == kOwnerAnswer || message.kind == kTraceAnswer) return RecordOwnerAnswer(message);
+  if (message.kind == kOwnerQuery || message.kind == kTraceQuery) return ProcessGroupQuery(peer, message);
   if (message.kind == kRefusedOpen) {
     return pending_drops_.ResolveDatagram(message.receiving_port, message.sending_port, message.key,
                                           message.first_value != 0);
@@ -339,32 +420,44 @@ void EntryQueries::Process(Endpoint peer, const Message& message) {
   const LocalPort* const port = ports_.Find(message.receiving_port);
   if (port == nullptr) return;
   const FlowSlots flow = FindRetainedFlow(*port, message);
-  if (message.kind == kRetentionQuery && flow[EntryType::kConnection] != kNoSlot) {
-    Send(peer, {.receiving_port = message.sending_port,
-                .sending_port = port->id,
-                .kind = kRetentionAnswer,
-                .key = conntrack::Key::FromTuple(message.key.ToTuple().Reverse())});
-  }
+  if (message.kind == kRetentionQuery && flow[EntryType::kConnection] != kNoSlot) Send(peer, message.MakeAnswer());
   if (message.kind == kOwnerChange && !message.key.IsTcp() && flow[EntryType::kConnection] != kNoSlot)
     context_.table.GetEntry(flow[EntryType::kConnection]).local_sequence = kSupersededTime;
-  if (message.kind != kOwnerQuery && message.kind != kListingQuery && message.kind != kTraceQuery) return;
-  // The sender repeats its query. A listing's queries would fill the restore's lookups.
-  if (flow[EntryType::kConnection] == kNoSlot && !port->replicas->IsRestored() &&
-      (message.kind == kListingQuery || !port->replicas->AwaitRestore(message.key))) {
-    return;
-  }
-  Message answer{.receiving_port = message.sending_port,
-                 .sending_port = port->id,
-                 .nonce = message.nonce,
-                 .kind = message.kind + 1,
-                 .key = conntrack::Key::FromTuple(message.key.ToTuple().Reverse())};
-  if (message.kind != kListingQuery) {
-    AnswerOwnerQuery(*port, flow[EntryType::kConnection], message, answer);
-  } else {
+  // The sender repeats its query. Calling AwaitRestore for a listing's queries would fill the restore's lookups.
+  if (message.kind == kListingQuery && (flow[EntryType::kConnection] != kNoSlot || port->replicas->IsRestored())) {
+    Message answer = message.MakeAnswer();
     answer.first_value = IsListed(flow) ? 1 : 0;
     answer.second_value = message.second_value;
+    Send(peer, answer);
   }
-  Send(peer, answer);
+}
+
+// Each shard looks up its own ports and passes the query on. The last one answers for those without an entry.
+void EntryQueries::ProcessGroupQuery(Endpoint peer, Message query) {
+  VisitPorts(query.owners, query.pending_mask, [&](PortId owner, uint64_t bit) {
+    if (!context_.IsInShard(owner)) return;
+    query.pending_mask &= ~bit;
+    const LocalPort* const port = ports_.Find(owner);
+    if (port == nullptr) return;
+    const Slot slot = FindRetainedFlow(*port, query)[EntryType::kConnection];
+    if (slot == kNoSlot) {
+      // Otherwise the sender repeats its query.
+      if (port->replicas->AwaitRestore(query.key)) query.answered_mask |= bit;
+      return;
+    }
+    Message answer = query.MakeAnswer();
+    answer.answered_mask = bit;
+    AnswerOwnerQuery(*port, slot, query, answer);
+    Send(peer, answer);
+  });
+  if (query.pending_mask != 0) {
+    query.receiving_port = query.owners[std::countr_zero(query.pending_mask)];
+    MessageWriter writer(MessageType::kVerdict);
+    WriteMessage(writer, query);
+    context_.worker->QueueLocalMessage(peer, writer);
+  } else if (query.answered_mask != 0) {
+    Send(peer, query.MakeAnswer());
+  }
 }
 
 FlowSlots EntryQueries::FindRetainedFlow(const LocalPort& port, const Message& query) const {
@@ -377,7 +470,6 @@ FlowSlots EntryQueries::FindRetainedFlow(const LocalPort& port, const Message& q
 }
 
 void EntryQueries::AnswerOwnerQuery(const LocalPort& port, Slot slot, const Message& query, Message& answer) const {
-  if (slot == kNoSlot) return;
   const Entry& entry = context_.table.GetEntry(slot);
   if (!entry.HasAny(Entry::kConfirmed)) return;  // None of its datagrams may have arrived.
   if (query.kind == kTraceQuery && conntrack::IsClosed(entry)) return;
@@ -403,24 +495,34 @@ bool EntryQueries::IsListed(const FlowSlots& flow) const {
 }
 
 void EntryQueries::RecordOwnerAnswer(const Message& answer) {
-  silent_owners_.erase(answer.sending_port);
+  VisitPorts(answer.owners, answer.answered_mask, [&](PortId owner, uint64_t) { silent_owners_.erase(owner); });
   const auto queries = owner_queries_.find(QuerySource{answer.receiving_port, answer.kind == kTraceAnswer});
   if (queries == owner_queries_.end()) return;
   const auto found = queries->second.by_key.find(answer.key);
   if (found == queries->second.by_key.end() || EncodeTime(found->second.start_time) != answer.nonce) return;
-  const std::span owners = std::span(found->second.owners).subspan(found->second.batch_index);
-  const auto owner = std::ranges::find(owners, answer.sending_port, &Owner::port);
-  if (owner == owners.end() || owner->answer_time) return;
+  OwnerQuery& query = found->second;
+  if (answer.group_index >= query.groups.size()) return;
+  OwnerGroup& group = query.groups[answer.group_index];
+  const uint64_t answered_mask = answer.answered_mask & group.pending_mask;
+  if (answered_mask == 0 || !std::ranges::equal(group.ports, answer.owners)) return;
+  if ((answer.first_value & kHasConnection) != 0) {
+    VisitPorts(group.ports, answered_mask, [&](PortId owner, uint64_t) {
+      query.answers[owner] = {context_.now, answer.first_value, answer.second_value};
+    });
+  }
+  group.pending_mask &= ~answered_mask;
+  if (group.pending_mask != 0) return;
   AwaitedAnswers& answers = GetAwaitedAnswers(answer.receiving_port);
-  if (const auto count = answers.counts_by_deadline.find(owner->deadline);
-      !owner->was_silent && count != answers.counts_by_deadline.end()) {
+  if (const auto count = answers.counts_by_deadline.find(group.deadline);
+      !group.is_silent && count != answers.counts_by_deadline.end()) {
     --answers.count;
     if (--count->second == 0) answers.counts_by_deadline.erase(count);
   }
-  *owner = {owner->port, owner->deadline, context_.now, answer.first_value, answer.second_value};
-  // Silent owners may still delay this query, but it has left the window, so a waiting packet can start its own.
-  if (std::ranges::all_of(owners, [](const Owner& each) { return each.answer_time || each.was_silent; }))
-    held_.RequestReplay(answer.receiving_port);
+  // Other groups may still delay this query, but it has left the window, so a waiting packet can start its own.
+  const auto is_in_window = [](const OwnerGroup& each) {
+    return each.IsAwaited() && !each.is_silent && each.deadline != Instant::max();
+  };
+  if (std::ranges::none_of(query.groups, is_in_window)) held_.RequestReplay(answer.receiving_port);
 }
 
 Endpoint EntryQueries::FindPeer(PortId port) const {
@@ -430,12 +532,29 @@ Endpoint EntryQueries::FindPeer(PortId port) const {
 
 void EntryQueries::Send(Endpoint peer, const Message& message) {
   if (peer == context_.address && context_.IsInShard(message.receiving_port)) return Process(peer, message);
-  MessageWriter writer(MessageType::kVerdict,
-                       {ToNumber(message.receiving_port), ToNumber(message.sending_port), message.nonce, message.kind,
-                        message.first_value, 0, message.second_value});
-  WriteKey(writer, message.key);
+  MessageWriter writer(MessageType::kVerdict);
+  WriteMessage(writer, message);
   if (peer == context_.address) return context_.worker->QueueLocalMessage(peer, writer);
   context_.outbox.Add(peer, writer);
+}
+
+void EntryQueries::WriteMessage(MessageWriter& writer, const Message& message) {
+  for (const uint64_t field : {ToNumber(message.receiving_port), ToNumber(message.sending_port), message.nonce,
+                               message.kind, message.first_value, uint64_t{0}, message.second_value})
+    writer.Write<uint64_t>(field);
+  WriteKey(writer, message.key);
+  if (message.owners.empty()) return;
+  constexpr size_t kMaxVarintSize = 10;
+  std::array<uint8_t, (3 + kMaxGroupSize) * kMaxVarintSize> bytes;
+  uint8_t* end = bytes.data();
+  const auto write_varint = [&](uint64_t value) {
+    end = google::protobuf::io::CodedOutputStream::WriteVarint64ToArray(value, end);
+  };
+  for (const uint64_t field : {message.group_index, message.pending_mask, message.answered_mask}) write_varint(field);
+  uint64_t previous_number = 0;
+  for (const PortId owner : message.owners)
+    write_varint(ToNumber(owner) ^ std::exchange(previous_number, ToNumber(owner)));
+  writer.WriteBytes({bytes.data(), end});
 }
 
 }  // namespace epochwall::datapath

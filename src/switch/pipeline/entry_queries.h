@@ -3,6 +3,9 @@
 //
 // An end that has lost or restored its entry cannot know which owner of a shared address has the 5-tuple, but the
 // owners' switches do. Likewise, only the initiator's switch knows whether it still lists a connection.
+//
+// An address can have thousands of owners. One message therefore asks a group of them on one switch, and one answers
+// for all of the group that have no entry.
 #pragma once
 
 #include "absl/container/btree_map.h"
@@ -51,14 +54,26 @@ class EntryQueries {
 
  private:
   struct Message;
-  struct Owner {
-    PortId port{};
-    Instant deadline;
-    std::optional<Instant> answer_time;
+  // Of an owner that has the connection.
+  struct OwnerAnswer {
+    Instant arrival_time;
     uint64_t flags = 0;
     // Untraced TCP: how far the segment's numbers are from the entry's. Otherwise the ms since the entry's last packet.
     uint64_t distance = 0;
-    bool was_silent = false;  // It has missed an earlier query, so no answer is expected.
+  };
+  struct OwnerGroup {
+    bool IsAwaited() const { return pending_mask != 0 && !has_timed_out; }
+
+    std::vector<PortId> ports;
+    uint64_t pending_mask = 0;          // A bit for each of `ports` that has not answered.
+    Instant deadline = Instant::max();  // That value while the group waits for the tenant's window.
+    bool is_silent = false;             // Its owners have missed an earlier query, so no answer is expected.
+    bool is_probe = false;  // They are asked nevertheless. An owner that is being restored answers only a resend.
+    bool has_timed_out = false;
+  };
+  struct SilentOwner {
+    Instant timeout_time;  // Of the last query that it missed.
+    Instant next_probe_time = Instant::min();
   };
   struct OwnerQuery {
     // False if `owner` has answered that it has no entry.
@@ -67,9 +82,8 @@ class EntryQueries {
     Instant start_time;
     Instant next_send_time;
     Instant expiry;
-    std::vector<Owner> owners;
-    size_t batch_index = 0;  // The earlier `owners` have answered or timed out.
-    std::vector<PortId> unasked_owners;
+    std::vector<OwnerGroup> groups;
+    absl::btree_map<PortId, OwnerAnswer> answers;
     bool is_finished = false;
     bool is_traced = false;
   };
@@ -87,25 +101,29 @@ class EntryQueries {
 
   // Null if the port or its tenant has too many. A new query has no owners yet.
   OwnerQuery* StartOwnerQuery(PortId port, const conntrack::Key& key, bool is_traced = false);
-  void AddAllOwners(OwnerQuery& query, const LocalPort& port, const IpAddress& address, PortId chosen_port);
-  void StartNextBatch(OwnerQuery& query, PortId port);
-  void AddOwner(OwnerQuery& query, PortId port, PortId owner);
+  void AddAllOwners(OwnerQuery& query, const LocalPort& port, const IpAddress& address, PortId chosen_port) const;
+  void AddOwners(OwnerQuery& query, std::span<const PortId> owners) const;
   // Of the port's tenant, without those that have timed out.
   AwaitedAnswers& GetAwaitedAnswers(PortId port);
-  // These two return true once every owner of the current batch, or of the query, has answered or timed out.
-  bool PollBatch(const LocalPort& port, const IpPacket& ip, OwnerQuery& query);
+  // Returns true once every owner has answered or timed out.
   bool PollOwnerQuery(const LocalPort& port, const IpPacket& ip, OwnerQuery& query);
+  void RefreshSilence(OwnerGroup& group) const;
+  // Returns false if other queries have just asked every pending owner of the silent `group`.
+  bool TryStartProbe(OwnerGroup& group);
+  void SendGroupQuery(const LocalPort& port, const IpPacket& ip, const OwnerQuery& query, size_t group_index);
   PortId SelectTcpOwner(const OwnerQuery& query, const LocalPort& port, const conntrack::Key& key,
                         bool has_entry) const;
   PortId SelectLatestOwner(const OwnerQuery& query, const LocalPort& port, const packet::Tuple& tuple,
                            PortId chosen_port, Slot slot) const;
   void Process(Endpoint peer, const Message& message);
+  void ProcessGroupQuery(Endpoint peer, Message query);
   void AnswerOwnerQuery(const LocalPort& port, Slot slot, const Message& query, Message& answer) const;
   bool IsListed(const FlowSlots& flow) const;
   void RecordOwnerAnswer(const Message& answer);
   FlowSlots FindRetainedFlow(const LocalPort& port, const Message& query) const;
   Endpoint FindPeer(PortId port) const;
   void Send(Endpoint peer, const Message& message);
+  static void WriteMessage(MessageWriter& writer, const Message& message);
 
   Context& context_;
   PortTable& ports_;
@@ -114,11 +132,12 @@ class EntryQueries {
   HoldQueue& held_;
   PendingDrops& pending_drops_;
   absl::flat_hash_map<QuerySource, PortQueries> owner_queries_;
-  absl::flat_hash_map<PortId, Instant> silent_owners_;  // When a query to each last timed out.
+  absl::flat_hash_map<PortId, SilentOwner> silent_owners_;
   absl::flat_hash_map<TenantId, AwaitedAnswers> awaited_answers_;
   absl::flat_hash_map<uint64_t, std::weak_ptr<ListingQueries>> listing_queries_;
 };
 
-inline constexpr Refusal kOwnerWait{.reason = DropReason::kRestoreTimeout, .timeout = kMaxWait, .retry_interval = 4ms};
+inline constexpr Refusal kOwnerWait{
+    .reason = DropReason::kRestoreTimeout, .timeout = kMaxWait, .retry_interval = 4ms, .awaits_budget = true};
 
 }  // namespace epochwall::datapath

@@ -52,7 +52,7 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
     queue.items.push_back({packet, {bytes.begin(), bytes.end()}, arrival_time, tenant, refusal.may_be_denied});
   } else {
     is_held_again_ = true;
-    queue.awaits_classifier |= refusal.reason == DropReason::kClassificationLimit;
+    queue.awaits_budget |= refusal.awaits_budget;
   }
   Flow& flow = queue.flows[{packet.stage, packet.flow_hash}];
   // The pass in progress may release the packets before this one, and would then leave it to the retry interval.
@@ -184,8 +184,8 @@ void HoldQueue::ReplayIfDue(Visitor process) {
       queues_.erase(port);
       continue;
     }
-    // A tenant cannot save its time for verdicts through a long pause, so it gets a short one after each slice.
-    if (std::exchange(queue.awaits_classifier, false) || queue.remaining_count == 0)
+    // A tenant cannot save its budget through a long pause, so it gets a short one after each slice.
+    if (std::exchange(queue.awaits_budget, false) || queue.remaining_count == 0)
       queue.earliest_pass = now + kPassIntervalPerPacket * std::exchange(queue.held_again_count, 0);
     if (is_slice_exhausted()) queue.earliest_pass = std::max(queue.earliest_pass, now + kRevalidationSliceInterval);
     Schedule(port, queue, queue.remaining_count > 0 || queue.needs_pass ? now : now + queue.retry_interval);

@@ -81,7 +81,7 @@ class HoldQueue {
     Instant earliest_pass = Instant::min();
     Duration retry_interval = Refusal().retry_interval;  // The shortest since the last pass began.
     bool needs_pass = false;
-    bool awaits_classifier = false;  // Since the last pause.
+    bool awaits_budget = false;  // Since the last pause.
   };
 
   void Schedule(PortId port, Queue& queue, Instant time);

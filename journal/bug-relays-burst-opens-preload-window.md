@@ -10,7 +10,6 @@
 
 **Cost.** Up to four more round trips for a large preload, query or answer.
 
-**Limits.** A link that slows to 1 Mbit/s after 512 KiB or more can still let a lease lapse, until the fragments in flight have arrived.
-`test_a_preload_on_a_slow_link_lets_no_lease_lapse[slowing]` is expected to fail.
+**Limits.** A link that slowed to 1 Mbit/s after 512 KiB or more could still let a lease lapse, until [a later fix](bug-relays-preload-fragment-outlasts-lease.md).
 
 **Test.** `InitialBurstOfASlowLinkLetsNoLeaseLapse`.

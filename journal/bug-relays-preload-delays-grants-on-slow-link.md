@@ -11,7 +11,7 @@ from one to four.
 
 **Cost.** One more round trip at the start of each such transfer. A link whose round trip exceeds 200 ms keeps a window of one fragment.
 
-**Limits.** One fragment outlasts a lease below about 400 kbit/s: `test_a_preload_on_a_slow_link_lets_no_lease_lapse[slow]` is expected to fail.
+**Limits.** One fragment outlasted a lease below about 400 kbit/s, until [a later fix](bug-relays-preload-fragment-outlasts-lease.md).
 A large edit of a tenant that the switch holds is
 [no preload](bug-relays-shared-group-rule-stalls-neighbours.md).
 

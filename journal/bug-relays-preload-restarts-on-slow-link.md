@@ -16,8 +16,7 @@ arrived, the switch does not rebalance either. A relay that has no fresh lease t
 **Cost.** A slow link loses the start of the transfer once or more. If a relay then falls silent and no standby relay reports it, the
 failover takes longer. From the third abandoned attempt at one transfer, the lease can lapse first.
 
-**Limits.** Below about 280 kbit/s, one fragment outlasts the longest timeout, and a preload may not finish.
-`test_a_preload_finishes_at_200_kilobits` is expected to fail.
+**Limits.** Below about 280 kbit/s, one fragment outlasted the longest timeout, until [a later fix](bug-relays-preload-fragment-outlasts-lease.md).
 
 **Test.** `PreloadFinishesAlthoughEachFragmentOutlastsTheFailoverTimeout`. The tester's script loads the tenant in 15 s at 1 Mbit/s,
 and in 30 s at 500 kbit/s.

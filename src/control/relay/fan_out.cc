@@ -168,7 +168,7 @@ bool FanOut::ContinuePreloads() {
     preload_queue_.push_back(stream->link);
     if (sender_.GetQueuedMessageCount(stream->link) > 0) continue;  // A small piece would pass the previous one.
     absl::Cord piece = stream->state.preloader().BuildPiece(replica_.GetPolicy());
-    if (!piece.empty()) sender_.Send(stream->link, std::move(piece));
+    if (!piece.empty()) sender_.SendPreloadPiece(stream->link, std::move(piece));
     return true;
   }
   return false;

@@ -87,6 +87,24 @@ TEST_F(LargeTransferTest, InitialBurstOfASlowLinkLetsNoLeaseLapse) {
   EXPECT_TRUE(HasScope(kLargeTenant));
 }
 
+TEST_F(LargeTransferTest, PreloadAt200KilobitsLetsNoLeaseLapse) {
+  StartRack(1, 0);
+  network.bottleneck_time_per_byte = 40us;
+  // The second piece is just below kFragmentBytes.
+  Append({AddAddresses(kLargeTenant, 0, 44'000), PutPort(kLargeTenant, kPort, 1)});
+  EXPECT_TRUE(RunWithoutLapse(16s));
+  EXPECT_TRUE(HasScope(kLargeTenant));
+}
+
+TEST_F(LargeTransferTest, LinkThatSlowsWithAFullWindowLetsNoLeaseLapse) {
+  StartRack(1, 0);
+  Append({AddAddresses(kLargeTenant, 0, 2 * kAddressCount), PutPort(kLargeTenant, kPort, 1)});
+  ASSERT_TRUE(RunUntil(1s, [&] { return network.bottleneck_byte_count > kGroupBytes; }));
+  network.bottleneck_time_per_byte = 8us;
+  EXPECT_TRUE(RunWithoutLapse(10s));
+  EXPECT_TRUE(HasScope(kLargeTenant));
+}
+
 TEST_F(LargeTransferTest, SmallEditsThatAccumulateCrossToTheLeafOnce) {
   has_hedging = false;
   StartRack(12, 1);

@@ -1,6 +1,7 @@
 #include "protocol/replication/messages.h"
 
 #include <algorithm>
+#include <bit>
 #include <tuple>
 
 #include "common/crypto.h"
@@ -11,11 +12,15 @@ namespace epochwall::replication {
 namespace {
 
 // 256 KiB per round trip is 100 MB/s at 2.4 ms.
-constexpr int kFragmentWindow = 4;
+constexpr size_t kFragmentWindow = 4;
 // A slow link gets a smaller window for preloads and queries, so that they delay its lease grants by about this much.
 constexpr Duration kMaxBackgroundDelay = 400ms;
 // That window opens slowly, because a token bucket passes the first fragments at full speed.
-constexpr int kAcksPerWindowIncrement = 4;
+constexpr size_t kAcknowledgedBytesPerWindowByte = 4;
+// If a link slows to 1 Mbit/s, this much still arrives before the switch's lease expires.
+constexpr size_t kMaxBackgroundWindowBytes = size_t{128} << 10;
+// Each fragment defers the switch's failover, so several must arrive while the window drains.
+constexpr size_t kFragmentsPerBackgroundWindow = 4;
 // 384 KiB is 8 ms at 400 Mbit/s.
 constexpr size_t kSharedFragmentWindow = 6;
 // So slow or distant receivers cannot hold a sender below 25 MB/s.
@@ -94,7 +99,7 @@ void FragmentSender::SharedWindow::AddFragment(Instant now, LinkId link, size_t 
   byte_count_ += byte_count;
 }
 
-void FragmentSender::SharedWindow::HandleAck(LinkId link, int unacknowledged_count) {
+void FragmentSender::SharedWindow::HandleAck(LinkId link, ptrdiff_t unacknowledged_count) {
   // Acknowledgements come in order, so this one may be for a fragment that has stopped counting.
   if (std::ranges::count(fragments_, link, &Fragment::link) != unacknowledged_count) return;
   const auto fragment = std::ranges::find(fragments_, link, &Fragment::link);
@@ -109,17 +114,32 @@ Instant FragmentSender::SharedWindow::ExpireFragments(Instant now) {
   return byte_count_ + kFragmentBytes <= max_byte_count_ ? now : fragments_.front().expiry;
 }
 
+size_t FragmentSender::Transfer::GetNextFragmentSize() const {
+  const Message& message = messages.front();
+  const size_t alignment =
+      update_count > 0 ? kFragmentBytes
+                       : std::max(std::bit_floor(background_window / kFragmentsPerBackgroundWindow), kMinFragmentBytes);
+  // Links with different windows then cut a message at common offsets, so a leaf's cache has more of their chunks.
+  return std::min(message.unsent.size(), alignment - message.sent_byte_count % alignment);
+}
+
+bool FragmentSender::Transfer::IsWindowOpen() const {
+  if (update_count > 0) return unacknowledged.size() < kFragmentWindow;
+  return in_flight_byte_count < background_window &&
+         in_flight_byte_count + GetNextFragmentSize() <= kMaxBackgroundWindowBytes;
+}
+
 FragmentSender::FragmentSender(LinkTransport& transport)
     : transport_(transport),
       shared_window_(kSharedFragmentWindow * kFragmentBytes, kSharedWindowTimeout),
       background_window_(kBackgroundFragmentWindow * kFragmentBytes, kBackgroundWindowTimeout) {}
 
-void FragmentSender::Enqueue(LinkId link, Message message) {
-  if (message.unsent.size() > kFragmentBytes) {
+void FragmentSender::Enqueue(LinkId link, Message message, size_t max_unfragmented_size) {
+  if (message.unsent.size() > max_unfragmented_size) {
     Transfer& transfer = transfers_[link];
     transfer.update_count += message.is_update ? 1 : 0;
     const auto position = std::ranges::find_if(transfer.messages, [&](const Message& other) {
-      return message.is_update && !other.is_update && !other.is_started;
+      return message.is_update && !other.is_update && other.sent_byte_count == 0;
     });
     transfer.messages.insert(position, std::move(message));
     return;
@@ -130,13 +150,22 @@ void FragmentSender::Enqueue(LinkId link, Message message) {
 
 void FragmentSender::HandleAck(Instant now, LinkId link) {
   const auto found = transfers_.find(link);
-  if (found == transfers_.end() || found->second.unacknowledged_count == 0) return;
-  const Duration fragment_time = std::max<Duration>(now - std::exchange(found->second.wait_start, now), 1ms);
-  const int max_window = std::min(1 + ++found->second.acknowledged_count / kAcksPerWindowIncrement, kFragmentWindow);
-  found->second.background_window = std::clamp(static_cast<int>(kMaxBackgroundDelay / fragment_time), 1, max_window);
-  shared_window_.HandleAck(link, found->second.unacknowledged_count);
-  background_window_.HandleAck(link, found->second.unacknowledged_count);
-  if (--found->second.unacknowledged_count == 0 && found->second.messages.empty()) transfers_.erase(found);
+  if (found == transfers_.end() || found->second.unacknowledged.empty()) return;
+  Transfer& transfer = found->second;
+  shared_window_.HandleAck(link, std::ssize(transfer.unacknowledged));
+  background_window_.HandleAck(link, std::ssize(transfer.unacknowledged));
+  const UnacknowledgedFragment fragment = transfer.unacknowledged.front();
+  transfer.unacknowledged.pop_front();
+  transfer.in_flight_byte_count -= fragment.byte_count;
+  transfer.acknowledged_byte_count += fragment.byte_count;
+  // Unlike the interval between acknowledgements, this does not overestimate the rate when several arrive together.
+  const Duration round_trip_time = std::max<Duration>(now - fragment.send_time, 1ms);
+  const size_t max_window =
+      std::min(Transfer::kInitialWindowBytes + transfer.acknowledged_byte_count / kAcknowledgedBytesPerWindowByte,
+               kMaxBackgroundWindowBytes);
+  transfer.background_window = std::clamp<size_t>(fragment.in_flight_byte_count * kMaxBackgroundDelay / round_trip_time,
+                                                  kMinFragmentBytes, max_window);
+  if (transfer.unacknowledged.empty() && transfer.messages.empty()) transfers_.erase(found);
 }
 
 Instant FragmentSender::Poll(Instant now) {
@@ -152,8 +181,7 @@ Instant FragmentSender::Poll(Instant now) {
     return std::tuple(prefers_updates, size / kFragmentBytes, transfer.last_turn);
   };
   for (auto& [link, transfer] : transfers_) {
-    const int window = transfer.update_count > 0 ? kFragmentWindow : transfer.background_window;
-    if (transfer.messages.empty() || transfer.unacknowledged_count >= window) continue;
+    if (transfer.messages.empty() || !transfer.IsWindowOpen()) continue;
     if (transfer.update_count == 0 && background_ready_time > now) continue;
     if (best == nullptr || get_rank(transfer) < get_rank(*best)) {
       best_link = link;
@@ -164,9 +192,9 @@ Instant FragmentSender::Poll(Instant now) {
 
   best->last_turn = ++fragment_count_;
   const bool has_update = best->update_count > 0;
-  best->messages.front().is_started = true;
+  const size_t byte_count = best->GetNextFragmentSize();
+  best->messages.front().sent_byte_count += byte_count;
   absl::Cord& remaining = best->messages.front().unsent;
-  const size_t byte_count = std::min(remaining.size(), kFragmentBytes);
   proto::ControlMessage message;
   absl::CopyCordToString(remaining.Subcord(0, byte_count), message.mutable_fragment()->mutable_data());
   remaining.RemovePrefix(byte_count);
@@ -175,7 +203,8 @@ Instant FragmentSender::Poll(Instant now) {
     best->update_count -= best->messages.front().is_update ? 1 : 0;
     best->messages.pop_front();
   }
-  if (best->unacknowledged_count++ == 0) best->wait_start = now;
+  best->in_flight_byte_count += byte_count;
+  best->unacknowledged.push_back({now, byte_count, best->in_flight_byte_count});
   const size_t sent_byte_count =
       std::min(byte_count, transport_.SendAndCountBytes(best_link, message.SerializeAsString()));
   shared_window_.AddFragment(now, best_link, sent_byte_count);

@@ -17,6 +17,7 @@ namespace epochwall::replication {
 // Version 1 has no placements. A relay still serves it, so that relays can be upgraded first.
 inline constexpr uint32_t kProtocolVersion = 2;
 inline constexpr size_t kFragmentBytes = size_t{64} << 10;
+inline constexpr size_t kMinFragmentBytes = size_t{8} << 10;
 
 proto::LogPosition EncodePosition(const Position& position);
 Position DecodePosition(const proto::LogPosition& position);
@@ -65,6 +66,10 @@ class FragmentSender {
   void Send(LinkId link, absl::Cord message) { Enqueue(link, {std::move(message), false}); }
   // The same, but a large update passes the queries, answers and snapshots that have not been started.
   void SendUpdate(LinkId link, absl::Cord message) { Enqueue(link, {std::move(message), true}); }
+  // Like Send, but only a piece that fits into the smallest fragment goes at once.
+  void SendPreloadPiece(LinkId link, absl::Cord message) {
+    Enqueue(link, {std::move(message), false}, kMinFragmentBytes);
+  }
   void HandleAck(Instant now, LinkId link);
   void RemoveLink(LinkId link) { transfers_.erase(link); }
   // Sends one fragment of the message that is closest to completion, if a window is open. Links with an update get
@@ -77,16 +82,28 @@ class FragmentSender {
   struct Message {
     absl::Cord unsent;
     bool is_update = false;
-    bool is_started = false;
+    size_t sent_byte_count = 0;
+  };
+  struct UnacknowledgedFragment {
+    Instant send_time;
+    size_t byte_count;
+    size_t in_flight_byte_count;  // Of its link just after `send_time`.
   };
   struct Transfer {
+    static constexpr size_t kInitialWindowBytes = 2 * kMinFragmentBytes;
+
+    // These two need a message.
+    size_t GetNextFragmentSize() const;
+    bool IsWindowOpen() const;
+
     std::deque<Message> messages;
     int update_count = 0;
-    int unacknowledged_count = 0;
-    int acknowledged_count = 0;
-    int background_window = 1;  // In fragments, while the link has no update. It follows the link's speed.
-    Instant wait_start;         // Since when the oldest unacknowledged fragment has had the link to itself.
-    uint64_t last_turn = 0;     // `fragment_count_` after the link's last fragment.
+    std::deque<UnacknowledgedFragment> unacknowledged;
+    size_t in_flight_byte_count = 0;
+    size_t acknowledged_byte_count = 0;
+    // In bytes, while the link has no update. It follows the link's speed.
+    size_t background_window = kInitialWindowBytes;
+    uint64_t last_turn = 0;  // `fragment_count_` after the link's last fragment.
   };
   // The unacknowledged bytes of all links. A fragment stops counting after a timeout, since its receiver may be down.
   class SharedWindow {
@@ -95,7 +112,7 @@ class FragmentSender {
 
     void AddFragment(Instant now, LinkId link, size_t byte_count);
     // `unacknowledged_count` includes the acknowledged fragment.
-    void HandleAck(LinkId link, int unacknowledged_count);
+    void HandleAck(LinkId link, ptrdiff_t unacknowledged_count);
     // Returns `now` if a whole fragment fits, and otherwise when to call again.
     Instant ExpireFragments(Instant now);
 
@@ -112,7 +129,7 @@ class FragmentSender {
     size_t byte_count_ = 0;
   };
 
-  void Enqueue(LinkId link, Message message);
+  void Enqueue(LinkId link, Message message, size_t max_unfragmented_size = kFragmentBytes);
 
   LinkTransport& transport_;
   std::map<LinkId, Transfer> transfers_;

@@ -16,7 +16,7 @@ namespace {
 constexpr size_t kRoundsPerLinkTimeout = lease::kFirstAnswerTimeout / lease::kFailoverTimeout;
 // A failover may try all relays at once, so a switch uses only this many of its rack's leaves.
 constexpr size_t kMaxLeafCount = 2;
-// Enough for one fragment at 280 kbit/s.
+// Enough for kFragmentBytes at 280 kbit/s.
 constexpr Duration kMaxFailoverTimeout = 2s;
 
 const proto::RelaySet* FindLastRelaySet(const proto::PolicyUpdate& update) {

@@ -1,0 +1,50 @@
+"""Large policy transfers to a switch whose control link is slow."""
+
+import subprocess
+import time
+from collections.abc import Callable
+
+import pytest
+
+from support.cluster import Cluster
+from support.connection import Connection, open_replicated_connection
+from support.network import PrivateNetwork
+from support.preload import build_addresses, limit_control_link
+from support.vm import Tenant
+from support.waiting import wait_until
+
+
+def start_slow_preload(cluster: Cluster, address_count: int, htb_parameters: str) -> Connection:
+    """Migrate the returned connection's server to switch-1, which must load its tenant. Needs a PrivateNetwork."""
+    tenant = Tenant(cluster)
+    tenant.api.create_resource("address_group", name="large", addresses=build_addresses(address_count))
+    connection = open_replicated_connection(tenant, server_host_index=0)
+    subprocess.run("ip link set lo mtu 1500 gso_max_size 1500".split(), check=True)
+    limit_control_link(cluster, "switch-1", htb_parameters=htb_parameters)
+    cluster.admin.update_resource("port", connection.server.id, **{"binding:host_id": "host-1"})
+    connection.server.vm_link = cluster.get_node("switch-1")["vm_link"]
+    wait_until(lambda: cluster.fetch_metrics("switch-0")["epochwall_switch_applied_epoch"] >= cluster.admin.last_epoch,
+               "switch-0 has applied the migration")
+    return connection
+
+
+@pytest.mark.parametrize("address_count, htb_parameters", [
+    pytest.param(30_000, "rate 300kbit", id="slow"),
+    pytest.param(200_000, "rate 1mbit burst 900k cburst 900k", id="slowing")])
+def test_a_preload_on_a_slow_link_lets_no_lease_lapse(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], address_count: int,
+        htb_parameters: str) -> None:
+    cluster = start_cluster(2)
+    start_slow_preload(cluster, address_count, htb_parameters)
+    metric = "epochwall_switch_lease_lapses_total"
+    initial_count = cluster.fetch_metrics("switch-1")[metric]
+    for _ in range(50):
+        time.sleep(0.2)
+        assert cluster.fetch_metrics("switch-1")[metric] == initial_count, "the lease of switch-1 lapsed"
+
+
+def test_a_preload_finishes_at_200_kilobits(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    connection = start_slow_preload(start_cluster(2), 20_000, "rate 200kbit")
+    assert any(connection.try_send(from_client=True, timeout=0.5) for _ in range(30)), \
+        "the tenant was not loaded within 15 s, although the link carries its 140 kB in 6 s"

@@ -5,7 +5,7 @@ from collections.abc import Callable
 from support.cluster import Cluster
 from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
-from support.preload import build_addresses, is_loaded_from_lagging_relays, limit_control_link
+from support.preload import build_addresses, limit_control_link
 from support.vm import Tenant
 
 
@@ -24,10 +24,3 @@ def test_a_rule_with_a_large_shared_group_delays_no_neighbour_on_a_slow_link(
                                remote_address_group_id=shared_group["id"])
     neighbour.api.create_resource("security_group_rule", security_group_id=neighbour_group_id, direction="ingress")
     check_promise(not neighbour.api.wait_until_enforced()["fenced_hosts"], "the neighbour's edit took over 2 s")
-
-
-@known_issue
-def test_a_switch_loads_a_tenant_from_relays_that_lack_its_large_edit(
-        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
-    check_promise(is_loaded_from_lagging_relays(start_cluster(2), private_network, edit_address_count=3000),
-                  "the migrated port's connection stalled until the partition ended")

@@ -9,7 +9,7 @@ import pytest
 from support.cluster import Cluster
 from support.connection import Connection, open_replicated_connection
 from support.network import PrivateNetwork
-from support.preload import build_addresses, limit_control_link
+from support.preload import build_addresses, is_loaded_from_lagging_relays, limit_control_link
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -48,3 +48,9 @@ def test_a_preload_finishes_at_200_kilobits(
     connection = start_slow_preload(start_cluster(2), 20_000, "rate 200kbit")
     assert any(connection.try_send(from_client=True, timeout=0.5) for _ in range(30)), \
         "the tenant was not loaded within 15 s, although the link carries its 140 kB in 6 s"
+
+
+def test_a_switch_loads_a_tenant_from_relays_that_lack_its_large_edit(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    assert is_loaded_from_lagging_relays(start_cluster(2), private_network, edit_address_count=3000), \
+        "the migrated port's connection stalled until the partition ended"

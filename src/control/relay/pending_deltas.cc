@@ -18,29 +18,38 @@ bool IsPublicScope(const policy::Store& store, ScopeId id) {
 
 }  // namespace
 
-std::optional<proto::PendingDeltas> CollectPendingDeltas(const PolicyHistory& policy,
+std::optional<proto::PendingDeltas> CollectPendingDeltas(const PolicyHistory& policy, HostNumber host,
                                                          const std::vector<ScopeId>& pending_scopes,
-                                                         Epoch committed_epoch) {
+                                                         Epoch committed_epoch, const proto::PendingDeltas& previous) {
   const Epoch head_epoch = policy.store().applied_epoch();
-  Epoch base_epoch = std::max(committed_epoch, policy.GetBaseEpoch());
+  Epoch base_epoch = std::max({committed_epoch, policy.GetBaseEpoch(), previous.base_epoch()});
+  if (base_epoch >= head_epoch) return std::nullopt;
   std::vector<std::pair<ScopeId, const PolicyHistory::Delta*>> deltas;
   for (const ScopeId scope : pending_scopes) {
     std::vector<const PolicyHistory::Delta*> scope_deltas;
-    if (!policy.AppendDeltas(scope, base_epoch, scope_deltas)) return std::nullopt;
+    const Epoch sent_epoch = std::ranges::binary_search(previous.scopes(), ToNumber(scope)) ? previous.epoch() : 0;
+    if (!policy.AppendDeltas(scope, std::max(base_epoch, sent_epoch), scope_deltas)) return std::nullopt;
     for (const PolicyHistory::Delta* delta : scope_deltas) deltas.emplace_back(scope, delta);
   }
   std::ranges::stable_sort(deltas, {}, [](const auto& entry) { return entry.second->epoch; });
   size_t byte_count = 0;
   for (const auto& [scope, delta] : std::views::reverse(deltas)) {
     byte_count += delta->message.size();
-    if (byte_count > kMaxPendingDeltaBytes) base_epoch = std::max(base_epoch, delta->epoch);
+    if (byte_count <= kMaxEarlyDeltaBytes) continue;
+    Epoch last_omitted_epoch = delta->epoch;
+    for (const ScopeId pending_scope : pending_scopes)
+      last_omitted_epoch =
+          std::min(last_omitted_epoch, policy.FindSubscriptionEpoch({host, pending_scope}, base_epoch));
+    base_epoch = last_omitted_epoch;
+    break;
   }
-  if (pending_scopes.empty() || base_epoch >= head_epoch) return std::nullopt;
+  if (base_epoch >= head_epoch) return std::nullopt;
 
   proto::PendingDeltas pending;
   for (const ScopeId scope : pending_scopes) pending.add_scopes(ToNumber(scope));
   pending.set_base_epoch(base_epoch);
   pending.set_epoch(head_epoch);
+  pending.set_continues_previous(previous.scopes_size() > 0);
   for (const auto& [scope, delta] : deltas) {
     if (delta->epoch <= base_epoch) continue;
     proto::PendingDeltas::Delta& encoded = *pending.add_deltas();
@@ -82,19 +91,8 @@ bool AppendLoadableScopes(const PolicyHistory& policy, const std::vector<ScopeId
   message.Append(std::move(snapshots));
 
   const auto is_loaded = [&](uint64_t scope) { return std::ranges::binary_search(scopes, ScopeId{scope}); };
-  const proto::PendingDeltas previous = pending;
-  pending.clear_scopes();
-  pending.clear_deltas();
-  for (const uint64_t scope : previous.scopes()) {
-    if (!is_loaded(scope)) pending.add_scopes(scope);
-  }
-  for (const proto::PendingDeltas::Delta& delta : previous.deltas()) {
-    if (!is_loaded(delta.scope())) {
-      *pending.add_deltas() = delta;
-    } else if (delta.epoch() > policy.store().applied_epoch()) {
-      message.Append(delta.message());
-    }
-  }
+  auto& pending_scopes = *pending.mutable_scopes();
+  pending_scopes.erase(std::remove_if(pending_scopes.begin(), pending_scopes.end(), is_loaded), pending_scopes.end());
   return true;
 }
 

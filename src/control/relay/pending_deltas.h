@@ -1,9 +1,8 @@
 // Lets a relay that lacks a switch's epoch send it the scopes that it was preloading.
 //
 // A switch applies uncommitted epochs, and a partition may then leave it with relays that have only the committed ones.
-// So an update that leaves scopes pending carries their uncommitted deltas, and the switch returns them when it
-// subscribes. A scope's snapshot at the relay's head, followed by the later of those deltas, is the scope at the
-// switch's epoch.
+// So updates that leave scopes pending carry their uncommitted deltas, each once, and the switch keeps them. A scope's
+// snapshot at the relay's head, followed by the later of those deltas, is the scope at the switch's epoch.
 #pragma once
 
 #include <optional>
@@ -14,19 +13,19 @@
 
 namespace epochwall::relay {
 
-// Every update repeats the deltas, ahead of other tenants' later edits.
-inline constexpr size_t kMaxPendingDeltaBytes = size_t{16} << 10;
+// Bounds the deltas of epochs at which the host needed none of the scopes, such as those that create a large tenant.
+inline constexpr size_t kMaxEarlyDeltaBytes = size_t{16} << 10;
 
-// Takes the newest deltas that fit into kMaxPendingDeltaBytes. Returns nothing if they cover no uncommitted epoch.
-std::optional<proto::PendingDeltas> CollectPendingDeltas(const replication::PolicyHistory& policy,
+// Returns what follows `previous`, which the switch has, or nothing if no epoch is uncommitted.
+std::optional<proto::PendingDeltas> CollectPendingDeltas(const replication::PolicyHistory& policy, HostNumber host,
                                                          const std::vector<ScopeId>& pending_scopes,
-                                                         Epoch committed_epoch);
+                                                         Epoch committed_epoch, const proto::PendingDeltas& previous);
 
 // Sorted. Those of `pending`.scopes that `policy` can complete, and that a host with `host_scopes` may read.
 std::vector<ScopeId> ListLoadableScopes(const replication::PolicyHistory& policy, const proto::PendingDeltas& pending,
                                         const std::vector<ScopeId>& host_scopes);
 
-// Appends `scopes` at `pending`.epoch to `message`, and removes them from `pending`. If snapshots must be cached first,
+// Appends snapshots of `scopes` to `message`, and removes them from `pending`. If snapshots must be cached first,
 // returns false, changes nothing, and lists them in `missing_scopes`.
 bool AppendLoadableScopes(const replication::PolicyHistory& policy, const std::vector<ScopeId>& scopes,
                           proto::PendingDeltas& pending, absl::Cord& message, std::vector<ScopeId>& missing_scopes);

@@ -99,7 +99,10 @@ class StalledPreloadTest : public PreloadTest, public ::testing::WithParamInterf
     BindAndPausePreload();
     for (const std::string& node : {minority_relay_, std::string("controller")}) CutFromMajority(node);
     for (const char* node : {"switch-1", "leaf-0"}) CutFromMajority(node);
-    for (const std::vector<proto::ScopeDelta>& deltas : edits) Append(deltas);
+    for (const std::vector<proto::ScopeDelta>& deltas : edits) {
+      Append(deltas);
+      RunFor(edit_interval_);
+    }
     ASSERT_TRUE(RunUntil(3s, [&] { return switches[1]->position == replicator().head(); }));
     ReconnectSwitch();
     for (const char* node : {"switch-1", "leaf-0"}) network.Cut(node, minority_relay_);
@@ -125,6 +128,7 @@ class StalledPreloadTest : public PreloadTest, public ::testing::WithParamInterf
   bool HoldsTenant(uint64_t tenant) { return switches[1]->store.HasScope(ScopeId{tenant}); }
 
   std::string minority_relay_;
+  Duration edit_interval_{};
 };
 INSTANTIATE_TEST_SUITE_P(RestartAndLeaves, StalledPreloadTest,
                          ::testing::Combine(::testing::Bool(), ::testing::Values(0, 1)));
@@ -152,12 +156,18 @@ TEST_P(StalledPreloadTest, GetsNoTenantWhoseBindingTheRelayLacks) {
   EXPECT_TRUE(RunUntil(3s, [&] { return HasExpectedPolicy(1); }));
 }
 
-TEST_P(StalledPreloadTest, ReturnsToTheOnlyRelayThatHasALargeEdit) {
-  StallPreload({{AddAddresses(kLargeTenant, 100'000, kMaxPendingDeltaBytes)}, {PutRule(kNeighbour, kRule, 1)}});
-  EXPECT_FALSE(HoldsTenant(kLargeTenant));
-  ReconnectSwitch();
-  EXPECT_TRUE(RunUntil(1s, [&] { return HasExpectedPolicy(1); }));
+TEST_P(StalledPreloadTest, FinishesWithARelayThatLacksLargeEdits) {
+  StallPreload({{AddAddresses(kLargeTenant, 100'000, kMaxEarlyDeltaBytes)},
+                {PutRule(kNeighbour, kRule, 1)},
+                {AddAddresses(kLargeTenant, 200'000, 200'000)}});
+  EXPECT_TRUE(HasExpectedPolicy(1));
   EXPECT_LT(replicator().committed_epoch(), replicator().head().epoch);
+}
+
+TEST_P(StalledPreloadTest, KeepsTheUncommittedEditsOfEarlierUpdates) {
+  edit_interval_ = 2s;
+  StallPreload({{AddAddresses(kLargeTenant, 100'000, kMaxEarlyDeltaBytes)}, {PutRule(kLargeTenant, kRule, 1)}});
+  EXPECT_TRUE(HasExpectedPolicy(1));
 }
 
 TEST_F(PreloadTest, EditPassesLargeQueries) {

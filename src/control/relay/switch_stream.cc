@@ -4,6 +4,7 @@
 
 #include "control/relay/pending_deltas.h"
 #include "protocol/replication/messages.h"
+#include "protocol/replication/preload.h"
 
 namespace epochwall::relay {
 namespace {
@@ -50,9 +51,12 @@ std::optional<absl::Cord> SwitchStream::BuildLoadingUpdate(const replication::Re
   update.set_base_epoch(sent_epoch_);
   for (const ScopeId scope : scopes_) update.mutable_scope_list()->add_scopes(ToNumber(scope));
   *update.mutable_scope_list()->mutable_pending_scopes() = pending_deltas_.scopes();
-  if (pending_deltas_.scopes_size() > 0) *update.mutable_pending_deltas() = pending_deltas_;
+  if (pending_deltas_.scopes_size() > 0) {
+    *update.mutable_pending_deltas() = pending_deltas_;
+    update.mutable_pending_deltas()->set_continues_previous(true);
+  }
   update.set_needs_report(true);
-  update.set_is_relay_behind(true);
+  update.set_snapshot_epoch(replica.head().epoch);
   message.Append(replication::SerializeToCord(trailer));
   return message;
 }
@@ -90,14 +94,25 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
     if (!std::ranges::includes(pending_scopes, preloader_.pending_scopes())) needs_report_ = true;
     preloader_.SetPendingScopes(std::move(pending_scopes));
   }
-  if (auto pending = CollectPendingDeltas(replica.GetPolicy(), preloader_.pending_scopes(), committed_epoch))
-    *update.mutable_pending_deltas() = *std::move(pending);
-  update.set_needs_report(RecordUpdate(replica.head().epoch, message.size()));
+  AddPendingDeltas(replica, committed_epoch, update);
+  update.set_needs_report(RecordUpdate(replica.head().epoch, message.size() + update.pending_deltas().ByteSizeLong()));
   has_started_ = true;
   proto::ControlMessage trailer;
   *trailer.mutable_update() = std::move(update);
   message.Append(replication::SerializeToCord(trailer));
   return message;
+}
+
+void SwitchStream::AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch,
+                                    proto::PolicyUpdate& update) {
+  const proto::PendingDeltas previous = std::exchange(pending_deltas_, {});
+  if (preloader_.pending_scopes().empty()) return;
+  const policy::Host* const host = replica.store().FindHostById(host_id_);
+  std::optional<proto::PendingDeltas> pending =
+      CollectPendingDeltas(replica.GetPolicy(), host->number, preloader_.pending_scopes(), committed_epoch, previous);
+  if (!pending) return;
+  pending_deltas_ = replication::CopyWithoutDeltas(*pending);
+  *update.mutable_pending_deltas() = *std::move(pending);
 }
 
 SwitchStream::Listing SwitchStream::ListDeltas(const replication::Replica& replica, bool sends_watermark,

@@ -55,6 +55,7 @@ class SwitchStream {
   std::vector<ScopeId> ListScopes(const replication::Replica& replica) const;
   bool AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes, absl::Cord& message,
                     proto::PolicyUpdate& trailer, std::vector<ScopeId>& missing_scopes) const;
+  void AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch, proto::PolicyUpdate& update);
   // Returns whether the switch must report that update.
   bool RecordUpdate(Epoch epoch, size_t byte_count);
 
@@ -71,7 +72,7 @@ class SwitchStream {
   std::vector<ScopeId> scopes_;  // Sorted. What the switch holds at sent_epoch_.
   std::string host_id_;
   replication::Position start_position_;
-  proto::PendingDeltas pending_deltas_;  // At `start_position_`.
+  proto::PendingDeltas pending_deltas_;  // What the switch has at sent_epoch_, without `deltas`.
 };
 
 }  // namespace epochwall::relay

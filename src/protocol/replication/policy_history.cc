@@ -214,6 +214,14 @@ void PolicyHistory::AddDelta(Epoch epoch, ScopeId scope, absl::Cord message) {
   if (history.snapshot->message.size() > history.snapshot->byte_limit) history.snapshot.reset();
 }
 
+Epoch PolicyHistory::FindSubscriptionEpoch(const policy::Subscription& subscription, Epoch min_epoch) const {
+  for (const Entry& entry : entries_ | std::views::drop(min_epoch - GetBaseEpoch())) {
+    if (std::ranges::count(entry.added_subscriptions, subscription) > 0) return entry.epoch;
+    if (std::ranges::count(entry.removed_subscriptions, subscription) > 0) break;
+  }
+  return min_epoch;
+}
+
 Epoch PolicyHistory::GetLastRemovalEpoch(HostNumber host) const {
   const auto found = last_removals_.find(host);
   return found == last_removals_.end() ? loaded_epoch_ : found->second;

@@ -46,6 +46,8 @@ class PolicyHistory {
   std::vector<HostNumber> ListAllHosts() const;
   // Also true if `epoch` is older than the log.
   bool ChangesScope(Epoch epoch, ScopeId scope) const;
+  // The first epoch from `min_epoch` on at which the current `subscription` existed. `min_epoch` is in the log.
+  Epoch FindSubscriptionEpoch(const policy::Subscription& subscription, Epoch min_epoch) const;
   // No later epoch has taken a scope from `host`.
   Epoch GetLastRemovalEpoch(HostNumber host) const;
   // Sorted. The hosts that hold `scope` now.

@@ -1,5 +1,7 @@
 #include "protocol/replication/preload.h"
 
+#include <algorithm>
+
 #include "absl/strings/str_join.h"
 #include "protocol/replication/deferred_deltas.h"
 
@@ -36,6 +38,46 @@ proto::PolicyUpdate QueuedUpdate::TakeWholeUpdate() {
   }
   for (proto::ScopeDelta& delta : later_deltas) *update.add_deltas() = std::move(delta);
   return std::move(update);
+}
+
+void MergePendingDeltas(const proto::PendingDeltas& later, proto::PendingDeltas& merged) {
+  if (!later.continues_previous() || merged.scopes().empty()) {
+    merged = later;
+    return;
+  }
+  const auto is_obsolete = [&](const proto::PendingDeltas::Delta& delta) {
+    return delta.epoch() <= later.base_epoch() || !std::ranges::binary_search(later.scopes(), delta.scope());
+  };
+  auto& deltas = *merged.mutable_deltas();
+  deltas.erase(std::remove_if(deltas.begin(), deltas.end(), is_obsolete), deltas.end());
+  deltas.MergeFrom(later.deltas());
+  *merged.mutable_scopes() = later.scopes();
+  merged.set_base_epoch(later.base_epoch());
+  merged.set_epoch(later.epoch());
+}
+
+proto::PendingDeltas CopyWithoutDeltas(const proto::PendingDeltas& pending) {
+  proto::PendingDeltas copy;
+  *copy.mutable_scopes() = pending.scopes();
+  copy.set_base_epoch(pending.base_epoch());
+  copy.set_epoch(pending.epoch());
+  return copy;
+}
+
+bool AppendPendingDeltas(const proto::PendingDeltas& pending, proto::PolicyUpdate& update) {
+  if (pending.continues_previous() || pending.base_epoch() > update.snapshot_epoch() ||
+      pending.epoch() != update.position().epoch()) {
+    return false;
+  }
+  for (const proto::PendingDeltas::Delta& delta : pending.deltas()) {
+    if (delta.epoch() <= update.snapshot_epoch()) continue;
+    if (!std::ranges::binary_search(update.scope_list().scopes(), delta.scope())) continue;
+    proto::ControlMessage message;
+    if (!ParseWithDeferredDeltas(delta.message(), message)) return false;
+    for (proto::ScopeDelta& parsed : *message.mutable_update()->mutable_deltas())
+      *update.add_deltas() = std::move(parsed);
+  }
+  return true;
 }
 
 }  // namespace epochwall::replication

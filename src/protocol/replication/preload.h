@@ -39,4 +39,11 @@ struct QueuedUpdate {
   std::vector<std::shared_ptr<Preload>> preloads;
 };
 
+// Folds the next update's `pending_deltas` into those of the earlier updates. The result has `continues_previous` if
+// all of them have.
+void MergePendingDeltas(const proto::PendingDeltas& later, proto::PendingDeltas& merged);
+proto::PendingDeltas CopyWithoutDeltas(const proto::PendingDeltas& pending);
+// Completes an update that has a `snapshot_epoch`. Returns false if `pending` does not cover it, or is malformed.
+bool AppendPendingDeltas(const proto::PendingDeltas& pending, proto::PolicyUpdate& update);
+
 }  // namespace epochwall::replication

@@ -336,7 +336,8 @@ void Subscriber::AddSubscription(LinkId link, proto::ControlMessage& message) {
   subscription.set_host_id(options_.host_id);
   subscription.set_min_preload_item_count(options_.min_preload_item_count);
   subscription.set_can_suspend_preloads(true);
-  if (options_.pending_deltas.scopes_size() > 0) *subscription.mutable_pending_deltas() = options_.pending_deltas;
+  if (options_.pending_deltas.scopes_size() > 0)
+    *subscription.mutable_pending_deltas() = CopyWithoutDeltas(options_.pending_deltas);
   *subscription.mutable_position() = EncodePosition(updates_.received().position);
   for (const ScopeId scope : updates_.received().scopes) subscription.add_scopes(ToNumber(scope));
 }
@@ -440,11 +441,17 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
         fmt::format("{}: its update names preload_id {}, which is not built", GetRelayName(), update.preload_id());
     return false;
   }
+  if (update.has_snapshot_epoch() && !AppendPendingDeltas(options_.pending_deltas, update)) {
+    last_refusal_ =
+        fmt::format("{}: the pending deltas do not follow snapshot_epoch {}", GetRelayName(), update.snapshot_epoch());
+    options_.pending_deltas.Clear();
+    return false;
+  }
   Link& link = links_.at(subscribed_link_);
   has_received_update_ = true;
-  link.is_behind = update.is_relay_behind();
+  link.is_behind = update.has_snapshot_epoch();
   link.has_sent_update = !link.is_behind;
-  options_.pending_deltas = update.pending_deltas();
+  MergePendingDeltas(update.pending_deltas(), options_.pending_deltas);
   options_.relays.resize(options_.relays.size() - std::exchange(fallback_count_, 0));
   const proto::RelaySet* relay_set = FindLastRelaySet(update);
   if (relay_set != nullptr && relay_set->relays_size() > 0) {

@@ -69,7 +69,7 @@ class Subscriber final : public LinkEndpoint {
     bool needs_snapshots = false;       // The first update replaces all of `scopes`.
     size_t min_preload_item_count = 0;  // As in proto::Subscription.
     std::vector<proto::Relay> leaves;
-    proto::PendingDeltas pending_deltas;  // Of the last update.
+    proto::PendingDeltas pending_deltas;  // As of `position`.
   };
 
   Subscriber(Options options, LinkTransport& transport, Owner& owner);

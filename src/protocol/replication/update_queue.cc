@@ -11,7 +11,11 @@ void MergeUpdate(proto::PolicyUpdate later, proto::PolicyUpdate& merged) {
   merged.mutable_position()->Swap(later.mutable_position());
   for (proto::ScopeDelta& delta : *later.mutable_deltas()) *merged.add_deltas() = std::move(delta);
   if (later.has_scope_list()) merged.mutable_scope_list()->Swap(later.mutable_scope_list());
-  merged.set_allocated_pending_deltas(later.release_pending_deltas());
+  if (later.has_pending_deltas()) {
+    MergePendingDeltas(later.pending_deltas(), *merged.mutable_pending_deltas());
+  } else {
+    merged.clear_pending_deltas();
+  }
   merged.set_needs_report(merged.needs_report() || later.needs_report());
 }
 

@@ -81,12 +81,12 @@ void CacheWriter::AppendNextSlice() {
   }
   proto::PolicyUpdate slice;
   *slice.mutable_position() = replication::EncodePosition(policy_.position);
-  *slice.mutable_pending_deltas() = policy_.pending_deltas;
   *slice.add_deltas() = policy_.store.ExportSlice(unexported_scopes_.back(), cursor_, kSliceBytes);
   if (cursor_.section == policy::ExportCursor::Section::kEnd) {
     unexported_scopes_.pop_back();
     cursor_ = {};
   }
+  if (unexported_scopes_.empty()) *slice.mutable_pending_deltas() = policy_.pending_deltas;
   QueueWrite([this, slice = std::move(slice)] { return policy_.cache.Append(slice); },
              [this](Instant) { AppendNextSlice(); });
 }

@@ -47,7 +47,7 @@ bool CachedPolicy::ApplyCachedUpdate(proto::PolicyUpdate update) try {
 
 void CachedPolicy::RecordUpdate(const proto::PolicyUpdate& update) {
   position = replication::DecodePosition(update.position());
-  pending_deltas = update.pending_deltas();
+  replication::MergePendingDeltas(update.pending_deltas(), pending_deltas);
 }
 
 policy::PreparedUpdate CachedPolicy::PrepareDeltas(const replication::QueuedUpdate& queued,

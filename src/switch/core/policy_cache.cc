@@ -9,6 +9,7 @@
 #include "protocol/policy/partial_parse.h"
 #include "protocol/policy/store.h"
 #include "protocol/replication/deferred_deltas.h"
+#include "protocol/replication/preload.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -56,11 +57,14 @@ constexpr int kDeltasField = proto::PolicyUpdate::kDeltasFieldNumber;
 std::optional<proto::PolicyUpdate> MergeUpdates(const std::vector<std::string_view>& updates) {
   if (updates.empty()) return std::nullopt;
   proto::PolicyUpdate merged;
+  proto::PendingDeltas pending;
   for (const std::string_view update : updates) {
     merged.clear_position();
     merged.clear_pending_deltas();
     if (!replication::MergeWithDeferredDeltas(update, merged)) return std::nullopt;
+    replication::MergePendingDeltas(merged.pending_deltas(), pending);
   }
+  if (merged.has_pending_deltas()) *merged.mutable_pending_deltas() = std::move(pending);
   return merged;
 }
 
@@ -89,10 +93,12 @@ void AppendCompactedUpdate(const std::vector<std::string_view>& updates, std::st
   };
   std::map<ScopeId, ScopeHistory> histories;
   proto::PolicyUpdate update;
+  proto::PendingDeltas pending;
   for (const std::string_view& encoded_update : updates) {
     std::vector<std::string_view> deltas;
     update.Clear();
     CheckEncoding(policy::MergeOtherFields(encoded_update, kDeltasField, update, deltas));
+    replication::MergePendingDeltas(update.pending_deltas(), pending);
     for (const std::string_view encoded : deltas) {
       proto::ScopeDelta delta;
       std::vector<std::string_view> changes;
@@ -103,6 +109,7 @@ void AppendCompactedUpdate(const std::vector<std::string_view>& updates, std::st
       history.has_new_edits = history.deltas.size() > 1 && &encoded_update != &updates.front();
     }
   }
+  *update.mutable_pending_deltas() = std::move(pending);
   AppendCachedFields(update, output);
   for (const auto& [scope, history] : histories) {
     if (history.has_new_edits) {

@@ -73,6 +73,25 @@ TEST_F(PolicyCacheTest, KeepsOnlyTheLastUpdatesPendingDeltasAlsoAcrossCompaction
   EXPECT_LT(file_.contents.size(), 100'000);
 }
 
+TEST_F(PolicyCacheTest, JoinsContinuedPendingDeltasAlsoAcrossCompactions) {
+  for (Epoch epoch = 10; epoch <= 40; ++epoch) {
+    proto::PolicyUpdate update;
+    update.mutable_position()->set_epoch(epoch);
+    proto::PendingDeltas& pending = *update.mutable_pending_deltas();
+    pending.add_scopes(1);
+    pending.set_base_epoch(epoch - 3);
+    pending.set_continues_previous(epoch > 10);
+    proto::PendingDeltas::Delta& delta = *pending.add_deltas();
+    delta.set_scope(1);
+    delta.set_epoch(epoch);
+    delta.set_message(std::string(10'000, 'd'));
+    ASSERT_TRUE(cache_->Append(update));
+    const proto::PolicyUpdate loaded = PolicyCache(file_, "cluster", "host").Load().value_or(proto::PolicyUpdate());
+    EXPECT_EQ(loaded.pending_deltas().deltas_size(), std::min<Epoch>(epoch - 9, 3));
+    EXPECT_FALSE(loaded.pending_deltas().continues_previous());
+  }
+}
+
 std::string EncodeCacheFile(int version, const proto::PolicyUpdate& update) {
   std::string contents;
   uint32_t checksum = 0;

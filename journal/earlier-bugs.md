@@ -24,7 +24,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K16 | After a restart, reopening a 5-tuple in reverse waited for a whole relay outage. | **[Fixed](bug-reversal-stalls-after-restart.md).** [Also fixed](bug-reversal-waits-for-holder-without-replica.md) after the departing holder's wipe, for a port with over 14 listings, and if two changes of holders arrive together. |
 | K17 | A reversal waited until another tenant's replica was filled. | **[Fixed](bug-review-last-holder-delisted.md).** |
 | K18 | New connections waited for a silent holder, for minutes or without end. | **[Fixed](bug-silent-host-timer-never-runs.md):** the timer that never ran. The wait itself is **[impossible](leads-connection-state.md#impossible-to-fix)** to avoid, and a failover still restarts its 10 minutes. |
-| K19 | Other exceptions to P2. | **Fixed:** a loading tenant's packets [wait](leads-connection-state.md) for up to 2 s, and a private table [returns to shared memory](bug-underlay-rolling-restart-loses-connections.md). **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 3, 5 and 6, a killed switch's packets, stalls without a lease, and Terraform's two edits. A preload [finishes during a partition](bug-relays-preload-stalls-during-partition.md). A planned restart keeps [a slow VM's backlog](bug-slow-vm-backlog-dropped-by-restart.md). **Open,** as a known issue: that preload after over 16 KiB of its tenant's uncommitted edits. |
+| K19 | Other exceptions to P2. | **Fixed:** a loading tenant's packets [wait](leads-connection-state.md) for up to 2 s, and a private table [returns to shared memory](bug-underlay-rolling-restart-loses-connections.md). **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 3, 5 and 6, a killed switch's packets, stalls without a lease, and Terraform's two edits. A preload [finishes during a partition](bug-relays-preload-stalls-during-partition.md). A planned restart keeps [a slow VM's backlog](bug-slow-vm-backlog-dropped-by-restart.md). |
 | K20 | Under CPU overload, packets were lost, leases lapsed and edits stopped. | **Open,** [partly untraced](audit.md), and not attempted: a known issue. |
 | K21 | Packets of a new same-host flow were reordered. | **[Fixed](bug-history-restart-reorders-established-connection.md).** So are [those that a previous host redirects](bug-redirected-packet-overtaken.md), and [a backlog that several workers replay](bug-history-workers-reorder-same-host-backlog.md). Narrower cases are known issues. |
 | K22 | One tenant costs a neighbour packets or time. | **Open,** as known issues. Loss in a shared queue is [narrowed](bug-flood-in-the-shared-queue.md), also for [interleaved ports](bug-flood-among-interleaved-ports.md), but remains beyond the switch's capacity, and [during a pause](leads-isolation.md#open). Of the delays, only [revalidation's](bug-switch-revalidation-storm.md) was fixed or attempted. A full link is **impossible** to help. |

@@ -13,10 +13,17 @@ the time of the entry's last packet. It records no hint.
 
 **Cost.** Such a trace waits a round trip, or 250 ms for a silent owner.
 
-**Limits.** If several owners retain the TCP tuple, a real segment's numbers may select another than the one that was used last.
+**Second fix.** Among several owners that retain a TCP tuple, the one that was used last won, so a previous owner's retransmission
+misled the trace. The VM has only the connection of the latest handshake. A switch already told a datagram flow's previous owner of a change,
+and now does so for TCP too. That owner keeps one bit in its entry's provenance until its next handshake. Only a trace reads it.
+
+**Limits.** A trace has no sequence numbers, so without that bit it still names the owner that was used last. The bit is missing if the
+message was lost, if the previous owner has since migrated or been wiped, or if the sender had lost its entry before the second handshake too.
+Handshake times would cover the last case, but an entry has no room for one.
 
 **Not chosen.** Tracing at every owner's host from the controller: it would repeat the choice among owners in a second place.
 
 **Test.** `test_trace_names_the_owner_that_retains_the_connection`, `LostOwnerTest.TraceNamesTheOwnerThatRetainsTheConnection` and
 `ReusedTupleTest.TraceDoesNotMisrouteASegment`.
-`test_trace_names_the_receiver_among_owners_that_retain_a_tuple` shows the limit, and is expected to fail.
+For the second fix, `ReusedTupleTest.TraceNamesTheOwnerWithTheLatestHandshake` and `test_trace_names_the_receiver_among_owners_that_retain_a_tuple`,
+whose second case shows the limit and is expected to fail.

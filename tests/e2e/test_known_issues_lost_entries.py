@@ -37,8 +37,16 @@ def find_receiver(sender: Vm, owners: list[Vm], packet: bytes) -> Vm:
     return wait_until(try_send, "an owner receives the packet")
 
 
-@intermittent_known_issue
-def test_trace_names_the_receiver_among_owners_that_retain_a_tuple(start_cluster: Callable[..., Cluster]) -> None:
+def delete_entries_on_host_0(tenant: Tenant) -> None:
+    tenant.cluster.wait_until_replicated()
+    with tenant.cluster.keep_paused("switch-1", "switch-2"):
+        wait_until(lambda: tenant.api.call("DELETE", "/v1/connections?all=true")["responder_count"], "they are deleted")
+    tenant.cluster.wait_until_switches_recovered()
+
+
+@pytest.mark.parametrize("is_lost_between_handshakes", [False, pytest.param(True, marks=intermittent_known_issue)])
+def test_trace_names_the_receiver_among_owners_that_retain_a_tuple(
+        start_cluster: Callable[..., Cluster], is_lost_between_handshakes: bool) -> None:
     cluster = start_cluster(4)
     tenant = Tenant(cluster)
     server, previous_owner, current_owner = create_peer_and_owners(tenant)
@@ -48,11 +56,10 @@ def test_trace_names_the_receiver_among_owners_that_retain_a_tuple(start_cluster
         send_until_delivered(server, owner, build_tcp(*to_owner, SYN | ACK, sequence, sequence + 1))
         send_until_delivered(owner, server, build_tcp(*to_server, ACK, sequence + 1, sequence + 1))
         time.sleep(2)  # An entry's time of last use is coarse.
+        if is_lost_between_handshakes and owner is previous_owner:
+            delete_entries_on_host_0(tenant)
     previous_owner.send(build_tcp(*to_server, ACK, 100_000_001, 100_000_001))  # Its entry is now the last one used.
-    cluster.wait_until_replicated()
-    with cluster.keep_paused("switch-1", "switch-2"):  # Only the server's entries are lost.
-        wait_until(lambda: tenant.api.call("DELETE", "/v1/connections?all=true")["responder_count"], "they are deleted")
-    cluster.wait_until_switches_recovered()
+    delete_entries_on_host_0(tenant)
     output = cluster.run_command("trace", server.id, VIRTUAL_ADDRESS, "--protocol", "tcp", "--src-port", 80,
                                  "--dst-port", 700, "--json").stdout
     segment = build_tcp(*to_owner, ACK, sequence + 1, sequence + 1, b"for current_owner")

@@ -129,7 +129,9 @@ static_assert(sizeof(Entry) == 64);
 struct [[gnu::packed]] Provenance {
   Epoch admission_epoch : 56 = 0;  // Both ports existed at this epoch.
   uint64_t egress_rule : 56 = 0;
-  uint64_t ingress_rule : 56 = 0;
+  uint64_t ingress_rule : 55 = 0;
+  // TCP: since the handshake, the remote VM has used the key with another owner of the local address. Only for traces.
+  uint64_t is_superseded : 1 = 0;
 };
 static_assert(sizeof(Provenance) == 21);
 

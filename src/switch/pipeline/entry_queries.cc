@@ -269,8 +269,7 @@ PortId EntryQueries::SelectTcpOwner(const OwnerQuery& query, const LocalPort& po
                                     bool has_entry) const {
   const conntrack::Table& table = context_.table;
   const conntrack::SlotList slots = table.FindAll(*port.partition, table.Hash(*port.partition, key));
-  const bool may_eliminate =
-      !has_entry && std::ranges::none_of(query.groups, &OwnerGroup::pending_mask);
+  const bool may_eliminate = !has_entry && std::ranges::none_of(query.groups, &OwnerGroup::pending_mask);
   PortId nearest{};
   uint64_t min_distance = UINT64_MAX;
   for (const auto& [owner, answer] : query.answers) {
@@ -300,8 +299,7 @@ PortId EntryQueries::SelectLatestOwner(const OwnerQuery& query, const LocalPort&
     const OwnerAnswer& answer = found->second;
     if ((answer.flags & kIsSuperseded) != 0) return kSuperseded;
     if ((answer.flags & kHasDistance) == 0) return kUnknown;
-    return (owner == chosen_port ? answer.arrival_time : query.start_time) -
-           std::chrono::milliseconds(answer.distance);
+    return (owner == chosen_port ? answer.arrival_time : query.start_time) - std::chrono::milliseconds(answer.distance);
   };
   std::optional<Instant> latest_time = get_datagram_time(chosen_port);
   if (slot != kNoSlot) {
@@ -312,8 +310,7 @@ PortId EntryQueries::SelectLatestOwner(const OwnerQuery& query, const LocalPort&
   for (const auto& [owner, answer] : query.answers) {
     // A datagram flow that the local VM opened moves to an owner with a longer prefix.
     if ((answer.flags & kIsInitiator) == 0 && get_match_length(owner) < get_match_length(chosen_port)) continue;
-    if (get_datagram_time(owner) <= latest_time ||
-        port.owner_hints.IsDeleted(conntrack::Key::FromTuple(tuple), owner))
+    if (get_datagram_time(owner) <= latest_time || port.owner_hints.IsDeleted(conntrack::Key::FromTuple(tuple), owner))
       continue;
     latest_time = get_datagram_time(owner);
     latest = owner;
@@ -421,8 +418,13 @@ void EntryQueries::Process(Endpoint peer, const Message& message) {
   if (port == nullptr) return;
   const FlowSlots flow = FindRetainedFlow(*port, message);
   if (message.kind == kRetentionQuery && flow[EntryType::kConnection] != kNoSlot) Send(peer, message.MakeAnswer());
-  if (message.kind == kOwnerChange && !message.key.IsTcp() && flow[EntryType::kConnection] != kNoSlot)
-    context_.table.GetEntry(flow[EntryType::kConnection]).local_sequence = kSupersededTime;
+  if (const Slot slot = flow[EntryType::kConnection]; message.kind == kOwnerChange && slot != kNoSlot) {
+    if (message.key.IsTcp()) {
+      context_.table.GetProvenance(slot).is_superseded = true;
+    } else {
+      context_.table.GetEntry(slot).local_sequence = kSupersededTime;
+    }
+  }
   // The sender repeats its query. Calling AwaitRestore for a listing's queries would fill the restore's lookups.
   if (message.kind == kListingQuery && (flow[EntryType::kConnection] != kNoSlot || port->replicas->IsRestored())) {
     Message answer = message.MakeAnswer();
@@ -477,6 +479,7 @@ void EntryQueries::AnswerOwnerQuery(const LocalPort& port, Slot slot, const Mess
       entry.local_sequence != 0 && !entry.IsUnusedCopy() && entry.GetVerdictEpoch() >= port.binding;
   answer.first_value = kHasConnection | (entry.IsInitiator() ? kIsInitiator : 0) | (has_distance ? kHasDistance : 0);
   if (entry.IsTcp() && query.kind == kTraceQuery) {
+    if (context_.table.GetProvenance(slot).is_superseded) answer.first_value |= kIsSuperseded;
     answer.second_value = std::min<uint64_t>(uint64_t{tracker_.GetIdleSeconds(slot)} * 1000, UINT32_MAX);
   } else if (entry.IsTcp()) {
     answer.second_value =

@@ -31,15 +31,15 @@ class EntryQueries {
   // or another owner of the address. 0 if no answer shows one. Absent while `ip` must wait for answers; call again
   // after kOwnerWait's retry interval.
   std::optional<PortId> FindOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port, Slot slot);
-  // As FindOwner, for a traced packet. It has no sequence numbers, so the owner that has used the connection last wins,
-  // unless `hinted_port` may retain it. The answers route no other packet.
+  // As FindOwner, for a traced packet. It has no sequence numbers, so it follows the rules for a datagram, unless
+  // `hinted_port` may retain the connection. The answers route no other packet.
   std::optional<PortId> FindTracedOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port, Slot slot,
                                         PortId hinted_port);
   // False if the switch of `owner` answers that it has no entry for the flow of `ip`. Absent as for FindOwner.
   std::optional<bool> MayRetainFlow(const LocalPort& port, const IpPacket& ip, PortId owner);
   // Asks about `queries->connections[index]`, whose responder is a port of this shard.
   void SendListingQuery(const std::shared_ptr<ListingQueries>& queries, size_t index);
-  // Tells the previous owners of datagram flows that they are. The current one may be wiped together with this end.
+  // Tells the previous owners of connections that they are. The current one may be wiped together with this end.
   void ReportOwnerChanges();
   // If the sender of `ip` has refused to open an allowed flow for it, tells it whether it must count the drop.
   void ReportRefusedOpen(const PacketHeader& header, const IpPacket& ip, bool is_senders_drop);

@@ -453,6 +453,19 @@ TEST_P(ReusedTupleTest, TraceDoesNotMisrouteASegment) {
   EXPECT_TRUE(PassesTo(server, 200'000'001));
 }
 
+TEST_P(ReusedTupleTest, TraceNamesTheOwnerWithTheLatestHandshake) {
+  for (const uint32_t initial_sequence : {200'000'000, 300'000'000, 400'000'000}) {
+    ConnectFrom(preferred, initial_sequence - 50'000'000);
+    ConnectFrom(server, initial_sequence);
+    fleet.Run(2s);
+    ASSERT_TRUE(PassesFrom(preferred, initial_sequence - 50'000'000 + 1));
+    DeleteConnections({client.host_index});
+    Restart(preferred.host_index);
+    EXPECT_EQ(TraceOwner(), server.port);
+    std::swap(server, preferred);
+  }
+}
+
 TEST_P(ReusedTupleTest, ChallengeAckDoesNotReturnTheTupleToThePreviousOwner) {
   ConnectFrom(server, 100'000'000);
   ConnectFrom(preferred, 200'000'000);

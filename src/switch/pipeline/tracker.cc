@@ -371,7 +371,7 @@ void Tracker::SelectOwner(LocalPort& port, const HashedKey& key, Slot slot) {
         entry.flags &= ~Entry::kRemoteSequenceVerified;
         entry.sequence_or_id = 0;
       }
-      if (is_other_owner && !entry.IsTcp()) owner_changes_.push_back({port.id, entry.remote_port, key.key});
+      if (is_other_owner) owner_changes_.push_back({port.id, entry.remote_port, key.key});
     } else if (entry.GetType() == EntryType::kSentSyn && is_other_owner) {
       table_.Delete(*port.partition, each);  // That owner's late SYN-ACK must not take the VM's packets.
     }

@@ -24,7 +24,7 @@ struct NewEntry {
   VersionedVerdict verdict;
 };
 
-// The datagram flow with `key` at the local `port` has left `previous_owner` for another owner of the remote address.
+// The connection with `key` at the local `port` has left `previous_owner` for another owner of the remote address.
 struct OwnerChange {
   PortId port{};
   PortId previous_owner{};

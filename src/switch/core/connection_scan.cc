@@ -137,15 +137,17 @@ class DryRunScan final : public ConnectionScan {
   // The verdict after the edit, if that would end the connection.
   std::optional<policy::Verdict> FindDenial(const ConnectionView& connection) const {
     if (!connection.verdict.allowed || connection.state == "closed") return std::nullopt;
-    const policy::Verdict verdict = policy_.ComputeVerdict(connection.tenant, connection.initiator_port,
-                                                           connection.responder_port, connection.flow);
+    const policy::Verdict verdict = ComputeVerdict(policy_, connection);
     if (verdict.IsAllowed() && (IsBound(policy_, connection) || !IsBound(current_policy_, connection)))
       return std::nullopt;
-    // A connection admitted after the copy of the policy was taken may use ports that the copy lacks.
-    if (verdict.reason == policy::VerdictReason::kPortMissing && connection.admission.epoch > policy_.base_epoch()) {
-      return std::nullopt;
-    }
+    // The connection's own verdict may depend on ports or rules that are newer than the copies of the policy.
+    if (!ComputeVerdict(current_policy_, connection).IsAllowed()) return std::nullopt;
     return verdict;
+  }
+
+  static policy::Verdict ComputeVerdict(const policy::Preview& policy, const ConnectionView& connection) {
+    return policy.ComputeVerdict(connection.tenant, connection.initiator_port, connection.responder_port,
+                                 connection.flow);
   }
 
   static bool IsBound(const policy::Preview& policy, const ConnectionView& connection) {

@@ -266,6 +266,22 @@ TEST_F(QueryServiceTest, DryRunCountsWhatWouldBeCutAndChangesNothing) {
   EXPECT_EQ(Ask(MakeListing(0)).connections().blocked_count(), 0);
 }
 
+TEST_F(QueryServiceTest, DryRunOmitsConnectionsThatAConcurrentEditAllows) {
+  proto::Change deletion;
+  deletion.set_delete_rule(kSmallTenant + 4);
+  Apply(MakeDeltas(kSmallTenant, {deletion}));
+  proto::SwitchQuery query = MakeListing(kSmallTenant);
+  *query.mutable_dry_run()->mutable_deltas() =
+      MakeDeltas(kSmallTenant, {policy::testing::PutRule(kSmallTenant + 5, kSmallTenant, proto::Rule::EGRESS)});
+  const uint64_t query_id = Start(query);
+  service_.RunSlice(kNow);
+  ASSERT_EQ(completions_.size(), 1);  // The policy is copied, and the scan has yet to begin.
+  Apply(MakeDeltas(kSmallTenant, {policy::testing::PutRule(kSmallTenant + 4, kSmallTenant, proto::Rule::INGRESS)}));
+  RunUntilIdle(kNow);
+  ASSERT_TRUE(answers_.at(query_id).has_dry_run());
+  EXPECT_EQ(answers_.at(query_id).dry_run().denied_count(), 0);
+}
+
 TEST_F(QueryServiceTest, OneTenantsScansLeaveRoomForAnothers) {
   uint64_t query_id = 0;
   for (int count = 0; count < 100; ++count) query_id = Start(MakeListing(kLargeTenant));

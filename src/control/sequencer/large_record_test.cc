@@ -363,6 +363,24 @@ TEST_F(LargeNetworkTest, ARetryOfAnInterruptedUpdateDoesNotUndoALaterOne) {
   }
 }
 
+TEST_F(LargeNetworkTest, ARetryOfAnInterruptedUpdateSetsItsOtherFieldsOnce) {
+  CreateLargeNetwork();
+  const HttpHeaders headers = {{"idempotency-key", "key"}};
+  const std::string update = R"(PUT /v2.0/networks/$1 {"network":
+      {"admin_state_up": false, "name": "first", "port_security_enabled": false}})";
+  SubmitAsProject(update, headers);
+  RunUntilNextEpochIsStored();
+  StartController(GetActiveIndex());
+  ExpectAgreement();
+  const std::string read = "GET /v2.0/networks/$1?fields=name&fields=port_security_enabled";
+  EXPECT_EQ(Send(read).body, R"({"network":{"name":"first","port_security_enabled":false}})");
+  const std::string later_fields = R"({"network":{"name":"second","port_security_enabled":true}})";
+  EXPECT_EQ(Send("PUT /v2.0/networks/$1 " + later_fields).status, 200);
+  EXPECT_EQ(Send(update, headers).status, 200);
+  EXPECT_EQ(GetState(), R"({"network":{"admin_state_up":false,"status":"ACTIVE"}})");
+  EXPECT_EQ(Send(read).body, later_fields);
+}
+
 TEST_F(LargeNetworkTest, ARepeatAfterAnotherWriteDoesNotDenyTheEarlierSteps) {
   CreateLargeNetwork();
   const HttpHeaders headers = InterruptConditionalUpdate(false);

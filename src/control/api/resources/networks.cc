@@ -81,7 +81,7 @@ void ChangeAdminState(Edit& edit, const FieldReader& fields, Resource& resource,
   const std::optional<Transition> transition = FindUnfinishedTransition(edit.GetStore(), resource.number());
   if (!transition && resource.network().admin_state_down() == is_down) return;
   // Two opposite requests would otherwise undo each other's steps.
-  if ((edit.IsLaterStep() || edit.IsRepeated()) && (!transition || transition->is_down != is_down)) {
+  if (edit.HasCommittedStep() && (!transition || transition->is_down != is_down)) {
     throw ApiError(503, kNewRequestNeededType,
                    "This request has changed admin_state_up of some or all ports, and another has set the opposite "
                    "value since. To override that, repeat it as a new request.");
@@ -104,7 +104,9 @@ void ChangeAdminState(Edit& edit, const FieldReader& fields, Resource& resource,
 
 void UpdateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::NetworkResource& network = *resource.mutable_network();
-  if (const auto enabled = fields.TakeBoolean("port_security_enabled")) network.set_port_security_disabled(!*enabled);
+  if (const auto enabled = fields.TakeBoolean("port_security_enabled"); enabled && !edit.HasCommittedStep()) {
+    network.set_port_security_disabled(!*enabled);
+  }
   if (const auto is_up = fields.TakeBoolean("admin_state_up")) ChangeAdminState(edit, fields, resource, !*is_up);
   fields.TakeConstant("shared", false);
   fields.TakeConstant("router:external", false);

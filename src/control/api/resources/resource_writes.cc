@@ -90,7 +90,9 @@ proto::OperationResult UpdateResource(Edit& edit, const ResourceType& type, cons
   Resource resource = GetForWrite(edit, type, call);
   FieldReader fields(type.names.singular, call.GetBodyField(type.names.singular));
   if (type.update != nullptr) {
-    ReadStandardFields(type, fields, resource);
+    // Only a request's first step sets them: a later one would undo another client's write.
+    Resource discarded;
+    ReadStandardFields(type, fields, edit.HasCommittedStep() ? discarded : resource);
     type.update(edit, fields, resource);
   }
   fields.Finish();

@@ -76,7 +76,6 @@ class Edit : public View {
 
   // Makes this edit one step of a request that is too large for one epoch. See DeletionPhase.
   void StartDeletionStep(bool is_later_step);
-  bool IsLaterStep() const { return is_later_step_; }
   // Makes this step the controller's own, in place of an interrupted request's.
   void MarkResumed() { is_resumed_ = true; }
   bool IsResumed() const { return is_resumed_; }
@@ -86,6 +85,7 @@ class Edit : public View {
   // An earlier attempt of this request has committed a step.
   void MarkRepeated() { is_repeated_ = true; }
   bool IsRepeated() const { return is_repeated_; }
+  bool HasCommittedStep() const { return is_later_step_ || is_repeated_; }
   // Call this before deleting or rewriting a dependent resource of `byte_count` bytes. False leaves it to a later step.
   bool ReserveDeletion(size_t byte_count);
   bool NeedsAnotherStep() const { return step_byte_count_ > kMaxDeletedBytesPerStep; }

@@ -25,3 +25,15 @@ def test_repeated_project_deletion_spares_a_project_named_after_the_id(cluster: 
     Cli(cluster).run("project", "delete", project_id)
     Cli(cluster).run_failing(1, "project", "delete", project_id)
     assert other_project.request("GET", "/v1/projects").status == 200
+
+
+def test_rule_add_does_not_select_a_group_named_after_a_missing_id(cluster: Cluster) -> None:
+    project, missing_id = cluster.admin.create_project(), str(uuid.uuid4())
+    group_id = project.create_resource("security_group", name=missing_id, default_rules=False)["id"]
+    project.create_resource("address_group", name=missing_id)
+    cli = Cli(cluster, project.token)
+    assert missing_id in cli.run_failing(1, "rule", "add", missing_id, "--ingress").stderr
+    for flag in ("--remote-group", "--remote-address-group"):
+        assert missing_id in cli.run_failing(2, "rule", "add", group_id, flag, missing_id).stderr
+    assert project.get_resource("security_group", group_id)["security_group_rules"] == []
+    cli.run("rule", "add", group_id, "--remote-group", group_id)

@@ -11,6 +11,7 @@
 #include "cli/client/output.h"
 #include "control/api/rule_priority.h"
 #include "control/api/store/caller.h"
+#include "control/api/store/resource_ids.h"
 #include "protocol/lease/timings.h"
 
 namespace epochwall::client {
@@ -83,13 +84,18 @@ std::vector<RuleSpec> ParseRuleFlags(const AddOptions& options) {
   }
 }
 
+// GroupIndex also matches an ID as a name, because `export` names some groups after their IDs.
+bool IsIdMatchedAsName(const std::string& argument, const std::string& resolved_id) {
+  return api::IsUuid(argument) && argument != resolved_id;
+}
+
 void AddRule(ApiClient& client, const AddOptions& options) {
   const std::vector<RuleSpec> rules = ParseRuleFlags(options);
   const ProjectPolicy current =
       ProjectPolicy::Fetch(client, [&](const std::string& key) { return options.may_exist && key == options.group; });
   const GroupIndex index(current);
   const std::string group_id = index.FindOwnGroup(RuleSpec::Remote::kSecurityGroup, options.group, "GROUP");
-  if (group_id.empty()) {
+  if (group_id.empty() || IsIdMatchedAsName(options.group, group_id)) {
     throw CommandError(ExitCode::kFailure, fmt::format("project {} has no security group '{}'", current.project_id,
                                                        EscapeText(options.group)));
   }
@@ -97,6 +103,9 @@ void AddRule(ApiClient& client, const AddOptions& options) {
   Plan plan{.names = current.ListNames(), .omits_completed_changes = options.may_exist};
   for (const RuleSpec& declared_rule : rules) {
     const RuleSpec rule = index.ResolveRemote(declared_rule, "rule add");
+    if (IsIdMatchedAsName(declared_rule.remote, rule.remote)) {
+      throw CommandError(ExitCode::kUsage, fmt::format("no remote group has the ID '{}'", declared_rule.remote));
+    }
     const bool exists = std::ranges::any_of(group.rules, [&](const auto& entry) {
       RuleSpec other = entry.first;
       other.description = rule.description;

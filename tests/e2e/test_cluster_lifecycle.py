@@ -48,6 +48,15 @@ def test_up_on_a_running_cluster_restarts_nothing(cluster: Cluster) -> None:
     assert [cluster.get_process_id(name) for name in names] == process_ids
 
 
+def test_up_keeps_a_machine_that_the_operator_has_changed(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    cluster.admin.call("PUT", "/v1/hosts/host-0", {"host": {"machine": "rack-1"}})
+    cluster.stop()
+    cluster.start()
+    assert cluster.is_healthy("switch-0")
+    assert cluster.admin.call("GET", "/v1/hosts/host-0")["host"]["machine"] == "rack-1"
+
+
 def test_bad_arguments_are_named(cluster: Cluster, tmp_path: Path) -> None:
     (tmp_path / "ca.pem").write_text("not a cluster's")
     for arguments, message in ((["up", "--hosts", "5"], "--hosts is 5"),

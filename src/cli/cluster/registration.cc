@@ -101,10 +101,15 @@ void RegistrationClient::UnbindPorts(const std::string& host_id) {
 
 void RegistrationClient::RegisterHosts(const NodeList& switches) {
   UnregisterRemovedHosts();
+  std::set<std::string> registered_ids;
+  for (const json::value& host : FetchList("/v1/hosts", "hosts"))
+    registered_ids.emplace(host.at("host_id").as_string());
   json::array hosts;
   for (const Node* node : switches) {
-    hosts.push_back(
-        {{"host_id", node->host_id()}, {"tunnel_address", node->tunnel_address()}, {"machine", node->machine()}});
+    json::object host{{"host_id", node->host_id()}, {"tunnel_address", node->tunnel_address()}};
+    // The operator may have given a registered host another failure domain.
+    if (!registered_ids.contains(node->host_id())) host["machine"] = node->machine();
+    hosts.push_back(std::move(host));
     if (hosts.size() < kHostsPerRequest && node != switches.back()) continue;
     CheckSuccess(Send("POST", "/v1/hosts", json::object{{"hosts", hosts}}), "register the hosts");
     hosts.clear();

@@ -7,7 +7,7 @@
 **Cause.** The router took every 503 for an unknown outcome, repeated the request until its deadline, and then replaced the response.
 
 **Fix.** These responses have the type `NewRequestNeeded`, and the sequencer and the router pass them on.
-The CLI then still repeated one until its timeout, as another tester (a model) showed. It now stops, and `apply` plans again: `test_two_applies_prune_the_same_large_group`.
+The CLI then still repeated one until its timeout, as another tester (a model) showed. It now stops: `test_two_applies_prune_the_same_large_group`.
 
 **Cost.** None.
 

@@ -17,6 +17,7 @@ from support.cluster import Cluster
 from support.connection import Connection
 from support.network import PrivateNetwork
 from support.vm import Tenant
+from support.waiting import wait_until
 
 OVERSIZED_RULE_COUNT = 5001  # One more than a transaction holds.
 
@@ -214,7 +215,8 @@ def test_export_ends_while_address_groups_keep_being_deleted(tenant: Tenant, cli
     assert export.result().count("11.0.0.1/32") == 300
 
 
-def test_two_applies_prune_the_same_large_group(tenant: Tenant, cli: Cli, tmp_path: Path) -> None:
+def create_large_group(tenant: Tenant) -> str:
+    """Return the ID of a security group whose deletion takes several epochs."""
     tenant.cluster.admin.call(
         "PUT", f"/v2.0/quotas/{tenant.api.project_id}",
         {"quota": {"security_group_rule": -1, "rules_per_security_group": -1, "edits_per_second": -1}})
@@ -223,8 +225,27 @@ def test_two_applies_prune_the_same_large_group(tenant: Tenant, cli: Cli, tmp_pa
         tenant.api.call("POST", "/v2.0/security-group-rules?fields=id", {"security_group_rules": [
             {"security_group_id": group_id, "direction": "ingress", "protocol": "tcp", "port_range_min": port,
              "port_range_max": port, "description": "x" * 200} for port in range(first_port, first_port + 2000)]})
+    return group_id
+
+
+def test_two_applies_prune_the_same_large_group(tenant: Tenant, cli: Cli, tmp_path: Path) -> None:
+    group_id = create_large_group(tenant)
     policy_file = tmp_path / "policy.yaml"
     policy_file.write_text("security_groups: {}\n")
     with ThreadPoolExecutor(2) as pool:
         list(pool.map(lambda _: cli.run("apply", "-f", policy_file, "--prune"), range(2)))
     assert tenant.api.request("GET", f"/v2.0/security-groups/{group_id}").status == 404
+
+
+def test_apply_reports_its_changes_if_another_client_finishes_its_deletion(
+        tenant: Tenant, cli: Cli, tmp_path: Path) -> None:
+    group_path = f"/v2.0/security-groups/{create_large_group(tenant)}"
+    initial_group = tenant.api.call("GET", f"{group_path}?fields=epoch")
+    path = write_policy(tmp_path / "policy.json", security_groups={"web": {"rules": make_deny_rules("10.0.0.1", 1)}})
+    with ThreadPoolExecutor(5) as pool:
+        result = pool.submit(cli.run_json, "apply", "-f", path, "--prune")
+        wait_until(lambda: tenant.api.request("GET", f"{group_path}?fields=epoch").body != initial_group,
+                   "the deletion has begun", interval=0.001)
+        list(pool.map(lambda _: tenant.api.send("DELETE", group_path), range(4)))
+    assert "10.0.0.1" in json.dumps(result.result()["changes"])
+    assert result.result()["epoch"] == tenant.api.call("GET", "/v1/history?limit=1")["history"][0]["epoch"]

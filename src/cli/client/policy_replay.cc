@@ -11,12 +11,6 @@ json::value FetchHistoryPage(ApiClient& client, Parameters parameters) {
   return client.Get(MakeTarget("/v1/history", client.AddProject(std::move(parameters))));
 }
 
-Epoch FetchNewestEpoch(ApiClient& client) {
-  const json::value page = FetchHistoryPage(client, {{"limit", "1"}});
-  const json::array& entries = page.at("history").as_array();
-  return (entries.empty() ? page.at("oldest_epoch") : entries.front().at("epoch")).to_number<Epoch>();
-}
-
 // Newest first. Returns nothing if some have expired.
 std::optional<json::array> FetchEntriesAfter(ApiClient& client, Epoch epoch) {
   json::array entries;
@@ -114,6 +108,12 @@ void ReplayEntries(const json::array& entries, PolicyDocument& document) {
 }
 
 }  // namespace
+
+Epoch FetchNewestEpoch(ApiClient& client) {
+  const json::value page = FetchHistoryPage(client, {{"limit", "1"}});
+  const json::array& entries = page.at("history").as_array();
+  return (entries.empty() ? page.at("oldest_epoch") : entries.front().at("epoch")).to_number<Epoch>();
+}
 
 ProjectPolicy FetchWholePolicy(ApiClient& client, Instant deadline) {
   while (true) {

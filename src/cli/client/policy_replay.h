@@ -5,6 +5,9 @@
 
 namespace epochwall::client {
 
+// The epoch of the project's last edit.
+Epoch FetchNewestEpoch(ApiClient& client);
+
 // Throws CommandError if no attempt has succeeded at `deadline`.
 ProjectPolicy FetchWholePolicy(ApiClient& client, Instant deadline);
 

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "cli/client/output.h"
+#include "cli/client/policy_replay.h"
 #include "control/api/resources/quotas.h"
 
 namespace epochwall::client {
@@ -26,6 +27,19 @@ std::set<std::string> ListUnusedAddressGroups(ApiClient& client, const Plan& pla
     return id.empty() || !client.Get(target).at(kRules.plural).as_array().empty();
   });
   return ids;
+}
+
+// Outside a transaction, the API deletes a large group in several epochs. Returns an epoch at which it is gone.
+Epoch DeleteLargeGroup(ApiClient& client, const std::string& path) {
+  try {
+    return client.Send("DELETE", path).epoch;
+  } catch (const InterruptedRequest&) {
+    // Another client's request may have taken the last step.
+    const size_t separator = path.rfind('/');
+    const Collection& collection = path.starts_with(kSecurityGroups.path) ? kSecurityGroups : kAddressGroups;
+    if (!client.List(collection, {{"id", path.substr(separator + 1)}, {"fields", "id"}}).empty()) throw;
+    return FetchNewestEpoch(client);
+  }
 }
 
 }  // namespace
@@ -100,8 +114,6 @@ Epoch StepExecutor::Run() {
     SendUnits(SelectUnits(Effect::kPreparation, Effect::kPreparation), /*is_divisible=*/true);
     SendUnits(SelectUnits(Effect::kRestriction, Effect::kRelaxation), allows_partial_states_);
     SendUnits(SelectUnits(Effect::kCleanup, Effect::kCleanup), /*is_divisible=*/true);
-  } catch (const InterruptedRequest&) {
-    throw;  // `apply` plans again.
   } catch (const CommandError& error) {
     if (step_count_ == 0) throw;
     throw CommandError(ExitCode::kUnavailable,
@@ -133,8 +145,7 @@ void StepExecutor::SendUnits(std::span<const PlanUnit> units, bool is_divisible)
         continue;
       }
       if (units.front().effect != Effect::kCleanup) throw;
-      // Outside a transaction, the API deletes a large group in several epochs.
-      RecordStep(units.first(1), client_.Send("DELETE", GetText(units.front().operations.front(), "path")).epoch);
+      RecordStep(units.first(1), DeleteLargeGroup(client_, GetText(units.front().operations.front(), "path")));
     }
     units = units.subspan(count);
   }

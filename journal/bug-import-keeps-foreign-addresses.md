@@ -10,7 +10,7 @@
 The first version unbound every port of a deployment, as another tester (a model) showed: a controller's machine lists no remote switch.
 It now gets `switches.json`. Without that file, as in a directory of 0.2.0, the backup's hosts stay.
 A third tester (a model) added a switch and copied only its machine's directory, as `node add` said, so the import unbound that host's ports. The command now
-names the controllers' machines too. An import with an outdated file still removes such a host, and lists it and its ports.
+names the controllers' machines too, and so does `node remove`. An import with an outdated file still removes such a host, and lists it and its ports.
 
 **Cost.** None.
 

@@ -56,7 +56,7 @@ def test_deployment_runs_grows_and_shrinks(deployment: Deployment, subnet: int) 
     assert "runs on machine" in operator.run_command("node", "start", "switch-2", check=False).stderr
 
     operator.run_command("node", "add", "switch", "--machine", f"127.5.{subnet}.12")
-    operator.run_command("node", "remove", "switch-3")
+    assert "directories of the controllers' machines" in operator.run_command("node", "remove", "switch-3").stdout
     deployment.start()
     Connection(client, tenant.create_vm(4, [group])).open()
     assert sorted(path.stem for path in machine.directory.glob("run/*.pid")) == ["host-2", "switch-2"]

@@ -126,6 +126,10 @@ void RunInForeground(const ClusterDirectory& directory, const NodeOptions& optio
   ExecuteNode(*nodes.front());
 }
 
+void PrintSwitchListAdvice() {
+  fmt::print("Also copy the directories of the controllers' machines: `restore` reads the switches from them.\n");
+}
+
 void RunAdd(const ClusterDirectory& directory, const NodeOptions& options) {
   const std::vector<std::string> names =
       AddNodes(directory, options.added_role, options.added_count, options.machine, options.GetTimeout());
@@ -133,8 +137,7 @@ void RunAdd(const ClusterDirectory& directory, const NodeOptions& options) {
   if (options.machine.name.empty()) return;
   fmt::print("Copy {} to that machine and run `epochwall up` there, then here.\n",
              (directory.GetMachinesDirectory() / options.machine.name).string());
-  if (options.added_role == kSwitchRole)
-    fmt::print("Also copy the directories of the controllers' machines: `restore` reads the switches from them.\n");
+  if (options.added_role == kSwitchRole) PrintSwitchListAdvice();
 }
 
 void RunRemove(const ClusterDirectory& directory, const NodeOptions& options) {
@@ -148,6 +151,7 @@ void RunRemove(const ClusterDirectory& directory, const NodeOptions& options) {
   } else {
     fmt::print("Machine {} has no nodes left: run `epochwall down` there.\n", node.machine());
   }
+  if (node.role() == kSwitchRole) PrintSwitchListAdvice();
 }
 
 enum class Locking { kNone, kExclusive };

@@ -1,4 +1,4 @@
-"""A cluster command's request that a paused controller executes after the command has ended."""
+"""A command's change of the relay set that a controller executes late."""
 
 import itertools
 import socket
@@ -7,6 +7,8 @@ import time
 from collections.abc import Callable
 from contextlib import suppress
 from socketserver import BaseRequestHandler, ThreadingTCPServer
+
+import pytest
 
 from support.cluster import Cluster
 from support.network import PrivateNetwork
@@ -21,6 +23,14 @@ def forward_stream(source: socket.socket, destination: socket.socket, on_second_
                 on_second_chunk()
             destination.sendall(chunk)
         destination.shutdown(socket.SHUT_WR)
+
+
+def forward_connection(client: socket.socket, endpoint: tuple[str, int], on_second_chunk: Callable[[], None]) -> None:
+    with socket.create_connection(endpoint, source_address=(PROXY_ADDRESS, 0)) as server:
+        responses = threading.Thread(target=forward_stream, args=(server, client, lambda: None))
+        responses.start()
+        forward_stream(client, server, on_second_chunk)
+        responses.join()
 
 
 def test_a_delayed_request_does_not_unregister_an_added_relay(private_network: PrivateNetwork,
@@ -40,11 +50,7 @@ def test_a_delayed_request_does_not_unregister_an_added_relay(private_network: P
                     cluster.pause_nodes("controller-0")
                     was_paused.set()
 
-            with socket.create_connection((address, int(port)), source_address=(PROXY_ADDRESS, 0)) as server:
-                responses = threading.Thread(target=forward_stream, args=(server, self.request, lambda: None))
-                responses.start()
-                forward_stream(self.request, server, pause_after_handshake)
-                responses.join()
+            forward_connection(self.request, (address, int(port)), pause_after_handshake)
 
     with ThreadingTCPServer((PROXY_ADDRESS, 0), ProxyHandler) as proxy:
         private_network.redirect_connections(address, int(port), PROXY_ADDRESS, proxy.server_address[1])
@@ -57,3 +63,30 @@ def test_a_delayed_request_does_not_unregister_an_added_relay(private_network: P
         assert was_paused.is_set()
         time.sleep(3)  # controller-0 forwards the request to the active controller.
     assert "relay-3" in [relay["name"] for relay in cluster.admin.call("GET", "/v1/relays")["relays"]]
+
+
+@pytest.mark.parametrize("arguments", [("up",), ("node", "remove", "relay-0")])
+def test_a_cluster_command_keeps_a_concurrent_relay_change(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], arguments: tuple[str, ...]) -> None:
+    cluster = start_cluster(1)
+    relays = cluster.admin.call("GET", "/v1/relays")["relays"]
+    cluster.run_command("relay", "add", "extra", "--address", cluster.get_node("relay-0")["address"] + ":5799")
+    address, port = cluster.get_node("controller-0")["service_address"].split(":")
+    cluster.admin.urls.pop(0)
+    connection_indexes = itertools.count()
+
+    class ProxyHandler(BaseRequestHandler):
+        def handle(self) -> None:
+            if next(connection_indexes) == 1:  # After GET /v1/relays.
+                cluster.admin.call("PUT", "/v1/relays", {"relays": relays})
+            forward_connection(self.request, (address, int(port)), lambda: None)
+
+    with ThreadingTCPServer((PROXY_ADDRESS, 0), ProxyHandler) as proxy:
+        private_network.redirect_connections(address, int(port), PROXY_ADDRESS, proxy.server_address[1])
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            cluster.run_command(*arguments)
+        finally:
+            proxy.shutdown()
+    expected_relays = [relay for relay in relays if relay["name"] not in arguments]
+    assert cluster.admin.call("GET", "/v1/relays")["relays"] == expected_relays

@@ -84,8 +84,10 @@ HttpRequest ApiClient::MakeRequest(const std::string& method, const std::string&
   return {method, target, {{"X-Auth-Token", token_}}};
 }
 
-WriteResult ApiClient::Send(const std::string& method, const std::string& target, const json::value& body) {
+WriteResult ApiClient::Send(const std::string& method, const std::string& target, const json::value& body,
+                            HttpHeaders headers) {
   HttpRequest request = MakeRequest(method, target);
+  request.headers.merge(headers);
   if (method != "GET") request.headers["Idempotency-Key"] = GenerateUuid();
   if (!body.is_null()) {
     request.headers["Content-Type"] = "application/json";

@@ -64,7 +64,8 @@ class ApiClient {
 
   json::value Get(const std::string& target) { return Send("GET", target).body; }
   // A write carries an Idempotency-Key, so it takes effect once however often it is retried.
-  WriteResult Send(const std::string& method, const std::string& target, const json::value& body = nullptr);
+  WriteResult Send(const std::string& method, const std::string& target, const json::value& body = nullptr,
+                   HttpHeaders headers = {});
   // One attempt, at one of endpoints().
   json::value GetOnce(size_t endpoint_index, const std::string& target);
   // Asks every controller at once, without retries. The responses are in the order of endpoints().

@@ -5,6 +5,7 @@
 #include "cli/client/commands.h"
 #include "cli/client/execution.h"
 #include "cli/client/output.h"
+#include "common/api_headers.h"
 
 namespace epochwall::client {
 namespace {
@@ -35,8 +36,8 @@ void ListHosts(ApiClient& client, const CommandOptions& options) {
 }
 
 void SendEdit(ApiClient& client, const CommandOptions& options, const std::string& method, const std::string& target,
-              const json::value& body = nullptr) {
-  WriteResult result = client.Send(method, target, body);
+              const json::value& body = nullptr, const HttpHeaders& headers = {}) {
+  WriteResult result = client.Send(method, target, body, headers);
   FinishWrite(client, options, result.epoch,
               result.body.is_object() ? std::move(result.body.as_object()) : json::object());
 }
@@ -72,20 +73,27 @@ void ListRelays(ApiClient& client, const CommandOptions& options) {
   table.Print();
 }
 
-void AddRelay(ApiClient& client, const FleetOptions& options) {
+void UpdateRelays(ApiClient& client, const FleetOptions& options, const std::function<void(json::array&)>& update) {
   json::array relays = client.Get(kRelaysPath).at("relays").as_array();
-  relays.push_back(json::object{{"name", options.name}, {"address", options.address}});
-  SendEdit(client, options, "PUT", kRelaysPath, {{"relays", relays}});
+  const HttpHeaders headers{{kExpectedRelaysHeader, json::serialize(relays)}};
+  update(relays);
+  SendEdit(client, options, "PUT", kRelaysPath, {{"relays", relays}}, headers);
+}
+
+void AddRelay(ApiClient& client, const FleetOptions& options) {
+  UpdateRelays(client, options, [&](json::array& relays) {
+    relays.push_back(json::object{{"name", options.name}, {"address", options.address}});
+  });
 }
 
 void RemoveRelay(ApiClient& client, const FleetOptions& options) {
-  json::array relays = client.Get(kRelaysPath).at("relays").as_array();
-  const auto* const found =
-      std::ranges::find(relays, options.name, [](const json::value& relay) { return GetText(relay, "name"); });
-  if (found == relays.end())
-    throw CommandError(ExitCode::kFailure, fmt::format("no relay is named '{}'", EscapeText(options.name)));
-  relays.erase(found);
-  SendEdit(client, options, "PUT", kRelaysPath, {{"relays", relays}});
+  UpdateRelays(client, options, [&](json::array& relays) {
+    const auto* const found =
+        std::ranges::find(relays, options.name, [](const json::value& relay) { return GetText(relay, "name"); });
+    if (found == relays.end())
+      throw CommandError(ExitCode::kFailure, fmt::format("no relay is named '{}'", EscapeText(options.name)));
+    relays.erase(found);
+  });
 }
 
 void ListPorts(ApiClient& client, const FleetOptions& options) {

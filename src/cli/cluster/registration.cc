@@ -10,6 +10,7 @@
 
 #include "absl/strings/escaping.h"
 #include "cli/cluster/node_monitor.h"
+#include "common/api_headers.h"
 #include "common/command_error.h"
 #include "common/crypto.h"
 #include "common/http_client.h"
@@ -117,15 +118,17 @@ void RegistrationClient::RegisterHosts(const NodeList& switches) {
 }
 
 void RegistrationClient::RegisterRelays(const NodeList& nodes) {
-  json::array relays = FetchRelays();
   // Until the set is stored it comes from the configuration files, which adding a relay rewrites.
-  ReplaceRelays(relays);
+  json::array stored_relays = UpdateRelays([](json::array&) { return true; });
   // One at a time, so that any majority of the old set overlaps any majority of the new.
   for (const Node* node : nodes) {
-    if (FindRelay(relays, *node) != relays.end()) continue;
+    if (FindRelay(stored_relays, *node) != stored_relays.end()) continue;
     if (!FetchProblems({node}, NodeCondition::kListening).front().empty()) continue;
-    relays.push_back({{"name", node->name()}, {"address", node->service_address()}});
-    ReplaceRelays(relays);
+    UpdateRelays([&](json::array& relays) {
+      if (FindRelay(relays, *node) != relays.end()) return false;
+      relays.push_back({{"name", node->name()}, {"address", node->service_address()}});
+      return true;
+    });
   }
 }
 
@@ -183,12 +186,13 @@ void RegistrationClient::UnregisterNode(const Node& node) {
     if (response.status != 404) CheckSuccess(response, "remove " + node.host_id());
     return;
   }
-  json::array relays = FetchRelays();
-  if (const auto relay = FindRelay(relays, node); relay != relays.end()) {
+  UpdateRelays([&](json::array& relays) {
+    const auto relay = FindRelay(relays, node);
+    if (relay == relays.end()) return false;
     relays.erase(relay);
     RequireRunningMajority(directory_, relays);
-    ReplaceRelays(relays);
-  }
+    return true;
+  });
 }
 
 json::array RegistrationClient::FetchList(const std::string& target, const std::string& field) {
@@ -197,15 +201,27 @@ json::array RegistrationClient::FetchList(const std::string& target, const std::
   return json::parse(response.body).at(field).as_array();
 }
 
-void RegistrationClient::ReplaceRelays(const json::array& relays) {
-  CheckSuccess(Send("PUT", "/v1/relays", json::object{{"relays", relays}}), "change the relays");
+json::array RegistrationClient::UpdateRelays(const std::function<bool(json::array&)>& update) {
+  while (true) {
+    json::array relays = FetchList("/v1/relays", "relays");
+    const HttpHeaders headers{{kExpectedRelaysHeader, json::serialize(relays)}};
+    if (!update(relays)) return relays;
+    const HttpResponse response = Send("PUT", "/v1/relays", json::object{{"relays", relays}}, headers);
+    if (response.status != 412 || BootClock::now() >= deadline_) {
+      CheckSuccess(response, "change the relays");
+      return relays;
+    }
+    std::this_thread::sleep_for(kRetryInterval);
+  }
 }
 
-HttpResponse RegistrationClient::Send(const std::string& method, const std::string& target, const json::value& body) {
+HttpResponse RegistrationClient::Send(const std::string& method, const std::string& target, const json::value& body,
+                                      HttpHeaders headers) {
   HttpRequest request{method,
                       target,
                       {{"X-Auth-Token", directory_.ReadAdminToken()}, {"Content-Type", "application/json"}},
                       body.is_null() ? "" : json::serialize(body)};
+  request.headers.merge(headers);
   // An attempt that timed out may run later, and must not undo the following requests.
   if (method != "GET") request.headers["Idempotency-Key"] = absl::BytesToHexString(GenerateRandomBytes(kKeyBytes));
   const std::vector<Endpoint> servers = directory_.GetApiEndpoints();

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/json/value.hpp>
+#include <functional>
 #include <string>
 
 #include "cli/cluster/cluster_directory.h"
@@ -34,10 +35,12 @@ class RegistrationClient {
   bool HasBoundPorts(const std::string& host_id);
   void UnbindPorts(const std::string& host_id);
   // Returns the first response whose status is below 500.
-  HttpResponse Send(const std::string& method, const std::string& target, const boost::json::value& body = nullptr);
+  HttpResponse Send(const std::string& method, const std::string& target, const boost::json::value& body = nullptr,
+                    HttpHeaders headers = {});
   boost::json::array FetchList(const std::string& target, const std::string& field);
-  boost::json::array FetchRelays() { return FetchList("/v1/relays", "relays"); }
-  void ReplaceRelays(const boost::json::array& relays);
+  // Applies `update` to the current set, again after each concurrent change, and returns the result. `update` returns
+  // whether to write it.
+  boost::json::array UpdateRelays(const std::function<bool(boost::json::array&)>& update);
 
   const ClusterDirectory& directory_;
   Instant deadline_;

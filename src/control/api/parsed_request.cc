@@ -5,6 +5,7 @@
 #include <boost/url/authority_view.hpp>
 
 #include "absl/strings/match.h"
+#include "common/api_headers.h"
 #include "common/crypto.h"
 #include "control/api/request/api_error.h"
 
@@ -38,6 +39,7 @@ Call ParseCall(const HttpRequest& request) {
   }
   Call call = Call::Parse(request.method, request.target);
   call.if_match = GetHeader(request, "if-match");
+  call.expected_relays = GetHeader(request, kExpectedRelaysHeader);
   call.subject_token = GetHeader(request, "x-subject-token");
   if (IsLogin(request)) call.login = std::make_shared<const Login>(Login::Parse(request.body));
   const std::string host = GetHeader(request, "host");

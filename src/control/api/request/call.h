@@ -40,8 +40,9 @@ struct Call {
   const json::value* body = nullptr;   // Set for writes.
   std::shared_ptr<const Login> login;  // Set for a login.
   std::string if_match;
-  std::string subject_token;  // X-Subject-Token
-  std::string base_url;       // "https://HOST"
+  std::string expected_relays;  // kExpectedRelaysHeader
+  std::string subject_token;    // X-Subject-Token
+  std::string base_url;         // "https://HOST"
 };
 
 }  // namespace epochwall::api

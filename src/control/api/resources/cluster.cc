@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <boost/json/parse.hpp>
 #include <set>
 
 #include "absl/strings/ascii.h"
+#include "common/api_headers.h"
 #include "common/roles.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
@@ -94,6 +96,15 @@ size_t CountDifferences(const proto::RelaySet& left, const proto::RelaySet& righ
   return differences.size();
 }
 
+void CheckExpectedRelays(const proto::RelaySet& current, const std::string& header) {
+  if (header.empty()) return;
+  boost::system::error_code error;
+  const json::value expected = json::parse(header, error);
+  if (!expected.is_array()) ThrowInvalidInput(kExpectedRelaysHeader, header, "is not a JSON array");
+  if (expected == RenderRelays(current).at("relays")) return;
+  throw ApiError(412, "PreconditionFailed", "Another request has changed the relays since they were read; try again.");
+}
+
 }  // namespace
 
 proto::OperationResult WriteHosts(Edit& edit, const Call& call) {
@@ -144,6 +155,7 @@ proto::OperationResult WriteRelays(Edit& edit, const proto::RelaySet& current, c
   edit.RequireOperator("manage relays");
   if (call.method != "PUT") call.ThrowUnsupportedMethod();
   const proto::RelaySet relays = ReadRelays(call.GetBodyField("relays"));
+  CheckExpectedRelays(current, call.expected_relays);
   // Majorities of two sets intersect only if the sets differ by at most one member.
   const size_t difference_count = CountDifferences(current, relays);
   if (difference_count > 1) {

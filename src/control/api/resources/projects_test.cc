@@ -155,5 +155,17 @@ TEST_F(ProjectTest, RelaysChangeOneAtATime) {
   EXPECT_EQ(ListField(admin_, "/v1/relays", "name"), "relay-1");
 }
 
+TEST_F(ProjectTest, AChangeOfOutdatedRelaysIsRefused) {
+  const json::value body = Call(admin_, "GET /v1/relays");
+  const std::string request = "PUT /v1/relays " + serialize(body);
+  const HttpHeaders headers{{"x-epochwall-expected-relays", serialize(body.at("relays"))}};
+  json::value larger_body = body;
+  larger_body.at("relays").as_array().push_back({{"name", "extra"}, {"address", "127.0.0.1:9"}});
+  EXPECT_EQ(Send(admin_, "PUT /v1/relays " + serialize(larger_body), headers).status, 200);
+  EXPECT_THAT(Send(admin_, request, headers), IsError(412, "PreconditionFailed"));
+  EXPECT_THAT(Send(admin_, request, {{"x-epochwall-expected-relays", "["}}), IsError(400, "JSON array"));
+  EXPECT_EQ(Call(admin_, "GET /v1/relays"), larger_body);
+}
+
 }  // namespace
 }  // namespace epochwall::api

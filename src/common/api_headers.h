@@ -1,0 +1,10 @@
+// HTTP headers that the API shares with the cluster commands.
+#pragma once
+
+namespace epochwall {
+
+// The "relays" array that a PUT /v1/relays replaces. It is a header because earlier versions would refuse a parameter,
+// a field or an If-Match.
+inline constexpr char kExpectedRelaysHeader[] = "x-epochwall-expected-relays";
+
+}  // namespace epochwall

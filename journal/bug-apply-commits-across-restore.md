@@ -6,16 +6,20 @@
 
 **Cause.** `if_unchanged` refused only groups whose epoch was later than the plan's. A restore sets groups back to older epochs.
 
-**Rejected.** Refusing every epoch of an earlier generation. `apply` names the newest epoch of the groups that it read, which stays in the old generation
-until the project is edited, so it would have been refused forever.
+**Fix.** `apply` first reads the cluster's generation, and names it in `if_unchanged`. Any later restore gives the transaction a 412, and `apply` plans again.
 
-**Fix.** The transaction gets 412 if a restore has discarded the epoch of `if_unchanged`, and `apply` plans again.
-That missed a restore which only brought back a deleted group, as another tester (a model) showed. So if the epoch precedes a restore, each selected
-group must also be among the IDs that the client read.
+**Failed attempts.**
 
-**Still open.** An import that reverts a group to an older epoch is not detected if its backup's epoch exceeds the plan's. No fix was attempted.
-`test_apply_detects_a_concurrent_import_that_reverts_its_group` is expected to fail.
+| Attempt | Why it failed |
+| --- | --- |
+| Refuse every epoch of an earlier generation | `apply` names the newest epoch of its groups, which stays in the old generation until they are edited. It would have been refused forever. |
+| Refuse an epoch that a restore has discarded | It missed a restore that only brought back a deleted group. |
+| Also require each selected group to be among the IDs that were read | It missed an import that reverts a group, if the backup's epoch exceeds the plan's. |
 
-**Cost.** One more row read for each conditional transaction.
+Comparing each group's exact epoch was not tried: two clusters can give one epoch to different edits of a group.
 
-**Test.** `RestoredCatalogTest.APlanFromBeforeARestoreDoesNotCommit`.
+**Cost.** One more request for each plan. `apply` needs upgraded controllers even if it has nothing to change.
+
+**Test.** `test_apply_detects_a_concurrent_import_that_reverts_its_group` and `RestoredCatalogTest.APlanFromBeforeARestoreDoesNotCommit`.
+The former's first version failed for another reason: it expected one rule, where the file declares one for each IP family. Its backup descended from the
+cluster's own, so the restore was detected. It now imports an unrelated cluster that has a group with the same ID.

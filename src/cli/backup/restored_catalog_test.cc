@@ -271,17 +271,21 @@ TEST(RestoredCatalogTest, NotesListDeletedPortsThatReturn) {
 
 TEST(RestoredCatalogTest, APlanFromBeforeARestoreDoesNotCommit) {
   TestCluster cluster("own");
-  const auto commit_plan = [&](Epoch epoch) {
+  const auto commit_plan = [&](Epoch epoch, std::string_view generation = "null") {
     constexpr std::string_view kRequest = R"(POST /v1/transactions {{"operations": [],
-        "if_unchanged": {{"epoch": {}, "project_id": "{}", "security_groups": {{"ids": [], "names": ["web"]}}}}}})";
-    return cluster.Send(cluster.token, fmt::format(kRequest, epoch, cluster.project_id)).status;
+        "if_unchanged": {{"epoch": {}, "generation": {}, "project_id": "{}",
+                          "security_groups": {{"ids": [], "names": ["web"]}}}}}})";
+    return cluster.Send(cluster.token, fmt::format(kRequest, epoch, generation, cluster.project_id)).status;
   };
   const proto::Backup backup = cluster.CreateBackup();
   cluster.Send(cluster.token, R"(POST /v2.0/security-groups {"security_group": {}})");
   const Epoch epoch = cluster.catalog.GetHeadEpoch();
   cluster.Restore(backup);
   EXPECT_EQ(commit_plan(epoch), 412);
-  EXPECT_EQ(commit_plan(backup.epoch()), 200);
+  EXPECT_EQ(commit_plan(backup.epoch()), 412);
+  EXPECT_EQ(commit_plan(cluster.catalog.GetHeadEpoch(), "0"), 412);
+  EXPECT_EQ(cluster.Send(cluster.token, "GET /v1/generation").body, R"({"generation":1})");
+  EXPECT_EQ(commit_plan(backup.epoch(), "1"), 200);
   EXPECT_EQ(commit_plan(cluster.catalog.GetHeadEpoch()), 200);
 
   cluster.Send(cluster.token,

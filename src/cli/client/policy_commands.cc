@@ -33,9 +33,13 @@ void ApplyPolicy(ApiClient& client, const ApplyOptions& options) {
   const auto is_affected = [&](const std::string& key) { return options.prunes || keys.contains(key); };
   const Instant deadline = ComputeDeadline(options.connection);
   while (true) {
+    // Precedes the other reads, so that a restore between any two requests fails the precondition.
+    const json::value generation = client.Get("/v1/generation").at("generation");
     const ProjectPolicy current = ProjectPolicy::FetchSnapshot(client, is_affected, deadline);
+    Plan plan = MakePlan(declared, current, options.prunes);
+    plan.precondition["generation"] = generation;
     try {
-      return ExecutePlan(client, options, MakePlan(declared, current, options.prunes));
+      return ExecutePlan(client, options, plan);
     } catch (const RefusedRequest& refusal) {
       if (refusal.status() != kPreconditionFailedStatus || BootClock::now() >= deadline) throw;
     } catch (const InterruptedRequest&) {

@@ -4,7 +4,6 @@
 
 #include "absl/strings/ascii.h"
 #include "control/api/history/history.h"
-#include "control/api/history/restore_record.h"
 #include "control/api/history/rollback.h"
 #include "control/api/identity/compute_quotas.h"
 #include "control/api/identity/identity.h"
@@ -83,10 +82,7 @@ void ExecuteTransaction(Edit& edit, const Call& call, proto::WriteResult& result
   if (operations.size() > kMaxResourcesPerEdit) {
     ThrowTooLarge(fmt::format("operations has {} items; the limit is {}.", operations.size(), kMaxResourcesPerEdit));
   }
-  // A restore sets groups back to older epochs.
-  if (precondition != nullptr && FindDiscardingRestore(edit.GetStore(), CheckPrecondition(edit, *precondition))) {
-    throw ApiError(412, "PreconditionFailed", "A restore has discarded the epoch of if_unchanged.");
-  }
+  if (precondition != nullptr) CheckPrecondition(edit, *precondition);
   result.set_is_transaction(true);
   for (size_t index = 0; index < operations.size(); ++index) {
     try {
@@ -113,6 +109,10 @@ std::string Router::ReadVersion1(const View& view, const Call& call, Epoch head)
   if (call.segments[1] == "projects") return ReadProjects(view, call);
   if (call.HasPath({"v1", "history"})) return ReadHistory(view, call, head);
   if (call.HasPath({"v1", "diff"})) return ReadDiff(view, call, head);
+  if (call.HasPath({"v1", "generation"})) {
+    call.RefuseParametersExcept({});
+    return json::serialize(json::object{{"generation", GetGeneration(head)}});
+  }
   if (call.HasPath({"v1", "hosts", "*"})) {
     view.RequireOperator("read hosts");
     return ShowResource(view, kHostType, call);

@@ -6,6 +6,7 @@
 #include "control/api/request/api_error.h"
 
 namespace epochwall::api {
+namespace {
 
 proto::RestoreRecord ReadRestoreRecord(const RowStore& store) {
   return ParseRow<proto::RestoreRecord>(store.Find(MakeKey(RowType::kRestoreRecord)).value_or(""));
@@ -18,6 +19,8 @@ std::optional<proto::RestoreRecord::Restore> FindDiscardingRestore(const RowStor
   }
   return std::nullopt;
 }
+
+}  // namespace
 
 void RefuseDiscardedEpoch(const RowStore& store, std::string_view field, Epoch epoch) {
   if (const auto restore = FindDiscardingRestore(store, epoch)) {

@@ -5,8 +5,6 @@
 
 namespace epochwall::api {
 
-proto::RestoreRecord ReadRestoreRecord(const RowStore& store);
-std::optional<proto::RestoreRecord::Restore> FindDiscardingRestore(const RowStore& store, Epoch epoch);
 // Throws a 410, naming `field`, if a restore has discarded `epoch`.
 void RefuseDiscardedEpoch(const RowStore& store, std::string_view field, Epoch epoch);
 // Restores before version 0.3.0 recorded nothing. Throws a 410 if one ended the generation of `epoch`, and no project's

@@ -4,7 +4,6 @@
 
 #include <set>
 
-#include "control/api/history/restore_record.h"
 #include "control/api/request/api_error.h"
 #include "control/api/store/resource_names.h"
 
@@ -28,12 +27,9 @@ void CheckGroups(const Edit& edit, ResourceKind kind, uint64_t project, Epoch ep
   const std::set<std::string_view> ids = ReadTexts("ids", fields.TakeRequired("ids"));
   const json::value* const names = fields.TakeUnlessNull("names");
   fields.Finish();
-  const proto::RestoreRecord record = ReadRestoreRecord(edit.GetStore());
-  const bool precedes_restore = !record.restores().empty() && epoch < record.restores().rbegin()->epoch();
   const auto check = [&](const Resource& group) {
     if (group.epoch() == edit.GetEpoch()) return;  // The operator's first write has just created the default group.
-    // A restore brings a deleted group back with its old epoch.
-    if (group.epoch() > epoch || (precedes_restore && !ids.contains(group.id()))) ThrowChanged(kind, group.id(), epoch);
+    if (group.epoch() > epoch) ThrowChanged(kind, group.id(), epoch);
   };
   for (const std::string_view id : ids) {
     const std::optional<Resource> group = edit.Find(kind, id);
@@ -55,9 +51,17 @@ void CheckGroups(const Edit& edit, ResourceKind kind, uint64_t project, Epoch ep
 
 }  // namespace
 
-Epoch CheckPrecondition(const Edit& edit, const json::value& precondition) {
+void CheckPrecondition(const Edit& edit, const json::value& precondition) {
   FieldReader fields("if_unchanged", precondition);
   const Epoch epoch = ReadInteger("epoch", fields.TakeRequired("epoch"), 0, INT64_MAX);
+  const json::value* const given = fields.TakeUnlessNull("generation");
+  const uint64_t generation = given != nullptr ? ReadInteger("generation", *given, 0, INT64_MAX) : GetGeneration(epoch);
+  // A restore brings groups back with older epochs, or with those of another cluster.
+  if (generation != GetGeneration(edit.GetHeadEpoch())) {
+    throw ApiError(412, "PreconditionFailed",
+                   fmt::format("if_unchanged is of generation {}; the current generation is {}.", generation,
+                               GetGeneration(edit.GetHeadEpoch())));
+  }
   const std::string_view project_id = ReadText("project_id", fields.TakeRequired("project_id"));
   const uint64_t project = edit.Get(Resource::kProjectSettings, project_id, "project_id").number();
   for (const ResourceKind kind : {Resource::kSecurityGroup, Resource::kAddressGroup}) {
@@ -65,7 +69,6 @@ Epoch CheckPrecondition(const Edit& edit, const json::value& precondition) {
       CheckGroups(edit, kind, project, epoch, *selection);
   }
   fields.Finish();
-  return epoch;
 }
 
 }  // namespace epochwall::api

@@ -6,8 +6,8 @@
 
 namespace epochwall::api {
 
-// Throws a 412 if a group that `precondition` selects was created, changed or deleted after its epoch, which it
-// returns.
-Epoch CheckPrecondition(const Edit& edit, const json::value& precondition);
+// Throws a 412 if a group that `precondition` selects was created, changed or deleted after its epoch, or if a restore
+// has ended its generation.
+void CheckPrecondition(const Edit& edit, const json::value& precondition);
 
 }  // namespace epochwall::api

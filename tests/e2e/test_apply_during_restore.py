@@ -1,4 +1,4 @@
-"""README.md's known issues of `apply`."""
+"""`apply` while a backup is restored."""
 
 import json
 import ssl
@@ -9,7 +9,6 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from support.cluster import Cluster
-from support.known_issues import check_promise, known_issue
 from support.programs import run_epochwall
 
 
@@ -51,17 +50,21 @@ def intercept_first_transaction(cluster: Cluster, callback: Callable[[], object]
             proxy.shutdown()
 
 
-@known_issue
+def advance_epoch(cluster: Cluster, min_epoch: int) -> None:
+    while cluster.admin.create_resource("address_group")["epoch"] < min_epoch:
+        pass
+
+
 def test_apply_detects_a_concurrent_import_that_reverts_its_group(
         start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster, clone = start_cluster(1), start_cluster(1)
     project = cluster.admin  # An import invalidates the tokens of other projects.
-    group_id = project.create_resource("security_group", name="web", default_rules=False)["id"]
-    rule_id = project.create_resource("security_group_rule", security_group_id=group_id, direction="ingress")["id"]
-    cluster.run_command("backup", tmp_path / "original")
-    clone.run_command("restore", tmp_path / "original", "--other-cluster")
-    clone.run_command("backup", tmp_path / "clone")  # Its epoch exceeds every epoch of `cluster`.
-    project.delete_resource("security_group_rule", rule_id)
+    group_id = clone.admin.create_resource("security_group", name="web", default_rules=False)["id"]
+    rule_id = clone.admin.create_resource("security_group_rule", security_group_id=group_id, direction="ingress")["id"]
+    advance_epoch(cluster, clone.admin.get_resource("security_group", group_id)["epoch"])
+    group = project.create_resource("security_group", id=group_id, name="web", default_rules=False)
+    advance_epoch(clone, group["epoch"] + 1)
+    clone.run_command("backup", tmp_path / "clone")  # Its epoch exceeds the plan's, and its group's does not.
     path = tmp_path / "policy.json"
     path.write_text(json.dumps({"security_groups": {"web": {"rules": [{"protocol": "tcp", "dst_port": 443}]}}}))
 
@@ -69,6 +72,7 @@ def test_apply_detects_a_concurrent_import_that_reverts_its_group(
             cluster, lambda: cluster.run_command("restore", tmp_path / "clone", "--other-cluster")) as url:
         run_epochwall("apply", "-f", path, environment={
             "OS_ENDPOINT": url, "OS_TOKEN": project.token, "OS_CACERT": project.ca_file})
-    protocols = [rule["protocol"] for rule in project.get_resource("security_group", group_id)["security_group_rules"]]
-    assert "tcp" in protocols
-    check_promise(protocols == ["tcp"], "apply exited with 0, but the group has a rule that the file does not declare")
+    rules = project.get_resource("security_group", group_id)["security_group_rules"]
+    assert rule_id not in [rule["id"] for rule in rules], "apply exited with 0, but left a rule that the file lacks"
+    assert sorted((rule["ethertype"], rule["protocol"], rule["port_range_min"]) for rule in rules) == [
+        ("IPv4", "tcp", 443), ("IPv6", "tcp", 443)]

@@ -27,6 +27,7 @@ struct Host {
   bool draining = false;
   std::string host_id;
   std::string machine;
+  std::optional<uint64_t> origin_generation;
 };
 
 // Spreads consecutive numbers evenly over the high bits.

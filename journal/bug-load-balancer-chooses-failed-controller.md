@@ -19,7 +19,7 @@ the other controllers, or cut off from the whole control plane. The slowest took
 
 **Not fixable while the load balancer holds no key.** A connection's TLS keys exist only in its controller, so a request on a connection whose controller fails
 afterwards cannot be sent to another. That includes an active controller that is cut off, but still answers the probe under its 250 ms lease. Terminating TLS would show
-HAProxy every token, which the packaged file promises not to do, and would need its restart after `rotate ca`. An [idle connection](bug-clients-load-balancer-keeps-session-on-isolated-controller.md) to a cut-off controller gets one 503 too.
+HAProxy every token, which the packaged file promises not to do, and would need its restart after `rotate ca`. An [idle connection](bug-clients-load-balancer-keeps-session-on-isolated-controller.md) to a cut-off controller is closed.
 
 **Tests.** In `tests/e2e/test_load_balancer.py`: `test_the_load_balancer_loses_no_request_when_a_controller_pauses`,
 `test_the_load_balancer_loses_no_request_when_a_standby_is_cut_off` and `test_a_kept_connection_leaves_a_cut_off_standby`.

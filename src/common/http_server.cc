@@ -77,6 +77,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
                       [this] { is_idle_ ? Close() : WaitForClient(); });
   }
 
+  void CloseIfIdle(Instant now) {
+    if (is_idle_ && now >= idle_time_ + kMinIdleTimeForDrain) Close();
+  }
+
   size_t buffered_bytes() const { return buffered_bytes_; }
 
  private:
@@ -276,6 +280,11 @@ HttpServer::HttpServer(EventLoop& loop, const Options& options, Handler handler)
 HttpServer::~HttpServer() = default;
 
 Endpoint HttpServer::GetLocalEndpoint() const { return state_->acceptor.value().GetLocalEndpoint(); }
+
+void HttpServer::CloseIdleConnections() {
+  const Instant now = BootClock::now();
+  for (auto next = state_->waiting.begin(); next != state_->waiting.end();) (*next++)->CloseIfIdle(now);
+}
 
 void HttpServer::Drain(std::function<void()> callback) {
   state_->acceptor.reset();

@@ -38,6 +38,8 @@ class HttpServer {
   // Stops listening, closes each connection once its current request is answered or it has been idle for 1 s, and then
   // calls `callback`.
   void Drain(std::function<void()> callback);
+  // Closes each connection that has been idle for 1 s since a response.
+  void CloseIdleConnections();
 
   struct State;
 

@@ -11,7 +11,6 @@ import pytest
 
 from support.cluster import Cluster
 from support.control_plane import find_active_controller
-from support.known_issues import check_promise, intermittent_known_issue
 from support.load_balancer import run_load_balancer
 from support.network import PrivateNetwork
 from support.waiting import wait_until
@@ -96,7 +95,6 @@ def test_a_kept_connection_leaves_a_cut_off_standby(
             assert cluster.admin.send("GET", "/v2.0/networks", url=url).status == 200
 
 
-@intermittent_known_issue  # HAProxy sends the first request to another controller if its probe is late.
 def test_an_idle_connection_to_a_cut_off_standby_gets_no_503(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     def fetch_status() -> int:
@@ -113,7 +111,7 @@ def test_an_idle_connection_to_a_cut_off_standby_gets_no_503(
             time.sleep(4)  # In which the standby and the periodic check detect the partition.
             idle_status = fetch_status()
             new_statuses = send_requests(cluster, url)
-    check_promise(idle_status != 503 or 200 not in new_statuses, "the idle connection got 503, but a new one got 200")
+    assert idle_status != 503 or 200 not in new_statuses, "the idle connection got 503, but a new one got 200"
 
 
 def test_requests_are_answered_while_no_controller_is_ready(start_cluster: Callable[..., Cluster]) -> None:

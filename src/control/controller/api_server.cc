@@ -29,6 +29,10 @@ void ApiServer::Drain(std::function<void()> callback) {
       [this, callback = std::move(callback)] { server_.Drain([this, callback] { daemon_loop_.Post(callback); }); });
 }
 
+void ApiServer::CloseIdleConnections() {
+  http_loop_.Post([this] { server_.CloseIdleConnections(); });
+}
+
 void ApiServer::HandleRequest(HttpRequest request, HttpServer::Responder respond) {
   // A ping passes through the sequencer's thread, which every request needs.
   if (IsPingRequest(request)) {

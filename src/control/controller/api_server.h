@@ -19,6 +19,7 @@ class ApiServer {
   void Start() { thread_.emplace(http_loop_); }
   // See HttpServer::Drain. Calls `callback` on the daemon's loop.
   void Drain(std::function<void()> callback);
+  void CloseIdleConnections();
   void WriteMetrics(MetricsWriter& writer) const;
 
  private:

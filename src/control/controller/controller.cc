@@ -15,6 +15,9 @@ namespace epochwall::controller {
 namespace {
 
 constexpr Duration kRoutingTimeout = 4s;
+constexpr Duration kReadinessCheckInterval = 250ms;
+// After a pause this process is briefly not ready, and requests may wait in the sockets of idle connections.
+constexpr uint64_t kMinUnreadyCheckCount = 3;
 // The steps of a planned stop.
 constexpr Duration kResignationTimeout = 250ms;
 constexpr Duration kLinkDrainTimeout = 250ms;
@@ -92,6 +95,7 @@ Controller::Controller(Daemon& daemon)
     sequencer::ReplicatedLog& log = sequencer_.log();
     relay_links_.UpdateSpareLinks(log.IsActive() ? std::vector<proto::Relay>() : log.replicator().relays());
   });
+  readiness_timer_.StartPeriodic(kReadinessCheckInterval, [this] { CheckReadiness(); });
   api_server_.Start();
 }
 
@@ -152,6 +156,12 @@ void Controller::CheckState() {
   if (state == std::exchange(logged_state_, state)) return;
   spdlog::log(problem.empty() ? spdlog::level::info : spdlog::level::warn, "{}", state);
   router_.RetryRequests();
+}
+
+// A load balancer cannot move a TLS session, but chooses a ready controller for the client's next one.
+void Controller::CheckReadiness() {
+  unready_check_count_ = sequencer_.log().IsReady(BootClock::now()) ? 0 : unready_check_count_ + 1;
+  if (unready_check_count_ >= kMinUnreadyCheckCount) api_server_.CloseIdleConnections();
 }
 
 void Controller::WriteMetrics(MetricsWriter& writer) const {

@@ -36,6 +36,7 @@ class Controller {
   void Submit(SharedRequest request, HttpServer::Responder respond);
   void HandleStoreResult();
   void CheckState();
+  void CheckReadiness();
   void WriteMetrics(MetricsWriter& writer) const;
 
   Daemon& daemon_;
@@ -55,7 +56,9 @@ class Controller {
   RequestRouter router_;
   ApiServer api_server_;
   Timer spare_link_timer_{daemon_.loop()};
+  Timer readiness_timer_{daemon_.loop()};
 
+  uint64_t unready_check_count_ = 0;  // Consecutive.
   std::string logged_state_;
   bool is_api_drained_ = false;
 };

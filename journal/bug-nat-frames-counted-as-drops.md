@@ -10,6 +10,9 @@
 empty probe with a transmit timestamp, which returns the headers after NAT. The probe's Record Route option overflows, so
 the receiving IP layer discards it, as RFC 791 requires. A translation to any but a loopback address counts as delivered.
 
+While frames are sent, the probe has their 5-tuple, and so their translation. Its socket binds the link's port on a random loopback address, and sets the source
+address with `IP_PKTINFO`. `trace` and `status` instead send one probe with the link's address and one with its port.
+
 **Cost.** For an address without a socket, one probe a second for each worker while frames arrive. Each adds to `IpInHdrErrors`.
 
 **Not chosen,** by reasoning alone.
@@ -19,11 +22,15 @@ the receiving IP layer discards it, as RFC 791 requires. A translation to any bu
 | The ICMP error for a frame | On the link's sockets it would fail other tenants' sends ([peer-counters.md](peer-counters.md)). |
 | The ICMP error for an ordinary probe | The probe would reach a hypervisor behind NAT. |
 | A timestamp on a frame | All workers share that socket's error queue, and `trace` could not tell before the first frame. |
+| A probe socket on the link's own address | It would join the `SO_REUSEPORT` group, and could take frames. |
 | Connection tracking | It needs `CAP_NET_ADMIN`. |
 
-**Limit.** The probe has its own source port, so it misses a rule that matches the link's. It also needs the default
-`net.core.tstamp_allow_data=1`. The frames then still arrive, and count as before.
+**Still open.** `trace` and `status` miss a rule that matches both the source address and the source port. Only the frames' own 5-tuple finds it, and
+connection tracking would keep that probe's result. A rule that the operator adds after the trace would then not apply to the frames, which is worse.
 
-**Test.** `test_a_frame_that_a_nat_rule_delivers_is_no_drop`.
-`test_a_frame_that_a_source_port_nat_rule_delivers_is_no_drop` is expected to fail. With a switch that runs as root,
-`tstamp_allow_data=0` did not reproduce the limit.
+With `net.core.tstamp_allow_data=0`, the kernel returns the probe's headers only to a process with `CAP_NET_RAW`. The frames then still arrive, and count as before.
+The table has the other evidence, and that capability would let the switch read all of its host's traffic. Counting every frame as delivered there would hide closed sockets,
+which are the common case. With a switch that runs as root, the setting did not reproduce the fault.
+
+**Test.** `test_a_frame_that_a_nat_rule_delivers_is_no_drop`, `test_a_frame_that_a_source_port_nat_rule_delivers_is_no_drop` and
+`test_a_nat_rule_that_is_added_after_a_trace_delivers`. `test_trace_follows_a_nat_rule_for_the_source_address_and_port` is expected to fail.

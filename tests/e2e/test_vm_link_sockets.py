@@ -26,13 +26,14 @@ def trace_drop_reasons(tenant: Tenant, client: Vm, server: Vm) -> set[str | None
     return {host["drop_reason"] for host in tenant.api.call("GET", f"/v1/trace?{query}")["hosts"]}
 
 
-def create_vms_with_nat(tenant: Tenant, matches_source_port: bool = False) -> tuple[Vm, Vm]:
+def create_vms_with_nat(tenant: Tenant, source_match: str = "") -> tuple[Vm, Vm]:
+    """`source_match` may name the VM link's {address} and {port}."""
     group = tenant.create_open_security_group()
     client = tenant.create_vm(0, [group])
     server = tenant.create_vm(1, [group], None, **{"binding:profile": {"udp_address": "127.0.0.1:7000"}})
     rule = "ip daddr 127.0.0.1 udp dport 7000 dnat to %s:%d" % server.socket.getsockname()
-    if matches_source_port:
-        rule = f"udp sport {server.vm_link.split(':')[1]} {rule}"
+    address, port = server.vm_link.split(":")
+    rule = f"{source_match.format(address=address, port=port)} {rule}"
     subprocess.run(["nft", f"table ip vm {{ chain output {{ type nat hook output priority -100; {rule}; }}; }}"],
                    check=True)
     return client, server
@@ -54,12 +55,34 @@ def test_a_frame_that_a_nat_rule_delivers_is_no_drop(
     wait_until(lambda: tenant.api.call("GET", "/v1/drops")["counts"].get("no_device") == 1, "the frame is counted")
 
 
-@known_issue
 def test_a_frame_that_a_source_port_nat_rule_delivers_is_no_drop(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     tenant = Tenant(start_cluster(2))
-    client, server = create_vms_with_nat(tenant, matches_source_port=True)
+    client, server = create_vms_with_nat(tenant, "udp sport {port}")
     assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
-    check_promise("no_device" not in trace_drop_reasons(tenant, client, server), "trace reports no_device")
+    assert "no_device" not in trace_drop_reasons(tenant, client, server)
     time.sleep(2)  # A worker reports its counts after it has sent.
-    check_promise("no_device" not in tenant.api.call("GET", "/v1/drops")["counts"], "drops counts no_device")
+    assert "no_device" not in tenant.api.call("GET", "/v1/drops")["counts"]
+
+
+def test_a_nat_rule_that_is_added_after_a_trace_delivers(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    tenant = Tenant(start_cluster(2))
+    client, server = create_vms_with_nat(tenant, "udp sport 1")  # Only turns on connection tracking.
+    assert "no_device" in trace_drop_reasons(tenant, client, server)
+    rule = "ip daddr 127.0.0.1 udp dport 7000 dnat to %s:%d" % server.socket.getsockname()
+    subprocess.run(["nft", f"add rule ip vm output {rule}"], check=True)
+    assert trace_drop_reasons(tenant, client, server) == {None}
+    assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
+
+
+@known_issue
+def test_trace_follows_a_nat_rule_for_the_source_address_and_port(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    tenant = Tenant(start_cluster(2))
+    client, server = create_vms_with_nat(tenant, "ip saddr {address} udp sport {port}")
+    drop_reasons = trace_drop_reasons(tenant, client, server)
+    assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
+    time.sleep(2)  # A worker reports its counts after it has sent.
+    assert "no_device" not in tenant.api.call("GET", "/v1/drops")["counts"]
+    check_promise("no_device" not in drop_reasons, "trace reports no_device")

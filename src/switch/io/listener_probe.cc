@@ -27,8 +27,7 @@ ListenerProbe::ListenerProbe(Endpoint source)
 }
 
 bool ListenerProbe::HasListener(Endpoint address) {
-  return !socket_.is_open() || HasSocket(address) ||
-         HasTranslatedListener(FindNatDestination(source_.address, address));
+  return !socket_.is_open() || HasSocket(address) || HasTranslatedListener(PredictNatDestination(source_, address));
 }
 
 // Any but a loopback address may belong to another network namespace.
@@ -67,7 +66,7 @@ bool ListenerProbe::HasRecentListener(Endpoint address) {
   if (!HasSocket(address)) {
     Translation& translation = translations_[key];
     if (now >= translation.expiry_time)
-      translation = {FindNatDestination(source_.address, address), now + kTranslationCacheTime};
+      translation = {FindNatDestination(source_, address), now + kTranslationCacheTime};
     if (!HasTranslatedListener(translation.destination)) return false;
   }
   expiry_time = now + kCacheTime;

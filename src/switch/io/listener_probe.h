@@ -1,7 +1,7 @@
 // Asks the kernel, through sock_diag, whether a socket receives at a VM's UDP address.
 //
 // A send to a closed port succeeds. IP_RECVERR would report it, but on any socket of the group, and by failing the
-// next send, which is another tenant's. The lookup can be wrong, as for a NAT rule that depends on the source port, so
+// next send, which is another tenant's. The lookup can be wrong, as when the kernel hides a NAT rule from the probe, so
 // it only decides how a frame is counted.
 #pragma once
 

@@ -7,22 +7,47 @@
 
 #include <array>
 
+#include "common/crypto.h"
 #include "common/files.h"
 #include "switch/packet/ip_packet.h"
 
 namespace epochwall::vswitch {
+namespace {
 
-std::optional<Endpoint> FindNatDestination(uint32_t source_address, Endpoint destination) {
+uint32_t GenerateLoopbackAddress() {
+  return (IN_LOOPBACKNET << IN_CLASSA_NSHIFT) + 1 + GenerateRandomNumber() % (IN_CLASSA_HOST - 1);
+}
+
+bool SendEmptyDatagram(const FileDescriptor& socket, uint32_t source_address, Endpoint destination) {
+  sockaddr_in remote = destination.ToSocketAddress();
+  struct {
+    alignas(cmsghdr) std::array<char, sizeof(cmsghdr)> header;
+    in_pktinfo info;
+  } control{.info = {.ipi_spec_dst = {htonl(source_address)}}};
+  const msghdr message{
+      .msg_name = &remote, .msg_namelen = sizeof remote, .msg_control = &control, .msg_controllen = sizeof control};
+  *CMSG_FIRSTHDR(&message) = {
+      .cmsg_len = CMSG_LEN(sizeof(in_pktinfo)), .cmsg_level = IPPROTO_IP, .cmsg_type = IP_PKTINFO};
+  return sendmsg(socket.get(), &message, 0) == 0;
+}
+
+}  // namespace
+
+std::optional<Endpoint> PredictNatDestination(Endpoint source, Endpoint destination) {
+  const std::optional<Endpoint> translated = FindNatDestination({source.address, 0}, destination);
+  return translated ? translated : FindNatDestination({GenerateLoopbackAddress(), source.port}, destination);
+}
+
+std::optional<Endpoint> FindNatDestination(Endpoint source, Endpoint destination) {
   static constexpr std::array<uint8_t, 8> kRecordRoute{IPOPT_RR, 8, IPOPT_MINOFF};
   static constexpr int kTimestampFlags = SOF_TIMESTAMPING_TX_SCHED;
-  // A new socket, because connection tracking keeps the first translation of each source port.
   const FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  const sockaddr_in local = Endpoint{source_address, 0}.ToSocketAddress();
-  const sockaddr_in remote = destination.ToSocketAddress();
+  // Bound to `source` itself, the socket would join that SO_REUSEPORT group and could take its frames.
+  const sockaddr_in local = Endpoint{GenerateLoopbackAddress(), source.port}.ToSocketAddress();
   if (!probe.is_open() || bind(probe.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) != 0 ||
       setsockopt(probe.get(), IPPROTO_IP, IP_OPTIONS, kRecordRoute.data(), kRecordRoute.size()) != 0 ||
       setsockopt(probe.get(), SOL_SOCKET, SO_TIMESTAMPING, &kTimestampFlags, sizeof kTimestampFlags) != 0 ||
-      sendto(probe.get(), nullptr, 0, 0, reinterpret_cast<const sockaddr*>(&remote), sizeof remote) != 0)
+      !SendEmptyDatagram(probe, source.address, destination))
     return std::nullopt;
   std::array<uint8_t, ETHER_HDR_LEN + packet::kIpv4HeaderSize + kRecordRoute.size() + packet::kUdpHeaderSize> frame{};
   if (recv(probe.get(), frame.data(), frame.size(), MSG_ERRQUEUE) != std::ssize(frame)) return std::nullopt;

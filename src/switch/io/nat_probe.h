@@ -10,7 +10,12 @@
 
 namespace epochwall::vswitch {
 
-// Nothing if no rule changes `destination`, or if the kernel does not tell.
-std::optional<Endpoint> FindNatDestination(uint32_t source_address, Endpoint destination);
+// Connection tracking keeps the first translation of a 5-tuple, even if the rules change afterwards. Both functions
+// return nothing if no rule changes `destination`, or if the kernel does not tell.
+
+// Exact, but fixes the translation as a datagram from `source` would. Call it only when one is sent.
+std::optional<Endpoint> FindNatDestination(Endpoint source, Endpoint destination);
+// Probes with other 5-tuples, so it misses a rule that matches both the address and the port of `source`.
+std::optional<Endpoint> PredictNatDestination(Endpoint source, Endpoint destination);
 
 }  // namespace epochwall::vswitch

@@ -10,11 +10,13 @@ identical. So a receiver cannot tell a duplicate from a packet that the sender c
 **Fix.** No release reads `entry_id` in a TCP segment with an entry, or in a confirmed initiator's datagram. Each worker puts a serial number there, which makes the tag unique.
 The receiving worker keeps 2,048 tags, indexed by that number, and does not count one that it has. The duplicate is still delivered.
 
-**Cost.** 16 KiB for each worker, and one store at each end for each packet. In two alternating runs on a loaded machine, the best rates of `ForwardEstablished`
-changed by -3% to +4%, and by -6% to -17%.
+Other packets need their `entry_id`. They carry the serial number in a 4-byte trailer, which every release takes for padding. The tag cannot cover it,
+so the underlay can alter it, which changes only this count.
 
-**Still open.** A UDP reply needs its `entry_id` to confirm the opener, and a later fragment for its ports. Other protocols are left out, since a header cannot show
-whether an ICMP error's ports are inferred. A duplicate also counts if it reaches another worker, or after its tag was replaced.
+**Cost.** 16 KiB for each worker, and one store at each end for each packet. In two alternating runs on a loaded machine, the best rates of `ForwardEstablished`
+changed by -3% to +4%, and by -6% to -17%. The trailer's cost was not measured.
+
+**Still open.** An inner packet of over 1,396 bytes leaves no room for a trailer in an underlay MTU of 1,500. A duplicate also counts if it reaches another worker, or after its tag was replaced.
 
 **Not chosen.**
 
@@ -26,4 +28,5 @@ whether an ICMP error's ports are inferred. A duplicate also counts if it reache
 | Both ends skip them | The ends' windows differ under reordering and after a restart, which again gives false losses. It also costs a set lookup for each packet at both ends. |
 | Counts for each unit of the send time | Under steady traffic, duplicates still offset the losses of their own unit. |
 
-**Test.** `DuplicateTest`; `test_duplicates_hide_no_tunnel_loss`, whose ICMP case is expected to fail.
+**Test.** `DuplicateTest`; `test_duplicates_hide_no_tunnel_loss`, whose case with 1,400 bytes of ICMP is expected to fail;
+`test_a_vms_repeated_replies_are_no_tunnel_loss` checks the other side.

@@ -16,6 +16,6 @@ compares it with the clock in the sender's last request, and its answer says whe
 **Cost.** A few instructions for each packet. 0.2.0 ignores the byte and the answer's new field, and a path to or from it is
 judged as before. While a path delays packets, its real loss may show only when the traffic pauses.
 
-[Duplicates still offset losses](bug-duplicates-hide-tunnel-loss.md). Telling them apart needs a sequence number, for which the 72-byte header has no room.
+[Some duplicates still offset losses](bug-duplicates-hide-tunnel-loss.md). Telling all apart needs a sequence number, for which the 72-byte header has no room.
 
 **Test.** `SteadyTrafficTest` in `src/switch/pipeline/path_monitor_test.cc`.

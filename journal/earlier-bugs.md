@@ -38,7 +38,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K30 | In a large dry run, 7 of 500 hosts did not answer. | **Open,** untraced. [A likely cause](bug-tools-query-lost-at-relay-change.md) is fixed, but the run was not repeated. |
 | K31 | `apply` kept a rule that was added while it ran. | **[Fixed](bug-clients-concurrent-apply-duplicates-groups.md).** |
 | K32 | Requests within quota failed or applied in part. | **[Fixed](bug-replay-gets-permanent-500.md):** a retry's permanent 500. A large deletion still takes several epochs, but its [remainder is inert](bug-control-deletion-remainder-allows-more.md). [Also fixed](bug-api-large-network-cannot-be-disabled.md): the 413 for a large network's `admin_state_up`, except in a transaction and [during the upgrade](bug-upgrade-failover-half-disables-network.md). That change takes several epochs too, and the controller [finishes an interrupted one](bug-interrupted-network-update-never-finishes.md). `apply` now [fits an exact quota](bug-apply-fails-at-exact-quota.md). |
-| K33 | Loss reports can be estimates, or late. | **[Impossible](leads-inspection.md#limits-of-the-loss-reports)** for `receive_overflow` and for a closing socket. **Fixed** for [duplicates of TCP segments and UDP requests](bug-duplicates-hide-tunnel-loss.md), which lowered `tunnel_loss`. **Open** for other duplicates, a known issue. Unchanged and documented: the count is divided among a path's tenants, and is late with hundreds of peers. |
+| K33 | Loss reports can be estimates, or late. | **[Impossible](leads-inspection.md#limits-of-the-loss-reports)** for `receive_overflow` and for a closing socket. **Fixed** for [most duplicates](bug-duplicates-hide-tunnel-loss.md), which lowered `tunnel_loss`. **Open** for other duplicates, a known issue. Unchanged and documented: the count is divided among a path's tenants, and is late with hundreds of peers. |
 | K34 | A closed connection can hold its entry for 3 hours. | **[Fixed](leads-forwarding.md#fixed)** after a keepalive probe. Otherwise unchanged and documented, so that a stray RST cannot end a live connection. |
 | K35 | Clients' conformance. | **[Fixed](bug-json-surrogate-pairs-refused.md):** surrogate pairs. Not attempted, and outside what the manual promises: [6 Identity tests and 7 plugin tests fail](openstack-clients.md), 5 quota tests never ran, and `import aws` omits port 0 with a warning. |
 | K36 | After a pause, workers judge packets before the switch has read its edits. | **[No violation](leads-forwarding.md#not-faults):** leases keep that within the 2 s. 0.2.0's changelog holds only for worker 0. |

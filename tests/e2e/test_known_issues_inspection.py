@@ -13,7 +13,7 @@ from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.programs import BUILD_DIRECTORY
 from support.tunnel import read_tunnel_address
-from support.vm import Tenant
+from support.vm import Tenant, assert_delivered
 from support.waiting import wait_until
 
 ETH_P_IP = 0x0800
@@ -25,13 +25,15 @@ def open_connection(tenant: Tenant, protocol: str) -> Connection:
     return Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id]), protocol).open()
 
 
-@pytest.mark.parametrize("protocol", ["tcp", pytest.param("icmp", marks=known_issue)])
+@pytest.mark.parametrize("protocol, payload_size", [
+    ("tcp", 17), ("icmp", 17), pytest.param("icmp", 1372, marks=known_issue)])
 def test_duplicates_hide_no_tunnel_loss(
-        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], protocol: str) -> None:
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], protocol: str,
+        payload_size: int) -> None:
     cluster = start_cluster(3)
     tenant = Tenant(cluster)
     connection = open_connection(tenant, protocol)
-    packet = connection.build_packet(from_client=True)
+    packet = connection.build_packet(from_client=True, payload=b"x" * payload_size)
     with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_IP)) as capture:
         capture.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
         capture.bind(("lo", ETH_P_IP))
@@ -49,7 +51,15 @@ def test_duplicates_hide_no_tunnel_loss(
     check_promise(tenant.api.call("GET", "/v1/drops")["counts"].get("tunnel_loss") == 10, "the loss is not counted")
 
 
-@known_issue
+def test_a_vms_repeated_replies_are_no_tunnel_loss(tenant: Tenant) -> None:
+    connection = open_connection(tenant, "udp")
+    packet = connection.build_packet(from_client=False)
+    for _ in range(20):
+        assert_delivered(connection.server, connection.client, packet)
+    time.sleep(5)
+    assert "tunnel_loss" not in tenant.api.call("GET", "/v1/drops")["counts"]
+
+
 def test_counters_of_ports_from_the_previous_release_survive_a_restore(
         start_cluster: Callable[..., Cluster], previous_build_directory: Path, tmp_path: Path) -> None:
     cluster = start_cluster(2, build_directory=previous_build_directory)
@@ -70,4 +80,9 @@ def test_counters_of_ports_from_the_previous_release_survive_a_restore(
     tenant.create_vm(1, [])
     drops = tenant.api.call("GET", "/v1/drops")
     assert not drops["unanswered_hosts"]
-    check_promise("policy_denied" in drops["counts"], "the restore erased the policy_denied count")
+    assert "policy_denied" in drops["counts"], "the restore erased the policy_denied count"
+
+    cluster.run_command("backup", tmp_path / "second")
+    cluster.run_command("restore", tmp_path / "second")
+    tenant.create_vm(0, [])
+    assert tenant.api.call("GET", "/v1/drops")["counts"]["policy_denied"] == drops["counts"]["policy_denied"]

@@ -2,7 +2,7 @@
 // depends on it.
 //
 // A VM may send one packet twice. So the sender makes each datagram unique with a serial number, in place of an
-// `entry_id` that no release reads.
+// `entry_id` that no release reads, or else in a trailer, which earlier releases take for padding.
 #pragma once
 
 #include <netinet/in.h>
@@ -26,16 +26,25 @@ inline bool HasSerialNumber(const packet::PacketHeader& header, packet::ByteSpan
   return protocol == IPPROTO_UDP && header.Has(PacketHeader::kConfirmed) && header.Has(PacketHeader::kFromInitiator);
 }
 
+inline constexpr size_t kTrailerSize = sizeof(uint32_t);
+inline constexpr uint32_t kTrailerMark = 1U << 31;  // Padding is zero.
+
 class DuplicateFilter {
  public:
-  // Returns false if `datagram` repeats one of about the last kTagCount.
-  bool AddDatagram(const packet::TunnelDatagram& datagram) {
-    return !HasSerialNumber(datagram.header, datagram.payload) ||
-           std::exchange(tags_[datagram.header.entry_id % kTagCount], datagram.tag) != datagram.tag;
+  // Returns false if `datagram`, which was decoded from `bytes`, repeats one of about the last kTagCount.
+  bool AddDatagram(const packet::TunnelDatagram& datagram, packet::ByteSpan bytes) {
+    if (HasSerialNumber(datagram.header, datagram.payload)) return AddTag(datagram.header.entry_id, datagram.tag);
+    const packet::ByteSpan rest = bytes.subspan(packet::kPacketHeaderSize + datagram.payload.size());
+    const uint32_t trailer = rest.size() < kTrailerSize ? 0 : packet::Load<uint32_t>(rest.data());
+    return trailer == 0 || AddTag(trailer, datagram.tag ^ trailer);  // The tag does not cover the trailer.
   }
 
  private:
   static constexpr size_t kTagCount = 2048;
+
+  bool AddTag(uint32_t serial_number, uint64_t tag) {
+    return std::exchange(tags_[serial_number % kTagCount], tag) != tag;
+  }
 
   // Indexed by serial number, so that a batch from one peer uses adjacent elements.
   std::vector<uint64_t> tags_ = std::vector<uint64_t>(kTagCount);

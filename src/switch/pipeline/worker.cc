@@ -36,11 +36,11 @@ void Worker::SortDatagrams(std::span<const Datagram> datagrams) {
     std::array<packet::ByteSpan, TunnelCodec::kMaxBatchSize> payloads;
     std::ranges::transform(batch, payloads.begin(), &Datagram::bytes);
     codec.DecodeBatch({payloads.data(), batch.size()}, next);
-    for (const Datagram& datagram : batch) SortDatagram(*next++, datagram.outer_ecn);
+    for (const Datagram& datagram : batch) SortDatagram(*next++, datagram);
   });
 }
 
-[[gnu::always_inline]] inline void Worker::SortDatagram(TunnelDatagram& datagram, packet::Ecn outer_ecn) {
+[[gnu::always_inline]] inline void Worker::SortDatagram(TunnelDatagram& datagram, const Datagram& outer) {
   const packet::PacketHeader& header = datagram.header;
   const bool is_packet = datagram.kind == TunnelDatagram::Kind::kPacket;
   // A redirected packet does not name the switch that passed it on, so neither end counts that hop.
@@ -49,7 +49,7 @@ void Worker::SortDatagrams(std::span<const Datagram> datagrams) {
     if (counts.empty() || counts.back().peer != header.sender || counts.back().send_time != header.protocol) {
       counts.push_back({header.sender, header.protocol});
     }
-    counts.back().packet_count += duplicates_.AddDatagram(datagram) ? 1 : 0;
+    counts.back().packet_count += duplicates_.AddDatagram(datagram, outer.bytes) ? 1 : 0;
   } else if (datagram.kind == TunnelDatagram::Kind::kMessage) {
     const auto sort_message = [&](MessageType type, packet::Reader body) {
       SortMessage({header.sender, type, body.rest()});
@@ -59,7 +59,7 @@ void Worker::SortDatagrams(std::span<const Datagram> datagrams) {
     datagram.kind = TunnelDatagram::Kind::kMalformed;
   }
   GetInbox(is_packet ? header.destination_port : PortId{}).datagrams.push_back(&datagram);
-  if (is_packet && outer_ecn != packet::Ecn::kNotEct) ApplyOuterEcn(datagram, outer_ecn);
+  if (is_packet && outer.outer_ecn != packet::Ecn::kNotEct) ApplyOuterEcn(datagram, outer.outer_ecn);
 }
 
 // The inner packet is changed first, so that it keeps the mark if it is held or redirected.

@@ -72,10 +72,12 @@ class alignas(64) Worker {
   void SendPacket(TenantId tenant, Endpoint peer, const packet::PacketHeader& header, packet::ByteSpan ip_packet,
                   uint32_t flow_hash) {
     const size_t size = packet::kPacketHeaderSize + ip_packet.size();
-    uint8_t* datagram = output.ReserveTunnel(tenant, peer, size, flow_hash);
+    const bool is_numbered = HasSerialNumber(header, ip_packet);
+    const bool has_trailer = !is_numbered && size + kTrailerSize <= packet::kMaxTunnelDatagramSize;
+    uint8_t* datagram = output.ReserveTunnel(tenant, peer, size + (has_trailer ? kTrailerSize : 0), flow_hash);
     codec.EncodeUnsignedPacket(header, ip_packet, datagram);
-    if (HasSerialNumber(header, ip_packet))
-      packet::Store<uint32_t>(datagram + packet::kEntryIdOffset, next_serial_number_++);
+    if (is_numbered) packet::Store<uint32_t>(datagram + packet::kEntryIdOffset, next_serial_number_++);
+    if (has_trailer) packet::Store<uint32_t>(datagram + size, next_serial_number_++ | kTrailerMark);
     unsigned_packets_.emplace_back(datagram, size);
   }
   // Must follow SendPacket before the Datapath call returns. It is separate, because it needs no shard's lock.
@@ -107,7 +109,7 @@ class alignas(64) Worker {
     pending_shards |= uint64_t{1} << index;
     return inboxes[index];
   }
-  void SortDatagram(packet::TunnelDatagram& datagram, packet::Ecn outer_ecn);
+  void SortDatagram(packet::TunnelDatagram& datagram, const Datagram& outer);
   void ApplyOuterEcn(packet::TunnelDatagram& datagram, packet::Ecn outer_ecn);
   void SortMessage(const PeerMessage& message);
   std::span<uint8_t> CopyBytes(packet::ByteSpan bytes);

@@ -18,4 +18,7 @@ wrong in one case.
 **Not chosen.** If the receiver counted these drops, the sum would be exact. But a quota's or a full table's drops would show on the wrong host, those towards a dead
 switch would never show, and a later fragment's header has no room for the reason.
 
+The sender could also count nothing until the receiver answers, however late. That was not built. A refused new flow is far more common than a lost entry, and its drops would be
+missing for the whole outage, which is when a lapsed lease causes them. A late answer proves nothing either, since the receiver's entry may have expired by then.
+
 **Test.** `PendingDropsTest`; `test_a_delivered_datagram_is_no_drop_at_the_quota`, whose case with a silent receiver is expected to fail.

@@ -24,3 +24,5 @@ Second readers (models), who wrote none of these changes, compared each with the
 | 579f975 | A set-up step of two inspection tests requires one deleted end, instead of one initiator's. | **Looser** without need, since the former assertion still passed. **Restored:** `delete_entry_on_host_0` requires `initiator_count == 1`. |
 | c28ec15 | The retry of a network update that the controller has finished expects a replayed 200, instead of a 503. | **Stricter.** The later state must still remain, and a second case keeps the 503 for an unfinished update. |
 | several | Three mutants in `catalog.py` match renamed code. | **As strict.** They break the same conditions. |
+| 1a77990 | The simulator's check `an open left no entry` excuses a SYN-ACK that its sender's switch got more than once. | **Looser, with the switch:** [one end's entry carries it](bug-core-one-wipe-strands-handshake.md). A reader found the excuse wider than needed. **Tightened:** a note of the SYN must also be in doubt. In that reader's runs, a mutant without `IsFlowUnknown` failed 19 of 300 seeds before, and 48 after. Another reader checked that the new excuse implies the former one. |
+| 55e0bae | The oracle excuses a replaced connection only if the other owner is inactive. | **Stricter.** An active owner's handshake no longer excuses a loss. |

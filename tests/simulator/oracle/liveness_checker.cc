@@ -329,6 +329,12 @@ bool LivenessChecker::AreNotesIntact(const SentPacket& sent, const Conditions& c
          std::ranges::all_of(conditions.connection->ports, has_same_table);
 }
 
+bool LivenessChecker::MayLackNote(const SentPacket& sent, const Connection& connection) const {
+  Conditions conditions{.syn_time = sent.segment.answered_syn.time};
+  conditions.connection = &connection;
+  return !AreNotesIntact(sent, conditions);
+}
+
 void LivenessChecker::CheckRequiredPackets() const {
   for (const auto& [packet, check, wrong_receiver] : required_packets_) {
     const SentPacket& sent = context_.vms.record().sent[packet];

@@ -33,6 +33,8 @@ class LivenessChecker {
 
   size_t GetRequiredCount() const { return required_packets_.size(); }
   size_t restored_count() const { return restored_count_; }
+  // Whether a note of the SYN that `sent` answers may be gone.
+  bool MayLackNote(const SentPacket& sent, const Connection& connection) const;
 
  private:
   struct EndCondition {

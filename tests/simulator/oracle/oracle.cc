@@ -173,7 +173,8 @@ Openers Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId po
   const Side receiver = 1 - sent.side;
   Connection& connection = ledger_.GetConnection(sent.flow, sent.side, sent.port, port);
   const Openers openers = safety_.CheckDelivery(packet, connection, node);
-  retention_.CheckDelivery(sent, connection, node);
+  retention_.CheckDelivery(sent, connection, node,
+                           segment.kind == PacketKind::kSynAck && liveness_.MayLackNote(sent, connection));
   if (segment.kind == PacketKind::kSynAck && !segment.is_stray && segment.openers != kBothOpeners &&
       segment.peer == port) {
     // A switch keeps its VM's packets in order, so this handshake is later than any SYN-ACK sent before its own packet.

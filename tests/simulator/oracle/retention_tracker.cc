@@ -33,8 +33,8 @@ void RetentionTracker::ScanSwitch(const SwitchNode& node) {
   }
 }
 
-void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& connection,
-                                     const SwitchNode& node) const {
+void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& connection, const SwitchNode& node,
+                                     bool may_lack_note) const {
   const End& sender = connection.ends[sent.side];
   const End& receiver = connection.ends[1 - sent.side];
   const bool has_entry = receiver.HasTableEntry(node.index());
@@ -56,7 +56,7 @@ void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& c
            other.segment.answered_syn.isn == sent.segment.answered_syn.isn;
   };
   const bool lacks_entry =
-      !had_entry && !(is_answer && std::ranges::count_if(sender.selecting_inputs, is_same_syn_ack) > 1);
+      !had_entry && !(may_lack_note && std::ranges::count_if(sender.selecting_inputs, is_same_syn_ack) > 1);
   if (opens && (lacks_entry || (!is_datagram && sender.past_openers == 0))) {
     context_.ledger.ReportViolation("recording", connection, 1 - sent.side, "an open left no entry");
   }

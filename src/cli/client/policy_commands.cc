@@ -42,8 +42,6 @@ void ApplyPolicy(ApiClient& client, const ApplyOptions& options) {
       return ExecutePlan(client, options, plan);
     } catch (const RefusedRequest& refusal) {
       if (refusal.status() != kPreconditionFailedStatus || BootClock::now() >= deadline) throw;
-    } catch (const InterruptedRequest&) {
-      if (BootClock::now() >= deadline) throw;
     }
   }
 }

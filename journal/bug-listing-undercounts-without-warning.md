@@ -9,6 +9,6 @@
 
 **Fix.** The answer lists the initiators' hosts of those connections, and the controller adds them to `unanswered_hosts`, like any other host whose share is unknown.
 
-**Cost.** The warning also appears when the guess is right: for a peer that runs 0.2.0, or that restores its table for over 0.5 s.
+**Cost.** The warning also appears when the guess is right: for a peer that runs 0.2.0, or that restores its table for over 1 s.
 
 **Test.** `test_a_listing_names_a_host_that_its_peer_cannot_ask`.

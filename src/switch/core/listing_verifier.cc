@@ -1,5 +1,8 @@
 #include "switch/core/listing_verifier.h"
 
+#include "protocol/lease/timings.h"
+#include "protocol/replication/query_timings.h"
+
 namespace epochwall::vswitch {
 namespace {
 
@@ -10,9 +13,10 @@ using Answer = ListingQueries::Answer;
 constexpr size_t kBatchSize = 128;
 constexpr size_t kMaxBatchCount = 32;
 constexpr Duration kResendInterval = 100ms;
-constexpr Duration kBatchTimeout = 500ms;
-// With the readiness timeout, this stays well below the controller's timeout for the query.
-constexpr Duration kMaxTotalWait = 1500ms;
+// Every peer runs the same scan at the same time, so it may be slow. It gets as long as the controller gives it.
+constexpr Duration kBatchTimeout = lease::kReachableTimeout;
+constexpr Duration kMaxTotalWait = 2500ms;
+static_assert(replication::kQueryReadinessTimeout + kMaxTotalWait < replication::kQueryTimeout);
 
 // A handshake or a close ends within minutes anyway, and the two ends' entries expire at different times.
 bool NeedsQuery(const ConnectionView& connection) {

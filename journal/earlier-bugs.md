@@ -18,14 +18,14 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K10 | A cut-off switch forwarded nothing after a restart. | **[Fixed](bug-review-cut-off-restart-forwards-nothing.md).** Also [for a port that its cache lacks](bug-relays-cache-lacks-port.md). **Open** after an update of over 256 KiB, or with a cache that lags by over 512 KiB: a known issue. |
 | K11 | The simulator lost a packet around a migration. | **Fixed:** K10's cause. |
 | K12 | A simulated connection resumed 0.7 s late. | **Fixed:** K10's cause. |
-| K13 | The only run at full size lost 62,049 allowed packets. | **Open,** [untraced](fleet.md). The current code has not run at that size. |
+| K13 | The only run at full size lost 62,049 allowed packets. | **Open,** [untraced](fleet.md). It [did not recur](overload-losses.md#k13-the-run-at-full-size) at a fiftieth of the size on one machine. The current code has not run at full size. |
 | K14 | A host that lost two holders briefly listed only one. | **[Fixed](bug-review-last-holder-delisted.md).** |
 | K15 | Packets to a virtual IP went to the wrong owner. | **[Fixed](bug-review-virtual-ip-replies-to-wrong-owner.md),** also for [a one-way flow](bug-forwarding-standby-takes-one-way-flow.md) and for TCP after a restore from [a lagging holder](bug-forwarding-lagging-holder-restores-previous-owner.md). Where one end has lost its entry, it now [asks the owners](bug-shared-address-wrong-owner-after-entry-loss.md), and a TCP segment [never returns to a previous owner](bug-previous-owner-resets-connection.md). **Impossible** if the owner's switch is silent, or every copy of its entry is lost: limits 3 and 2. |
 | K16 | After a restart, reopening a 5-tuple in reverse waited for a whole relay outage. | **[Fixed](bug-reversal-stalls-after-restart.md).** [Also fixed](bug-reversal-waits-for-holder-without-replica.md) after the departing holder's wipe, for a port with over 14 listings, and if two changes of holders arrive together. |
 | K17 | A reversal waited until another tenant's replica was filled. | **[Fixed](bug-review-last-holder-delisted.md).** |
 | K18 | New connections waited for a silent holder, for minutes or without end. | **[Fixed](bug-silent-host-timer-never-runs.md):** the timer that never ran. The wait itself is **[impossible](leads-connection-state.md#impossible-to-fix)** to avoid, and a failover still restarts its 10 minutes. |
 | K19 | Other exceptions to P2. | **Fixed:** a loading tenant's packets [wait](leads-connection-state.md) for up to 2 s, and a private table [returns to shared memory](bug-underlay-rolling-restart-loses-connections.md). **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 3, 5 and 6, a killed switch's packets, stalls without a lease, and Terraform's two edits. A preload [finishes during a partition](bug-relays-preload-stalls-during-partition.md). A planned restart keeps [a slow VM's backlog](bug-slow-vm-backlog-dropped-by-restart.md). |
-| K20 | Under CPU overload, packets were lost, leases lapsed and edits stopped. | **Open,** [partly untraced](audit.md), and not attempted: a known issue. |
+| K20 | Under CPU overload, packets were lost, leases lapsed and edits stopped. | [Reproduced](overload-losses.md#k20-overloaded-cpus). **Impossible** to avoid where etcd gets no CPU time, or a switch none for a lease's duration. Those drops are counted. **Open,** as a known issue: a starved switch beside a flood drops packets that wait for holders. |
 | K21 | Packets of a new same-host flow were reordered. | **[Fixed](bug-history-restart-reorders-established-connection.md).** So are [those that a previous host redirects](bug-redirected-packet-overtaken.md), and [a backlog that several workers replay](bug-history-workers-reorder-same-host-backlog.md). Narrower cases are known issues. |
 | K22 | One tenant costs a neighbour packets or time. | **Open,** as known issues. Loss in a shared queue is [narrowed](bug-flood-in-the-shared-queue.md), also for [interleaved ports](bug-flood-among-interleaved-ports.md), but remains beyond the switch's capacity, and [during a pause](leads-isolation.md#open). Of the delays, only [revalidation's](bug-switch-revalidation-storm.md) was fixed or attempted. A full link is **impossible** to help. |
 | K23 | Compute machines got a leaf's key, which can act as any switch. | **[Fixed](bug-leaf-key-on-compute-machines.md)** as a default. A leaf's key still has that power. |
@@ -34,8 +34,8 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K26 | An etcd 3.4 member can panic at its start. | **[Fixed](bug-etcd-panic-leaves-member-stopped.md):** etcd still exits, but every command that waits for the member starts it again, and it rejoins. After `node start --no-wait`, only systemd or another start does. |
 | K27 | Truncating the table's file kills the switch. | **[Not a fault](leads-connection-state.md):** the table is gone. A way to miss the truncation was found and fixed. |
 | K28 | Edits stop in cases that the failure table omitted. | **[Impossible](leads-etcd.md)** without a quorum or the history. The table lists them now. |
-| K29 | Single stalls of 0.5 to 1.2 s, a takeover without a fault, and packets missing after large wipes. | **Open,** untraced and not measured again. [One cause](bug-control-takeover-backoff.md) of slow failovers is fixed, but was not shown to be theirs. |
-| K30 | In a large dry run, 7 of 500 hosts did not answer. | **Open,** untraced. [A likely cause](bug-tools-query-lost-at-relay-change.md) is fixed, but the run was not repeated. |
+| K29 | Single stalls of 0.5 to 1.2 s, a takeover without a fault, and packets missing after large wipes. | **[Not reproduced](overload-losses.md#k29-single-stalls)** in 30 failovers, 32 restarts, 3 bulk loads and 36 wipes, which cannot exclude a rare cause. Overloaded CPUs did give such stalls, and a takeover. [One cause](bug-control-takeover-backoff.md) of slow failovers is fixed, but was not shown to be theirs. |
+| K30 | In a large dry run, 7 of 500 hosts did not answer. | **[Fixed](bug-tools-query-lost-at-relay-change.md):** [reproduced](overload-losses.md#k30-a-large-dry-runs-unanswered-hosts) with 0.2.0, where each such host had changed relay. [A newer cause](bug-listing-reports-slow-peers.md) is fixed too. A host that is starved beyond the timeouts is still named. |
 | K31 | `apply` kept a rule that was added while it ran. | **[Fixed](bug-clients-concurrent-apply-duplicates-groups.md).** |
 | K32 | Requests within quota failed or applied in part. | **[Fixed](bug-replay-gets-permanent-500.md):** a retry's permanent 500. A large deletion still takes several epochs, but its [remainder is inert](bug-control-deletion-remainder-allows-more.md). [Also fixed](bug-api-large-network-cannot-be-disabled.md): the 413 for a large network's `admin_state_up`, except in a transaction and [during the upgrade](bug-upgrade-failover-half-disables-network.md). That change takes several epochs too, and the controller [finishes an interrupted one](bug-interrupted-network-update-never-finishes.md). `apply` now [fits an exact quota](bug-apply-fails-at-exact-quota.md). |
 | K33 | Loss reports can be estimates, or late. | **[Impossible](leads-inspection.md#limits-of-the-loss-reports)** for `receive_overflow` and for a closing socket. **Fixed** for [most duplicates](bug-duplicates-hide-tunnel-loss.md), which lowered `tunnel_loss`. **Open** for other duplicates, a known issue. Unchanged and documented: the count is divided among a path's tenants, and is late with hundreds of peers. |
@@ -43,7 +43,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K35 | Clients' conformance. | **[Fixed](bug-json-surrogate-pairs-refused.md):** surrogate pairs. Not attempted, and outside what the manual promises: [6 Identity tests and 7 plugin tests fail](openstack-clients.md), 5 quota tests never ran, and `import aws` omits port 0 with a warning. |
 | K36 | After a pause, workers judge packets before the switch has read its edits. | **[No violation](leads-forwarding.md#not-faults):** leases keep that within the 2 s. 0.2.0's changelog holds only for worker 0. |
 | K37 | A paused successor kept a killed switch down. | **[Fixed](bug-review-paused-successor-blocks-start.md).** |
-| K38 | Runs missed documented times: 184 ms to leave a relay, 8.7 s for a large deletion, and rolling restarts on real machines, one of which lost 5,794 packets. | **Open,** [untraced](fleet.md) and not measured again. |
+| K38 | Runs missed documented times: 184 ms to leave a relay, 8.7 s for a large deletion, and rolling restarts on real machines, one of which lost 5,794 packets. | The relay's time and the restarts' losses were **[not reproduced](overload-losses.md#k38-documented-times-that-runs-missed)** on one machine with enough CPU time. The real machines' losses remain **open,** [untraced](fleet.md). The deletion is **no fault:** it is ten epochs, and the manual now gives its time. |
 
 ## Checks that changed between 0.1.0 and 0.2.0
 

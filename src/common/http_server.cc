@@ -102,7 +102,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     timer_expiry_ = std::min(deadline_, now + kPauseCheckInterval);
     timer_.StartAfter(timer_expiry_ - now, [this] {
       const Instant time = BootClock::now();
-      paused_duration_ = GetPausedDuration(time);
+      paused_duration_ = is_idle_ && !stream_.IsReadable() ? Duration() : GetPausedDuration(time);
       time >= deadline_ ? Close() : StartTimer(time);
     });
   }

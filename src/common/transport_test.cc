@@ -198,6 +198,21 @@ TEST_F(TransportTest, HttpServerDropsARequestThatWaitedThroughALongPause) {
   EXPECT_EQ(send_request(1s), 0);
 }
 
+TEST_F(TransportTest, HttpRequestThatArrivesAfterAPauseHasNoAge) {
+  Instant arrival_time;
+  const HttpServer server(loop_, {.address = kLoopback}, [&](const HttpRequest& request, const auto& respond) {
+    arrival_time = request.arrival_time.value();
+    respond({200});
+  });
+  HttpClient client(loop_, {.server = server.GetLocalEndpoint()});
+  ASSERT_EQ(client.SendAndWait({"GET", "/"}, 30s).status, 200);
+  std::this_thread::sleep_for(7s);  // The server checks for a pause every 5 s.
+  loop_.RunFor(10ms);
+  const Instant send_time = BootClock::now();
+  ASSERT_EQ(client.SendAndWait({"GET", "/"}, 30s).status, 200);
+  EXPECT_GE(arrival_time, send_time);
+}
+
 TEST_F(TransportTest, HttpStallTimeoutEndsOnlyARequestWithoutProgress) {
   const HttpServer server(loop_, {.address = kLoopback}, [](const HttpRequest& request, const auto& respond) {
     if (request.target != "/never") respond({200, {}, std::string(1'500'000, 'x')});

@@ -2,6 +2,7 @@
 
 #include "cli/backup/catalog_rows.h"
 #include "cli/backup/restored_fleet.h"
+#include "cli/backup/restored_history.h"
 #include "cli/backup/restored_tokens.h"
 #include "common/crypto.h"
 
@@ -30,6 +31,8 @@ class CatalogBuilder {
     VisitBackupRows(&CatalogBuilder::LoadSavedRow);
     fleet_.LoadResources(result_.catalog);
     UpdateTimestamps();
+    for (Resource& resource : saved_hosts_and_ports_) fleet_.RenumberPort(resource);
+    AddRestoreHistory(saved_hosts_and_ports_, epoch_, result_.catalog);
     proto::RestoreRecord::Restore& restore = *record_.add_restores();
     restore.set_backup_epoch(backup_.epoch());
     restore.set_epoch(epoch_);
@@ -87,7 +90,9 @@ class CatalogBuilder {
     fleet_.AddSavedResource(resource);
     if (resource.has_project_settings()) {
       projects_.push_back(std::move(resource));
-    } else if (!resource.has_host() && !resource.has_port()) {
+    } else if (resource.has_host() || resource.has_port()) {
+      saved_hosts_and_ports_.push_back(std::move(resource));
+    } else {
       result_.catalog.LoadRow(row.key(), row.value());
     }
   }
@@ -255,6 +260,7 @@ class CatalogBuilder {
   RestoredCatalog result_{api::Catalog(MakeCatalogOptions())};
   RestoredFleet fleet_{epoch_, result_.notes};
   std::vector<Resource> projects_;
+  std::vector<Resource> saved_hosts_and_ports_;
   proto::RestoreRecord record_;
 };
 

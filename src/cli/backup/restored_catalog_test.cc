@@ -262,6 +262,39 @@ TEST(RestoredCatalogTest, APortThatKeepsALaterBindingHasANewRevision) {
   EXPECT_GT(cluster.GetPort().revision_number(), restored_revision);
 }
 
+TEST(RestoredCatalogTest, DiffShowsTheKeptHostsAndBindings) {
+  TestCluster cluster("own");
+  const proto::Backup backup = cluster.CreateBackup();
+  const std::string request = fmt::format("GET /v1/diff?from={}", backup.epoch());
+  const auto list_changes = [&](const std::string& token) {
+    std::vector<std::string> changes;
+    const boost::json::value body = boost::json::parse(cluster.Send(token, request).body);
+    for (const boost::json::value& change : body.at("changes").as_array()) {
+      changes.push_back(
+          fmt::format("{} {}", change.at("action").as_string().c_str(), change.at("id").as_string().c_str()));
+    }
+    return changes;
+  };
+  cluster.Restore(backup);
+  EXPECT_THAT(list_changes(cluster.token), testing::IsEmpty());
+  EXPECT_THAT(list_changes(api::kTestAdminToken), testing::IsEmpty());
+
+  cluster.AddHost(3);
+  cluster.MigratePort(3);
+  cluster.Call("DELETE /v1/hosts/host-0");
+  cluster.Call(R"(PUT /v1/hosts/host-1 {"host": {"draining": true}})");
+  cluster.Restore(backup);
+  EXPECT_THAT(list_changes(api::kTestAdminToken),
+              testing::ElementsAre("delete host-0", "update host-1", "create host-3"));
+  ASSERT_THAT(list_changes(cluster.token), testing::ElementsAre("update " + api::MakeTestId(2)));
+  const HttpResponse diff = cluster.Send(cluster.token, request);
+  EXPECT_EQ(api::ReadResponseText(diff, "/changes/0/before/binding:host_id"), "host-0");
+  EXPECT_EQ(api::ReadResponseText(diff, "/changes/0/after/binding:host_id"), "host-3");
+  EXPECT_EQ(cluster.Send(cluster.token, fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", backup.epoch())).status,
+            200);
+  EXPECT_EQ(cluster.GetPortHost(), "host-3");
+}
+
 TEST(RestoredCatalogTest, NotesListDeletedPortsThatReturn) {
   TestCluster cluster("own");
   const proto::Backup backup = cluster.CreateBackup();

@@ -1,0 +1,30 @@
+#include "cli/backup/restored_history.h"
+
+#include <gtest/gtest.h>
+
+#include "cli/backup/catalog_rows.h"
+#include "cli/backup/restored_catalog.h"
+
+namespace epochwall::backup {
+namespace {
+
+TEST(RestoredHistoryTest, ManyChangesAreSplitIntoRowsThatEtcdAccepts) {
+  constexpr int kHostCount = 40'000;
+  std::vector<proto::Resource> hosts(kHostCount);
+  for (int index = 0; index < kHostCount; ++index) {
+    hosts[index].set_number(index + 2);
+    hosts[index].mutable_project()->set_number(ToNumber(api::kOperatorTenant));
+    hosts[index].mutable_host()->set_machine(std::string(255, 'm'));
+  }
+  api::Catalog catalog(MakeCatalogOptions());
+  AddRestoreHistory(hosts, Epoch{1} << kGenerationShift, catalog);
+  int change_count = 0;
+  VisitRows(catalog, api::RowType::kHistory, [&](std::string_view, std::string_view value) {
+    EXPECT_LT(value.size(), api::kMaxChangeBytes);
+    change_count += api::ParseRow<proto::HistoryEntry>(value).changes_size();
+  });
+  EXPECT_EQ(change_count, kHostCount);
+}
+
+}  // namespace
+}  // namespace epochwall::backup

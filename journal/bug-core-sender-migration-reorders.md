@@ -13,7 +13,7 @@ It drops a packet from another host with an earlier stamp as `overtaken`.
 
 **Cost.** The late packet is lost. Each delivery reads the oldest lease, and updates a hash table during the 2 s after its source's binding.
 
-**Limits.** The record does not survive a restart of the receiver, starts afresh at 57,344 flows, and ends 5 s after its last update.
+**Limits.** The record ends 5 s after its last update. It is [kept and limited](bug-redirected-packet-overtaken.md) like that of redirected packets.
 
 **Not chosen.** Dropping all of a previous host's packets: it would also lose those that are in order.
 

@@ -30,3 +30,6 @@ neighbours then lose packets until the switch runs, but no connection. The only 
 which [was rejected](tenant-queues.md) for its system calls, and would reorder the frames of a hypervisor that mixes tenants. It
 was not attempted. The kernel cannot detect the flood by itself: a classic BPF program has no state, and an eBPF program with counters needs a privilege
 that the switch does not have. `test_flood_that_begins_during_a_pause_costs_a_neighbour_no_packet` shows it.
+
+The keeper could watch the queue instead, but it has no policy to map ports to tenants, and a frozen cgroup stops it too. So the
+choice is between this loss and a socket for every tenant before any flood; the second reorders frames without any fault.

@@ -20,7 +20,6 @@ def test_a_cut_off_switch_serves_a_large_tenant_that_its_cache_lacks(private_net
     check_promise(is_served, "the connection stalled until switch-1 reached a relay")
 
 
-@known_issue
 def test_a_killed_switch_forwards_the_rest_of_a_datagram(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)
     tenant = Tenant(cluster)
@@ -32,4 +31,4 @@ def test_a_killed_switch_forwards_the_rest_of_a_datagram(start_cluster: Callable
     cluster.restart_nodes("switch-0")
     send_until_delivered(client, server, build_udp(*flow))
     client.send(last_fragment)
-    check_promise(server.is_received(last_fragment, 2), "last_fragment was dropped")
+    assert server.is_received(last_fragment, 2), "last_fragment was dropped"

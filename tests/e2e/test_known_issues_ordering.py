@@ -40,7 +40,6 @@ def open_udp_flows(client: Vm, server: Vm, flow_count: int) -> None:
         server.is_received(packets[-1], 0.01)
 
 
-@intermittent_known_issue
 @pytest.mark.parametrize("trigger", ["restart", "many_flows"])
 def test_a_packet_is_not_overtaken_after_the_order_record_is_lost(
         start_cluster: Callable[..., Cluster], trigger: str) -> None:
@@ -59,7 +58,7 @@ def test_a_packet_is_not_overtaken_after_the_order_record_is_lost(
             tenant.cluster.wait_until_healthy("switch-2")
         else:
             open_udp_flows(connection.client, connection.server, 64_000)
-    check_promise(not connection.server.is_received(first_packet, 5), "first_packet arrived after a later packet")
+    assert not connection.server.is_received(first_packet, 5), "first_packet arrived after a later packet"
 
 
 def test_a_cut_off_sender_loses_no_packet_in_its_upgrade(

@@ -13,6 +13,7 @@ struct Core {
   Core(SharedState& shared, size_t shard_index, uint32_t max_entries)
       : context(shared.contexts[shard_index]),
         ports(shared.ports),
+        port_states(shared.port_states),
         routes(shared.routes),
         outages(shared.outages),
         replicator(shared.replicator),
@@ -20,6 +21,7 @@ struct Core {
 
   Context& context;
   PortTable& ports;
+  PortStateStore& port_states;
   const Routes& routes;
   const PeerOutages& outages;
   replica::Replicator& replicator;

@@ -94,6 +94,7 @@ void Datapath::HandlePolicyChange(Time time, const policy::CommitResult& result)
   if (result.hosts_changed) dispatcher_->host.RefreshHost();
   shared.replicator.HandlePolicyChange(result);
   shared.ports.Refresh(result);
+  shared.port_states.FreeDetachedState();
   shared.routes.EraseAppliedRoutes();
   dispatcher_->RequestReplayOfAll();
 }

@@ -32,11 +32,14 @@ Dispatcher::Dispatcher(const Config& config, const policy::Store& store, lease::
 }
 
 void Dispatcher::HandleBinding(PortId id, replica::ReplicatedPort& port) {
-  shared.routes.StartAnnouncement(shared.ports.Add(id, port));
+  LocalPort& added = shared.ports.Add(id, port);
+  shared.port_states.AttachState(added);
+  shared.routes.StartAnnouncement(added);
 }
 
 void Dispatcher::HandleUnbinding(PortId id) {
   shared.routes.StopAnnouncement(id);
+  shared.port_states.DetachState(*shared.ports.Find(id));
   shared.ports.Erase(id);
 }
 

@@ -11,16 +11,32 @@ FragmentTracker::DatagramId FragmentTracker::DatagramId::FromFragment(const pack
   return {fragment.fragment_id, protocol, tuple.source, tuple.destination};
 }
 
+FragmentTracker::FragmentTracker(Instant now, const PortStorage& storage)
+    : rows_(storage, PortRowKind::kFirstFragment) {
+  for (KnownDatagram* datagram : rows_.ListRows()) {
+    // The previous process may have had another time namespace.
+    datagram->expiry = std::min(datagram->expiry, now + kTimeout);
+    datagrams_.push_back(datagram);
+  }
+  std::ranges::sort(datagrams_, {}, &KnownDatagram::sequence);
+}
+
 std::vector<packet::Bytes> FragmentTracker::AddFirstFragment(Instant now, const packet::IpPacket& fragment) {
   const DatagramId id = DatagramId::FromFragment(fragment);
-  if (datagrams_.size() == kMaxDatagrams) {
-    const auto finished = std::ranges::find_if(datagrams_, [&](const KnownDatagram& datagram) {
-      return datagram.received_size >= datagram.total_size || datagram.expiry <= now;
-    });
-    datagrams_.erase(finished != datagrams_.end() ? finished : datagrams_.begin());
-  }
-  datagrams_.push_back({id, now + kTimeout, fragment.tuple.protocol, fragment.GetInferredPorts(), fragment.IsSyn(),
-                        fragment.fragment_offset, fragment.fragment_size});
+  const uint64_t sequence = datagrams_.empty() ? 0 : datagrams_.back()->sequence + 1;
+  KnownDatagram& row = *datagrams_.emplace_back(TakeRow(now));
+  row.expiry = Instant::min();
+  conntrack::OrderStores();
+  row = {id,
+         Instant::min(),
+         fragment.tuple.protocol,
+         fragment.GetInferredPorts(),
+         fragment.IsSyn(),
+         fragment.fragment_offset,
+         sequence,
+         fragment.fragment_size};
+  conntrack::OrderStores();
+  row.expiry = now + kTimeout;
 
   std::vector<packet::Bytes> released;
   for (WaitingFragment& waiting : waiting_) {
@@ -30,10 +46,22 @@ std::vector<packet::Bytes> FragmentTracker::AddFirstFragment(Instant now, const 
   return released;
 }
 
+FragmentTracker::KnownDatagram* FragmentTracker::TakeRow(Instant now) {
+  if (datagrams_.size() < kMaxDatagrams) return &rows_.AddRow({.expiry = Instant::min()});
+  auto position = std::ranges::find_if(datagrams_, [&](const KnownDatagram* datagram) {
+    return datagram->received_size >= datagram->total_size || datagram->expiry <= now;
+  });
+  if (position == datagrams_.end()) position = datagrams_.begin();
+  KnownDatagram* const row = *position;
+  datagrams_.erase(position);
+  return row;
+}
+
 FragmentTracker::Match FragmentTracker::ResolveLaterFragment(Instant now, packet::IpPacket& fragment) {
   const DatagramId id = DatagramId::FromFragment(fragment);
-  const auto found = std::ranges::find(datagrams_.rbegin(), datagrams_.rend(), id, &KnownDatagram::id);
-  if (found == datagrams_.rend() || found->expiry <= now) return Match::kUnknown;
+  const auto position = std::ranges::find(datagrams_.rbegin(), datagrams_.rend(), id, &KnownDatagram::id);
+  if (position == datagrams_.rend() || (*position)->expiry <= now) return Match::kUnknown;
+  KnownDatagram* const found = *position;
   // Such a fragment could rewrite the ports or flags that were judged (RFC 1858).
   if (fragment.fragment_offset < found->header_end) return Match::kOverlapsHeaders;
   fragment.tuple.protocol = found->protocol;
@@ -54,7 +82,8 @@ bool FragmentTracker::AddWaitingFragment(Instant now, const packet::IpPacket& fr
 
 std::vector<FragmentTracker::SavedDatagram> FragmentTracker::ListDatagrams(Instant now) const {
   std::vector<SavedDatagram> saved;
-  for (const KnownDatagram& datagram : datagrams_) {
+  for (const KnownDatagram* row : datagrams_) {
+    const KnownDatagram& datagram = *row;
     if (datagram.expiry <= now) continue;
     packet::IpPacket fragment;
     fragment.tuple = {datagram.id.source, datagram.id.destination, datagram.protocol, datagram.ports};
@@ -68,8 +97,8 @@ std::vector<FragmentTracker::SavedDatagram> FragmentTracker::ListDatagrams(Insta
 
 void FragmentTracker::RestoreDatagram(Instant now, const SavedDatagram& datagram) {
   AddFirstFragment(now, datagram.first);
-  datagrams_.back().received_size = datagram.received_size;
-  datagrams_.back().total_size = datagram.total_size;
+  datagrams_.back()->received_size = datagram.received_size;
+  datagrams_.back()->total_size = datagram.total_size;
 }
 
 std::vector<packet::ByteSpan> FragmentTracker::ListWaitingFragments() const {
@@ -79,9 +108,7 @@ std::vector<packet::ByteSpan> FragmentTracker::ListWaitingFragments() const {
 }
 
 size_t FragmentTracker::Expire(Instant now) {
-  const auto is_expired = [&](const auto& item) { return item.expiry <= now; };
-  std::erase_if(datagrams_, is_expired);
-  return std::erase_if(waiting_, is_expired);
+  return std::erase_if(waiting_, [&](const WaitingFragment& waiting) { return waiting.expiry <= now; });
 }
 
 }  // namespace epochwall::datapath

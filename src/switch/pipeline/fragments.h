@@ -2,6 +2,7 @@
 //
 // Nothing is reassembled: every fragment is then judged like any packet of its connection, so a revocation also stops
 // the rest of a datagram. The state is per port and of fixed size, so a flood of fragments costs only that port.
+// What it knows of first fragments survives a kill.
 #pragma once
 
 #include <deque>
@@ -9,6 +10,7 @@
 
 #include "common/clock.h"
 #include "switch/packet/ip_packet.h"
+#include "switch/pipeline/port_rows.h"
 
 namespace epochwall::datapath {
 
@@ -27,6 +29,10 @@ class FragmentTracker {
     size_t total_size;
   };
 
+  static bool IsInherited(const PortStorage& storage) { return storage.HasInheritedRows(PortRowKind::kFirstFragment); }
+
+  FragmentTracker(Instant now, const PortStorage& storage);
+
   // Returns the fragments of the same datagram that were waiting.
   std::vector<packet::Bytes> AddFirstFragment(Instant now, const packet::IpPacket& fragment);
   // On kFound, completes `fragment.tuple`, and sets the SYN flag in a fragment of a SYN.
@@ -39,7 +45,10 @@ class FragmentTracker {
   std::vector<SavedDatagram> ListDatagrams(Instant now) const;
   void RestoreDatagram(Instant now, const SavedDatagram& datagram);
   std::vector<packet::ByteSpan> ListWaitingFragments() const;
-  bool empty() const { return datagrams_.empty() && waiting_.empty(); }
+  bool IsIdle(Instant now) const {
+    return waiting_.empty() && (datagrams_.empty() || datagrams_.back()->expiry <= now);
+  }
+  void SetBinding(Epoch binding) { rows_.SetBinding(binding); }
 
  private:
   struct DatagramId {
@@ -58,6 +67,7 @@ class FragmentTracker {
     packet::FlowPorts ports;
     bool is_syn;
     uint16_t header_end;
+    uint64_t sequence;
     size_t received_size = 0;
     size_t total_size = SIZE_MAX;  // Known from the last fragment.
   };
@@ -67,8 +77,12 @@ class FragmentTracker {
     packet::Bytes bytes;
   };
 
+  // A new row, or one that it removes from `datagrams_`.
+  KnownDatagram* TakeRow(Instant now);
+
+  PortRows<KnownDatagram> rows_;
   // Oldest first.
-  std::deque<KnownDatagram> datagrams_;
+  std::deque<KnownDatagram*> datagrams_;
   std::deque<WaitingFragment> waiting_;
 };
 

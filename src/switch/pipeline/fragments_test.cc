@@ -91,6 +91,27 @@ TEST_P(DatagramFragmentTest, ReplyToADeniedQueryStaysBlockedWithoutTheResponders
   }
 }
 
+TEST_P(DatagramFragmentTest, FragmentFollowsTheLatestFirstOneWithItsIdAfterAKill) {
+  const auto build_fragments = [&](uint16_t client_port, uint32_t id) {
+    return packet::SplitIntoFragments(server.BuildTo(client).BuildUdp(kServerPort, client_port, payload), 1280, id);
+  };
+  ASSERT_TRUE(Connect());
+  // From the 128th on, each replaces the oldest. Only the flow with kClientPort is allowed.
+  for (uint32_t id = 100; id < 227; ++id) Send(server, build_fragments(1, id)[0]);
+  Send(server, build_fragments(1, 7)[0]);
+  ASSERT_TRUE(Passes(server, client, build_fragments(kClientPort, 7)[0]));
+  ASSERT_TRUE(Passes(server, client, build_fragments(kClientPort, 8)[0]));
+  Send(server, build_fragments(1, 8)[0]);
+  Restart(server.host_index);
+  EXPECT_TRUE(Passes(server, client, build_fragments(kClientPort, 7)[1]));
+  EXPECT_FALSE(Passes(server, client, build_fragments(1, 8)[1]));
+
+  fleet.Kill(server.host_index);
+  fleet.Run(2s);
+  fleet.Start(server.host_index);
+  EXPECT_FALSE(Passes(server, client, build_fragments(kClientPort, 7)[2]));
+}
+
 TEST_P(DatagramFragmentTest, ErrorFollowsItsQueryWithoutTheRequestersEntry) {
   AllowReverse();
   ASSERT_TRUE(Passes(client, server, BuildQuery(), 200ms));

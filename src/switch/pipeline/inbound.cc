@@ -32,14 +32,14 @@ uint64_t HashFlow(const InboundPacket& packet) {
 bool IsOvertaken(const InboundPacket& packet) {
   const LocalPort& port = *packet.port;
   return (port.redirect_order && packet.header.Has(PacketHeader::kRedirected) &&
-          port.redirect_order->IsOvertaken(packet.header, HashFlow(packet))) ||
-         (port.sender_order && port.sender_order->IsOvertaken(packet.header, HashFlow(packet)));
+          port.redirect_order->IsOvertaken(packet.header, packet.ip)) ||
+         (port.sender_order && port.sender_order->IsOvertaken(packet.header, packet.ip));
 }
 
-[[gnu::noinline]] void RecordSender(Instant now, const InboundPacket& packet) {
+[[gnu::noinline]] void RecordSender(Core& core, const InboundPacket& packet) {
   std::unique_ptr<SenderOrder>& order = packet.port->sender_order;
-  if (!order) order = std::make_unique<SenderOrder>();
-  order->RecordDelivery(now, packet.header, HashFlow(packet));
+  if (!order) order = std::make_unique<SenderOrder>(core.context.now, core.port_states.GetStorage(*packet.port));
+  order->RecordDelivery(core.context.now, packet.header, packet.ip, packet.port->partition->usage.entry_count);
 }
 
 // A host that the source port has left may have a stale entry. It speaks for the port only at the epoch of its stamp,
@@ -464,10 +464,10 @@ std::optional<Refusal> Inbound::UpdateEntries(const InboundPacket& packet, FlowS
                                                     bool has_entry, lease::Lease lease) {
   const LocalPort& port = *packet.port;
   if (port.redirect_order && !MayHaveUnsavedRoute(packet.header, port.binding)) [[unlikely]]
-    port.redirect_order->RecordDelivery(packet.header, HashFlow(packet));
+    port.redirect_order->RecordDelivery(packet.header, packet.ip, port.partition->usage.entry_count);
   const Context& context = core_.context;
   if (packet.header.source_binding > context.leases.GetFloor(context.now).epoch) [[unlikely]]
-    RecordSender(context.now, packet);
+    RecordSender(core_, packet);
   std::optional<Admission> admission;
   if (port.udp_address == Endpoint{}) {
     admission = {.port = port.id,

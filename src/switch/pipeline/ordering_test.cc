@@ -120,6 +120,51 @@ TEST_P(RedirectOrderTest, OnlyAnOvertakenPacketFromTheSendersPreviousHostIsDropp
   EXPECT_TRUE(PassesToServer());
 }
 
+TEST_P(RedirectOrderTest, RecordOutlastsARestartAfterThePreviousHostsDelisting) {
+  ASSERT_TRUE(Connect() && Connect(1));
+  const std::vector<Bytes> delayed = CapturePackets();
+  CutTunnels({1});
+  Migrate(server, 2);
+  fleet.Run(5s);
+  ASSERT_TRUE(PassesToServer());
+  Restart(2);
+  fleet.Run(20s);
+  CutTunnels({});
+  ExpectOnlyFirstOvertaken(1, delayed);
+}
+
+TEST_P(RedirectOrderTest, RecordOfAMigratedSenderOutlastsARestart) {
+  ASSERT_TRUE(Connect() && Connect(1));
+  fleet.Run(200ms);
+  const std::vector<Bytes> delayed = CapturePackets();
+  const Epoch old_epoch = fleet.GetHost(0).store.applied_epoch();
+  fleet.SetRelay(server.host_index, false);  // Otherwise its next process accepts no lease for `old_epoch`.
+  Migrate(client, 2);
+  ASSERT_TRUE(PassesToServer());
+  Restart(server.host_index);
+  // A handover passes the leases on.
+  fleet.GetHost(server.host_index).leases.Add(fleet.now(), {old_epoch, fleet.now() + 1s}, lease::Grantor::kRelay);
+  ExpectOnlyFirstOvertaken(server.host_index, delayed);
+}
+
+TEST_P(RedirectOrderTest, RecordOutlastsANewBindingOnItsHostAndIsThenFreed) {
+  ASSERT_TRUE(Connect() && Connect(1));
+  const std::vector<Bytes> delayed = CapturePackets();
+  CutTunnels({1});
+  Migrate(server, 2);
+  fleet.Run(5s);
+  ASSERT_TRUE(PassesToServer());
+  fleet.RenewBinding(1, server.PutPort());
+  fleet.Run(1s);
+  Restart(2);
+  CutTunnels({});
+  ExpectOnlyFirstOvertaken(1, delayed);
+  fleet.Run(10s);
+  const conntrack::PageStore& pages = fleet.GetDatapath(2).GetPages();
+  for (conntrack::PageNumber page = 0; page < pages.page_count(); ++page)
+    EXPECT_NE(pages.GetTag(page), conntrack::PageStore::kPortRowTag);
+}
+
 TEST_P(RedirectOrderTest, CutOffSenderKeepsAnAnnouncedRouteAcrossARestart) {
   ASSERT_TRUE(Connect());
   fleet.Run(1s);

@@ -292,7 +292,7 @@ void Outbound::ProcessOversized(LocalPort& port, const IpPacket& ip) {
 
 void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
   const Instant now = core_.context.now;
-  if (!port.fragments) port.fragments = std::make_unique<FragmentTracker>();
+  if (!port.fragments) port.fragments = std::make_unique<FragmentTracker>(now, core_.port_states.GetStorage(port));
   if (ip.fragment == FragmentKind::kFirst) {
     if (!TryResolveIcmpFlow(port, ip)) return;
     ProcessPacket(port, ip);

@@ -97,7 +97,8 @@ void ImportPendingPackets(Dispatcher& dispatcher, const proto::PendingPackets& p
   for (const proto::PendingPackets::Fragments& fragments : packets.fragments()) {
     LocalPort* port = dispatcher.shared.ports.Find(PortId{fragments.port()});
     if (port == nullptr) continue;
-    port->fragments = std::make_unique<FragmentTracker>();
+    port->fragments =
+        std::make_unique<FragmentTracker>(dispatcher.host.context.now, dispatcher.shared.port_states.GetStorage(*port));
     ImportFragments(dispatcher.host.context.now, fragments, *port->fragments);
   }
   for (const auto& encoded : packets.held_packets()) {

@@ -6,10 +6,8 @@
 // delivered, and is then dropped.
 #pragma once
 
-#include "absl/container/flat_hash_map.h"
-#include "absl/hash/hash.h"
 #include "common/clock.h"
-#include "switch/packet/tunnel.h"
+#include "switch/pipeline/flow_records.h"
 #include "switch/pipeline/send_time.h"
 
 namespace epochwall::datapath {
@@ -22,28 +20,46 @@ inline bool MayHaveUnsavedRoute(const packet::PacketHeader& header, Epoch bindin
 
 class RedirectOrder {
  public:
-  explicit RedirectOrder(Instant now) { ExtendLifetime(now); }
+  static bool IsInherited(const PortStorage& storage) { return storage.HasInheritedRows(PortRowKind::kPreviousHost); }
 
-  void RecordDelivery(const packet::PacketHeader& header, uint64_t flow_hash) {
-    if (bindings_.size() == kMaxFlowCount) bindings_.clear();
-    Epoch& binding = bindings_[absl::HashOf(flow_hash, header.source_binding)];
-    binding = std::max(binding, header.Has(packet::PacketHeader::kRedirected) ? header.destination_binding : kDirect);
+  // Without `storage` it can record nothing, and PortStateStore::AttachState replaces it.
+  explicit RedirectOrder(Instant now, const PortStorage& storage = {})
+      : previous_hosts_(storage, PortRowKind::kPreviousHost), bindings_(storage, PortRowKind::kRedirectOrder) {
+    ExtendLifetime(now);
+  }
+
+  // The placement lists a silent one only briefly, but it may still have packets.
+  void AddPreviousHost(HostNumber host) {
+    if (std::ranges::none_of(ListPreviousHosts(), [&](const HostNumber* other) { return *other == host; }))
+      previous_hosts_.AddRow(host);
+  }
+  std::vector<HostNumber*> ListPreviousHosts() const { return previous_hosts_.ListRows(); }
+
+  void RecordDelivery(const packet::PacketHeader& header, const packet::IpPacket& ip, size_t port_entry_count) {
+    Epoch* const binding =
+        bindings_.FindOrAddRecord(bindings_.HashFlow(header, ip, header.source_binding), port_entry_count);
+    if (binding == nullptr) return;
+    *binding = std::max(*binding, header.Has(packet::PacketHeader::kRedirected) ? header.destination_binding : kDirect);
   }
   // For a redirected packet.
-  bool IsOvertaken(const packet::PacketHeader& header, uint64_t flow_hash) const {
-    const auto found = bindings_.find(absl::HashOf(flow_hash, header.source_binding));
-    return found != bindings_.end() && found->second > header.destination_binding;
+  bool IsOvertaken(const packet::PacketHeader& header, const packet::IpPacket& ip) const {
+    const Epoch* const binding = bindings_.FindRecord(bindings_.HashFlow(header, ip, header.source_binding));
+    return binding != nullptr && *binding > header.destination_binding;
   }
   // While a previous host or a sender has not applied the port's binding.
   void ExtendLifetime(Instant now) { expiry_ = now + kLifetime; }
   bool IsExpired(Instant now) const { return now >= expiry_; }
+  void SetBinding(Epoch binding) {
+    previous_hosts_.SetBinding(binding);
+    bindings_.SetBinding(binding);
+  }
 
  private:
   static constexpr Epoch kDirect = UINT64_MAX;
-  static constexpr size_t kMaxFlowCount = 57344;  // Fills a table of 65,536 slots, about 1 MB.
-  static constexpr Duration kLifetime = 5s;       // Longer than a packet may be held at both hosts.
+  static constexpr Duration kLifetime = 5s;  // Longer than a packet may be held at both hosts.
 
-  absl::flat_hash_map<uint64_t, Epoch> bindings_;
+  PortRows<HostNumber> previous_hosts_;
+  FlowRecords<Epoch> bindings_;
   Instant expiry_;
 };
 

@@ -17,9 +17,8 @@ void Routes::EraseAppliedRoutes() { learned_.EraseRoutes(context_.GetAppliedEpoc
 void Routes::StartAnnouncement(const LocalPort& port) {
   if (port.partition->header->is_announced) return;
   Announcement& announcement = announcements_[port.id];
-  const std::optional<policy::Placement> placement = context_.store.FindPlacement(port.id);
-  for (const policy::Listing& listing : placement->holders) {
-    if (listing.is_exception) announcement.targets[listing.host];
+  if (port.redirect_order) {
+    for (const HostNumber* host : port.redirect_order->ListPreviousHosts()) announcement.targets[*host];
   }
   deadline_ = context_.now;
 }

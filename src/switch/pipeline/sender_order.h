@@ -4,38 +4,46 @@
 // has been overtaken if one from a later binding was delivered, and is then dropped.
 #pragma once
 
-#include "absl/container/flat_hash_map.h"
 #include "common/clock.h"
-#include "switch/packet/tunnel.h"
+#include "switch/pipeline/flow_records.h"
 
 namespace epochwall::datapath {
 
 class SenderOrder {
  public:
+  static bool IsInherited(const PortStorage& storage) { return storage.HasInheritedRows(PortRowKind::kSenderOrder); }
+
+  SenderOrder(Instant now, const PortStorage& storage)
+      : senders_(storage, PortRowKind::kSenderOrder), expiry_(now + kLifetime) {}
+
   // For a packet whose source binding is later than the epoch of some lease.
-  void RecordDelivery(Instant now, const packet::PacketHeader& header, uint64_t flow_hash) {
-    if (senders_.size() == kMaxFlowCount) senders_.clear();
-    Sender& sender = senders_[flow_hash];
-    if (header.source_binding > sender.binding) sender = {header.source_binding, header.sender};
+  void RecordDelivery(Instant now, const packet::PacketHeader& header, const packet::IpPacket& ip,
+                      size_t port_entry_count) {
+    Sender* const sender = senders_.FindOrAddRecord(senders_.HashFlow(header, ip), port_entry_count);
+    if (sender != nullptr && header.source_binding > sender->binding) {
+      sender->address = header.sender;
+      conntrack::OrderStores();
+      sender->binding = header.source_binding;
+    }
     expiry_ = now + kLifetime;
   }
   // A header's binding may be rounded up, so it alone does not show a migration.
-  bool IsOvertaken(const packet::PacketHeader& header, uint64_t flow_hash) const {
-    const auto found = senders_.find(flow_hash);
-    return found != senders_.end() && found->second.binding > header.stamp && found->second.address != header.sender;
+  bool IsOvertaken(const packet::PacketHeader& header, const packet::IpPacket& ip) const {
+    const Sender* const sender = senders_.FindRecord(senders_.HashFlow(header, ip));
+    return sender != nullptr && sender->binding > header.stamp && sender->address != header.sender;
   }
   bool IsExpired(Instant now) const { return now >= expiry_; }
+  void SetBinding(Epoch binding) { senders_.SetBinding(binding); }
 
  private:
-  static constexpr size_t kMaxFlowCount = 57344;  // Fills a table of 65,536 slots, about 1.6 MB.
-  static constexpr Duration kLifetime = 5s;       // Longer than a lease.
+  static constexpr Duration kLifetime = 5s;  // Longer than a lease.
 
   struct Sender {
     Epoch binding = 0;
     Endpoint address;
   };
 
-  absl::flat_hash_map<uint64_t, Sender> senders_;
+  FlowRecords<Sender> senders_;
   Instant expiry_;
 };
 

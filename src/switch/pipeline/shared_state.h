@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "switch/pipeline/peer_outages.h"
+#include "switch/pipeline/port_state_store.h"
 #include "switch/pipeline/routes.h"
 #include "switch/replica/replicator.h"
 
@@ -28,10 +29,12 @@ struct SharedState {
         replicator(
             contexts.back(), [this](size_t index) -> replica::Context& { return contexts[index]; },
             dependencies.listener, config.imported_entries) {}
+  ~SharedState() { port_states.RetainPages(); }
 
   conntrack::PageStore pages;
   conntrack::Table table;
   std::deque<Context> contexts;  // One for each shard, and then that of the HostServices.
+  PortStateStore port_states{contexts.back()};
   PortTable ports;
   Routes routes;
   PeerOutages outages{contexts.back()};

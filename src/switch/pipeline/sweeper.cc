@@ -131,7 +131,7 @@ void Sweeper::ExpireFragments() {
     for (size_t count = port.fragments->Expire(core_.context.now); count > 0; --count) {
       core_.drops.Record({DropReason::kFragmentTimeout}, {&port, id});
     }
-    if (port.fragments->empty()) port.fragments.reset();
+    if (port.fragments->IsIdle(core_.context.now)) port.fragments.reset();
   }
 }
 

@@ -10,7 +10,7 @@
 queues them when their device is attached, before any worker can write to it, and judges each again. The limit of 10 s still counts from the first verdict.
 
 - The `DeletionLog` is not passed on. The previous process leaves out what it refuses.
-- After SIGINT the next process has no lease at first, so such a message waits up to 2 s for one.
+- After SIGINT the next process has no lease at first, so such a message [waits up to 2 s](bug-slow-vm-backlog-dropped-by-pause.md) for one.
 - If the handover fails, the writers resume with their own queues.
 
 **Cost.** All tenants wait during the copy, so it is limited to 64 MiB, which those with a backlog divide equally. One full queue fits. A drop sample of an inherited
@@ -18,5 +18,5 @@ message describes the merged segment. SIGTERM no longer waits 250 ms for the que
 
 **Not chosen.** Letting the previous process finish its writes: it would need the successor's edits, deletions and leases.
 
-**Test.** `test_backlog_of_a_slow_vm_survives_a_planned_restart`, `AdmissionTest.FrameOfThePreviousProcessWaitsForTheFirstLease`, and the suspended and inherited
+**Test.** `test_backlog_of_a_slow_vm_survives_a_planned_restart`, and the suspended and inherited
 messages of `SlowTunWritersTest`. Those replace `MessageThatADrainHasGivenUpOnIsDropped`, which required the loss.

@@ -118,3 +118,13 @@ def test_backlog_of_a_slow_vm_survives_a_planned_restart(tenant: Tenant, attach_
     received_count = read_received_count(slow_vm)
     time.sleep(1)
     assert read_received_count(slow_vm) >= min(received_count + 2, BURST_PACKET_COUNT)
+
+
+def test_backlog_of_a_slow_vm_survives_a_pause(tenant: Tenant, attach_vm: AttachVm) -> None:
+    _, slow_vm = send_backlog(tenant, attach_vm)
+    with tenant.cluster.keep_paused("switch-0"):
+        time.sleep(2.5)  # Every lease ends.
+        received_count = min(read_received_count(slow_vm) + 2, BURST_PACKET_COUNT)
+    wait_until(lambda: read_received_count(slow_vm) >= received_count or fetch_drop_count(tenant),
+               "a further packet is counted")
+    assert fetch_drop_count(tenant) <= 1  # The pause may void the write that was starting.

@@ -28,6 +28,9 @@ constexpr Duration kSuspendTimeout = 250ms;
 // A message whose lease ends sooner gets a new one before its write.
 constexpr Duration kMinRemainingLeaseTime = 1s;
 constexpr Duration kVerdictRetryInterval = 1ms;
+// For the first lease after a pause or a restart. A writer waits at most once in kMaxAdmissionAge, because on a cut-off
+// host the later messages may have leases.
+constexpr Duration kLeaseTimeout = 2s;
 // A worker moves its whole backlog here after a pause or a restart.
 constexpr size_t kMaxQueuedMessageCount = 32768;
 constexpr size_t kMaxQueuedByteCount = 32 << 20;
@@ -117,12 +120,17 @@ bool SlowTunWriters::TryEnqueue(TenantId tenant, absl::FunctionRef<Message()> ma
   return true;
 }
 
-bool SlowTunWriters::TryReadmit(Message& message) {
+bool SlowTunWriters::TryReadmit(Writer& writer, Message& message) {
   const std::shared_lock lock(processor_mutex_);
   Instant expiry = Instant::max();
   for (const datapath::Admission& admission : message.admissions) {
     if (processor_ == nullptr) return false;
     const datapath::Readmission readmission = processor_->Readmit(admission);
+    if (readmission.refusal == datapath::DropReason::kLeaseExpired) {
+      const Instant now = BootClock::now();
+      if (now >= writer.lease_wait_time + datapath::kMaxAdmissionAge) writer.lease_wait_time = now;
+      if (now < writer.lease_wait_time + kLeaseTimeout) return false;
+    }
     if (readmission.refusal) {
       message.refusal = *readmission.refusal;
       message.lease_expiry = Instant::min();
@@ -164,7 +172,7 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
     if (message.device->is_detached) {
       message.result = SendResult::kNoDevice;
     } else {
-      is_finished = !needs_verdict || TryReadmit(message);
+      is_finished = !needs_verdict || TryReadmit(writer, message);
       if (is_finished && message.lease_expiry != Instant::min()) {
         iovec buffer{message.bytes.data(), message.bytes.size()};
         detector.StartWrite();

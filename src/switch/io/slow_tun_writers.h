@@ -107,13 +107,14 @@ class SlowTunWriters {
     std::optional<uint64_t> write_barrier;  // The last barrier that the verdict of `current_message` follows.
     uint64_t last_barrier = 0;              // That may affect the tenant.
     Instant stop_time{};
+    Instant lease_wait_time = Instant::min();  // When it last began to wait for a lease. Only for `thread`.
     std::condition_variable has_work;
     std::jthread thread;
   };
 
   void RunWriter(TenantId tenant, Writer& writer);
   // Returns false if there is no verdict yet. A refused message gets no lease.
-  bool TryReadmit(Message& message);
+  bool TryReadmit(Writer& writer, Message& message);
   void FinishMessage(Message message);
 
   std::atomic<size_t> writer_count_ = 0;

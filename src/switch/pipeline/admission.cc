@@ -26,8 +26,6 @@ Readmission Readmit(Core& core, Instant now, const Admission& admission) {
     }
   }
   const Instant expiry = context.leases.GetDeliveryExpiry(std::max(admission.epoch, context.GetAppliedEpoch()));
-  // A frame of the previous process waits for this one's first lease.
-  if (expiry <= now && admission.time < context.start_time && now < context.start_time + kMaxWait) return {};
   if (expiry <= now) return {.refusal = DropReason::kLeaseExpired};
   return {.expiry = std::min(expiry, deadline)};
 }

@@ -47,14 +47,6 @@ TEST_P(AdmissionTest, CutOffHostRenewsNoLease) {
   EXPECT_EQ(Readmit(admission).refusal, DropReason::kLeaseExpired);
 }
 
-TEST_P(AdmissionTest, FrameOfThePreviousProcessWaitsForTheFirstLease) {
-  fleet.SetRelay(server.host_index, false);
-  Restart(server.host_index);
-  EXPECT_FALSE(Readmit(admission).refusal || Readmit(admission).expiry);
-  fleet.SetRelay(server.host_index, true);
-  EXPECT_TRUE(Readmit(admission).expiry);
-}
-
 TEST_P(AdmissionTest, OnlyADeletedConnectionsFrameIsRefusedAlthoughItsTupleReopens) {
   const Admission kept = SendRequest(kClientPort + 1);
   for (const size_t index : {0, 1}) {

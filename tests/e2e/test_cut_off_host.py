@@ -11,6 +11,7 @@ from support.cluster import Cluster
 from support.connection import Connection
 from support.network import PrivateNetwork
 from support.policy_cache import is_served_with_old_cache
+from support.preload import build_addresses
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -87,3 +88,10 @@ def test_cut_off_host_does_not_serve_a_previous_udp_address(
 def test_a_cut_off_switch_serves_a_port_that_its_cache_lacks(private_network: PrivateNetwork,
                                                              start_cluster: Callable[..., Cluster]) -> None:
     assert is_served_with_old_cache(start_cluster(2), private_network)
+
+
+def test_a_cut_off_switch_serves_a_large_tenant_that_its_cache_lacks(private_network: PrivateNetwork,
+                                                                     start_cluster: Callable[..., Cluster]) -> None:
+    assert is_served_with_old_cache(
+        start_cluster(2), private_network,
+        lambda tenant: tenant.api.create_resource("address_group", name="list", addresses=build_addresses(100_000)))

@@ -23,6 +23,8 @@ class Storage {
   // Backs the range with zeroed memory, even if it is already allocated, and extends GetBytes() to include it. Returns
   // false, with no effect, if there is no room.
   virtual bool Allocate(size_t offset, size_t size) = 0;
+  // Whether data that is less important than the table may take `size` more bytes.
+  virtual bool HasSpareRoom(size_t /*size*/) const { return true; }
   // Returns the range's memory to the system. A page that is not allocated must be neither read nor written.
   virtual void Release(size_t offset, size_t size) = 0;
 };

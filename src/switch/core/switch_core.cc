@@ -25,11 +25,13 @@ struct SwitchCore::PendingUpdate {
     } catch (const policy::InvalidDelta& invalid_delta) {
       error = invalid_delta.what();
     }
+    if (prepared) encoded = std::make_shared<UpdateLog::EncodedUpdate>(queued);
     return prepared || error;
   }
 
   replication::QueuedUpdate queued;
   policy::PreparedUpdate prepared;
+  std::shared_ptr<UpdateLog::EncodedUpdate> encoded;
   std::optional<std::string> error;
 };
 
@@ -45,6 +47,7 @@ SwitchCore::SwitchCore(Instant now, const Options& options, const Dependencies& 
                                                       environment_)),
       last_cache_time_(now),
       datapath_(options.datapath, store_, leases_, dependencies.state_file, dependencies.output, MakeTime(now)),
+      update_log_(datapath_.GetPages(), dependencies.state_file, *policy_),
       subscriber_(MakeSubscriberOptions(options, ReplayUpdateLog(now)), dependencies.transport, *this),
       queries_(options.datapath.host_id,
                {.store = store_,
@@ -114,11 +117,13 @@ void SwitchCore::HandleMessage(Instant now, replication::LinkId link, std::strin
 void SwitchCore::HandleClose(Instant now, replication::LinkId link) { subscriber_.HandleClose(now, link); }
 
 Instant SwitchCore::Poll(Instant now) {
+  if (partly_logged_update_) LogAndCommitUpdate(now, std::exchange(partly_logged_update_, nullptr));
   if (datapath_.GetNextDeadline() <= now) datapath_.Tick(MakeTime(now));
   if (const auto request = datapath_.TakePlacementRequest()) subscriber_.RequestPlacement(*request);
   queries_.RunSlice(now);
   paths_.Poll(now);
   cache_writer_.Poll(now);
+  update_log_.FreeCachedPages(now, !cache_writer_.HasQueuedWrites() && !cache_writer_.is_behind());
   if (!unsent_epochs_.empty()) UpdateReportLimit();
   subscriber_deadline_ = subscriber_.Poll(now);
   if (!unsent_epochs_.empty()) subscriber_deadline_ = std::min(subscriber_deadline_, now + kBarrierPollInterval);
@@ -126,9 +131,9 @@ Instant SwitchCore::Poll(Instant now) {
 }
 
 Instant SwitchCore::GetNextDeadline() const {
-  return queries_.HasWork() ? Instant::min()
-                            : std::min({subscriber_deadline_, datapath_.GetNextDeadline(), paths_.GetNextDeadline(),
-                                        queries_.GetNextDeadline()});
+  return queries_.HasWork() || partly_logged_update_ ? Instant::min()
+                                                     : std::min({subscriber_deadline_, datapath_.GetNextDeadline(),
+                                                                 paths_.GetNextDeadline(), queries_.GetNextDeadline()});
 }
 
 void SwitchCore::ListHotMemory(PrefetchList& list) const {
@@ -143,16 +148,18 @@ void SwitchCore::RunPreloadWork(Instant /*now*/, std::function<void()> work, std
 }
 
 void SwitchCore::ApplyUpdate(Instant now, replication::QueuedUpdate queued) {
-  if (queued.update.deltas().empty() && queued.preloads.empty()) return ApplyWatermark(now, std::move(queued.update));
+  const bool fits_one_slice = UpdateLog::FitsOneSlice(queued);
+  if (fits_one_slice && queued.update.deltas().empty() && queued.preloads.empty())
+    return ApplyWatermark(now, std::move(queued.update));
   const auto pending = std::make_shared<PendingUpdate>(PendingUpdate{std::move(queued)});
-  if (GetUpdateSize(pending->queued.update) <= max_inline_update_size_ &&
+  if (fits_one_slice && GetUpdateSize(pending->queued.update) <= max_inline_update_size_ &&
       pending->Prepare(*this, policy::WorkBudget(max_inline_update_size_))) {
-    return CommitUpdate(now, *pending);
+    return LogAndCommitUpdate(now, pending);
   }
   // The subscriber hands over no other update meanwhile, so the store does not change under Prepare.
   environment_.RunInBackground(
       BackgroundQueue::kPolicy, [this, pending] { pending->Prepare(*this, policy::WorkBudget()); },
-      [this, pending](Instant finish_time) { CommitUpdate(finish_time, *pending); });
+      [this, pending](Instant finish_time) { LogAndCommitUpdate(finish_time, pending); });
 }
 
 void SwitchCore::ApplyWatermark(Instant now, proto::PolicyUpdate update) {
@@ -170,6 +177,11 @@ void SwitchCore::ApplyWatermark(Instant now, proto::PolicyUpdate update) {
     AppendToCache(now, std::move(queued));
   }
   subscriber_.FinishUpdate(now);
+}
+
+void SwitchCore::LogAndCommitUpdate(Instant now, const std::shared_ptr<PendingUpdate>& pending) {
+  if (pending->error || update_log_.WriteSlice(*pending->encoded)) return CommitUpdate(now, *pending);
+  partly_logged_update_ = pending;
 }
 
 void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
@@ -192,7 +204,7 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
     if (!result.port_changes.empty()) environment_.CheckAttachedDevices();
     datapath_.HandlePolicyChange(MakeTime(now), result);
     policy_->RecordUpdate(pending.queued.update);
-    update_log_.Append(pending.queued);  // Before any worker serves a port that the update has added.
+    update_log_.FinishRecord(*pending.encoded);  // Before any worker serves a port that the update has added.
   }
   AppendToCache(now, std::move(pending.queued));
   if (!result.port_changes.empty()) {
@@ -200,6 +212,7 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
     environment_.HandlePortChanges(
         host != nullptr && std::ranges::count(result.port_changes, host->number, &policy::PortChange::new_host) != 0);
   }
+  if (pending.encoded->bytes.size() > UpdateLog::kSliceBytes) result.garbage.push_back(std::move(pending.encoded));
   if (!result.garbage.empty()) {
     const BackgroundQueue queue =
         cache_writer_.is_skipping_updates() ? BackgroundQueue::kPolicy : BackgroundQueue::kStorage;

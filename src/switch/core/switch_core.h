@@ -115,6 +115,8 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   replication::Subscriber::Options MakeSubscriberOptions(const Options& options,
                                                          const replication::Position& position) const;
   void ApplyWatermark(Instant now, proto::PolicyUpdate update);
+  // Writes one slice to the update log, and commits the update after the last.
+  void LogAndCommitUpdate(Instant now, const std::shared_ptr<PendingUpdate>& pending);
   void CommitUpdate(Instant now, PendingUpdate& pending);
   void UpdateReportLimit();
   void AppendToCache(Instant now, replication::QueuedUpdate queued);
@@ -132,7 +134,8 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   CacheWriter cache_writer_{*policy_};
   Instant last_cache_time_;
   datapath::Datapath datapath_;
-  UpdateLog update_log_{datapath_.GetPages(), *policy_};
+  UpdateLog update_log_;
+  std::shared_ptr<PendingUpdate> partly_logged_update_;
   replication::Subscriber subscriber_;
   Instant subscriber_deadline_ = Instant::min();
   std::vector<UnsentEpoch> unsent_epochs_;  // Oldest first.

@@ -18,11 +18,9 @@ using conntrack::PageStore;
 
 constexpr size_t kDigestSize = 32;
 
-// The payload is the digest before the update, the digest after it, and the serialized PolicyUpdate.
-struct RecordHeader {
-  uint32_t payload_size;
-  uint32_t checksum;
-};
+// A record is the size of a serialized PolicyUpdate, that update, the digests from before and after it, and a CRC-32.
+constexpr size_t kHeaderSize = sizeof(uint32_t);
+constexpr size_t kTrailerSize = 2 * kDigestSize + sizeof(uint32_t);
 
 struct Record {
   std::string_view old_digest;
@@ -30,8 +28,8 @@ struct Record {
   std::string_view update;
 };
 
-uint32_t ComputeChecksum(std::string_view payload) {
-  return crc32_z(0, reinterpret_cast<const Bytef*>(payload.data()), payload.size());
+uint32_t ComputeChecksum(std::string_view payload, uint32_t previous = 0) {
+  return crc32_z(previous, reinterpret_cast<const Bytef*>(payload.data()), payload.size());
 }
 
 std::string ComputeDigest(const replication::Position& position, const policy::Store& store) {
@@ -43,14 +41,17 @@ std::string ComputeDigest(const replication::Position& position, const policy::S
 
 // Stops at an incomplete or damaged record.
 void ParseRecords(std::string_view bytes, std::vector<Record>& records) {
-  RecordHeader header{};
-  for (; bytes.size() >= sizeof header; bytes.remove_prefix(sizeof header + header.payload_size)) {
-    std::memcpy(&header, bytes.data(), sizeof header);
-    const std::string_view payload = bytes.substr(sizeof header, header.payload_size);
-    if (payload.size() != header.payload_size || payload.size() < 2 * kDigestSize) return;
-    if (ComputeChecksum(payload) != header.checksum) return;
+  while (bytes.size() >= kHeaderSize + kTrailerSize) {
+    uint32_t update_size = 0, checksum = 0;
+    std::memcpy(&update_size, bytes.data(), kHeaderSize);
+    if (update_size > bytes.size() - kHeaderSize - kTrailerSize) return;
+    const std::string_view payload = bytes.substr(0, kHeaderSize + update_size + 2 * kDigestSize);
+    std::memcpy(&checksum, &bytes[payload.size()], sizeof checksum);
+    if (ComputeChecksum(payload) != checksum) return;
+    const std::string_view digests = payload.substr(kHeaderSize + update_size);
     records.push_back(
-        {payload.substr(0, kDigestSize), payload.substr(kDigestSize, kDigestSize), payload.substr(2 * kDigestSize)});
+        {digests.substr(0, kDigestSize), digests.substr(kDigestSize), payload.substr(kHeaderSize, update_size)});
+    bytes.remove_prefix(payload.size() + sizeof checksum);
   }
 }
 
@@ -67,19 +68,22 @@ std::vector<const proto::ScopeDelta*> ListDeltas(const replication::QueuedUpdate
 }  // namespace
 
 struct UpdateLog::Page {
+  std::string_view GetBytes() const { return {bytes.data(), std::min<size_t>(byte_count, bytes.size())}; }
+
   uint64_t sequence_number;
   uint32_t byte_count;
   uint32_t is_continuation;  // Of the previous page's last record.
   std::array<char, PageStore::kPageSize - 16> bytes;
 };
 
-UpdateLog::UpdateLog(PageStore& pages, const CachedPolicy& policy)
-    : pages_(pages), policy_(policy), digest_(ComputeDigest(policy.loaded_position, policy.store)) {
+UpdateLog::UpdateLog(PageStore& pages, const conntrack::Storage& storage, const CachedPolicy& policy)
+    : pages_(pages), storage_(storage), policy_(policy), digest_(ComputeDigest(policy.loaded_position, policy.store)) {
   static_assert(sizeof(Page) == PageStore::kPageSize);
   for (PageNumber number = 0; number < pages.page_count(); ++number) {
     if (pages.GetTag(number) == PageStore::kUpdateLogTag) page_numbers_.push_back(number);
   }
   std::ranges::sort(page_numbers_, {}, [&](PageNumber number) { return GetPage(number).sequence_number; });
+  if (!page_numbers_.empty()) finished_sequence_number_ = GetPage(page_numbers_.back()).sequence_number;
 }
 
 UpdateLog::Page& UpdateLog::GetPage(PageNumber number) const {
@@ -91,12 +95,16 @@ std::vector<std::string> UpdateLog::ReadPageRuns() const {
   for (const PageNumber number : page_numbers_) {
     const Page& page = GetPage(number);
     if (page.is_continuation == 0) runs.emplace_back();
-    if (!runs.empty()) runs.back().append(page.bytes.data(), std::min<size_t>(page.byte_count, page.bytes.size()));
+    if (!runs.empty()) runs.back().append(page.GetBytes());
   }
   return runs;
 }
 
 void UpdateLog::ReplayUpdates(absl::FunctionRef<bool(proto::PolicyUpdate)> apply) {
+  if (page_numbers_.empty()) return;
+  // Usually the cache has the last record, and a start should not wait while a large log is read.
+  const std::string_view last_bytes = GetPage(page_numbers_.back()).GetBytes();
+  if (last_bytes.substr(0, last_bytes.size() - sizeof(uint32_t)).ends_with(digest_)) return;
   const std::vector<std::string> runs = ReadPageRuns();
   std::vector<Record> records;
   for (const std::string& run : runs) ParseRecords(run, records);
@@ -110,43 +118,95 @@ void UpdateLog::ReplayUpdates(absl::FunctionRef<bool(proto::PolicyUpdate)> apply
   }
 }
 
-void UpdateLog::Append(const replication::QueuedUpdate& queued) {
-  const std::string old_digest = std::exchange(digest_, ComputeDigest(policy_.position, policy_.store));
-  const std::vector<const proto::ScopeDelta*> deltas = ListDeltas(queued);
-  size_t update_size = 0;
-  for (const proto::ScopeDelta* delta : deltas) {
-    update_size += policy::GetEncodedSize(*delta);
-    if (update_size > kMaxUpdateSize) return;
-  }
-  std::string record = std::string(sizeof(RecordHeader), '\0') + old_digest + digest_;
-  AppendCachedFields(queued.update, record);
-  for (const proto::ScopeDelta* delta : deltas)
-    policy::AppendDeltaField(proto::PolicyUpdate::kDeltasFieldNumber, *delta, record);
-  const std::string_view payload = std::string_view(record).substr(sizeof(RecordHeader));
-  const RecordHeader header{static_cast<uint32_t>(payload.size()), ComputeChecksum(payload)};
-  std::memcpy(record.data(), &header, sizeof header);
-  WriteRecord(record);
+UpdateLog::EncodedUpdate::EncodedUpdate(const replication::QueuedUpdate& queued) : bytes(kHeaderSize, '\0') {
+  AppendCachedFields(queued.update, bytes);
+  for (const proto::ScopeDelta* delta : ListDeltas(queued))
+    policy::AppendDeltaField(proto::PolicyUpdate::kDeltasFieldNumber, *delta, bytes);
+  const auto update_size = static_cast<uint32_t>(bytes.size() - kHeaderSize);
+  std::memcpy(bytes.data(), &update_size, kHeaderSize);
+  checksum = ComputeChecksum(bytes);
 }
 
-void UpdateLog::WriteRecord(std::string_view record) {
-  if (record.size() > free_byte_count_ && !AddPage(/*is_continuation=*/false)) return;
-  do {
+bool UpdateLog::FitsOneSlice(const replication::QueuedUpdate& queued) {
+  size_t byte_count = queued.update.pending_deltas().ByteSizeLong();
+  for (const proto::ScopeDelta* delta : ListDeltas(queued)) byte_count += policy::GetEncodedSize(*delta);
+  return byte_count <= kSliceBytes;
+}
+
+bool UpdateLog::WriteSlice(EncodedUpdate& update) {
+  const std::string_view slice = std::string_view(update.bytes).substr(update.written_byte_count, kSliceBytes);
+  const bool is_started = update.written_byte_count > 0 || StartRecord(update.bytes.size() + kTrailerSize);
+  update.is_omitted = !is_started || !WriteBytes(slice);
+  update.written_byte_count += slice.size();
+  return update.is_omitted || update.written_byte_count == update.bytes.size();
+}
+
+void UpdateLog::FinishRecord(const EncodedUpdate& update) {
+  std::string trailer = std::exchange(digest_, ComputeDigest(policy_.position, policy_.store));
+  trailer += digest_;
+  const uint32_t checksum = ComputeChecksum(trailer, update.checksum);
+  trailer.append(reinterpret_cast<const char*>(&checksum), sizeof checksum);
+  if (!update.is_omitted) WriteBytes(trailer);
+  if (page_numbers_.empty()) return;
+  const Page& last_page = GetPage(page_numbers_.back());
+  finished_sequence_number_ = last_page.sequence_number;
+  // The oldest pages are freed one by one, so a record that started in a continuation could be lost early.
+  if (last_page.is_continuation != 0) free_byte_count_ = 0;
+}
+
+void UpdateLog::Append(const replication::QueuedUpdate& queued) {
+  EncodedUpdate update(queued);
+  while (!WriteSlice(update)) continue;
+  FinishRecord(update);
+}
+
+void UpdateLog::FreeCachedPages(Instant now, bool is_cache_current) {
+  if (is_cache_current) cached_sequence_number_ = finished_sequence_number_;
+  if (now >= next_expiry_time_) {
+    next_expiry_time_ = now + kRetentionTime;
+    expired_sequence_number_ = std::exchange(expiring_sequence_number_, cached_sequence_number_);
+  }
+  for (size_t byte_count = 0; byte_count < kSliceBytes; byte_count += PageStore::kPageSize) {
+    if (page_numbers_.size() <= kBasePageCount || !IsOldestPageExpired()) return;
+    FreeOldestPage();
+  }
+}
+
+bool UpdateLog::IsOldestPageExpired() const {
+  return GetPage(page_numbers_.front()).sequence_number < expired_sequence_number_;
+}
+
+void UpdateLog::FreeOldestPage() {
+  pages_.FreePage(page_numbers_.front());
+  page_numbers_.pop_front();
+}
+
+bool UpdateLog::StartRecord(size_t byte_count) {
+  if (byte_count <= free_byte_count_) return true;
+  const size_t added_count = (byte_count + sizeof(Page::bytes) - 1) / sizeof(Page::bytes);
+  const size_t total_count = page_numbers_.size() + added_count;
+  if (total_count > kBasePageCount && (total_count > kMaxPageCount || !storage_.HasSpareRoom(byte_count))) {
+    if (byte_count > kSliceBytes) return false;
+    const size_t kept_count = std::max(page_numbers_.size(), kBasePageCount) - added_count;
+    while (page_numbers_.size() > kept_count) FreeOldestPage();
+  }
+  return AddPage(/*is_continuation=*/false);
+}
+
+bool UpdateLog::WriteBytes(std::string_view bytes) {
+  while (!bytes.empty()) {
+    if (free_byte_count_ == 0 && !AddPage(/*is_continuation=*/true)) return false;
     Page& page = GetPage(page_numbers_.back());
-    const size_t size = record.copy(&page.bytes[page.byte_count], free_byte_count_);
+    const size_t size = bytes.copy(&page.bytes[page.byte_count], free_byte_count_);
     conntrack::OrderStores();
     page.byte_count += size;
     free_byte_count_ -= size;
-    record.remove_prefix(size);
-  } while (!record.empty() && AddPage(/*is_continuation=*/true));
-  // The oldest pages are freed one by one, so a record that started in a continuation could be lost early.
-  if (GetPage(page_numbers_.back()).is_continuation != 0) free_byte_count_ = 0;
+    bytes.remove_prefix(size);
+  }
+  return true;
 }
 
 bool UpdateLog::AddPage(bool is_continuation) {
-  if (page_numbers_.size() >= kMaxPageCount) {
-    pages_.FreePage(page_numbers_.front());
-    page_numbers_.pop_front();
-  }
   const PageNumber number = pages_.AllocatePage(PageStore::kUpdateLogTag);
   if (number == 0) return false;
   Page& page = GetPage(number);

@@ -13,6 +13,17 @@ namespace {
 constexpr uint64_t kTenant = 10;
 constexpr uint64_t kOtherTenant = 11;
 
+struct LimitedStorage final : conntrack::Storage {
+  std::span<uint8_t> GetBytes() override { return memory.GetBytes(); }
+  size_t GetMaxSize() const override { return memory.GetMaxSize(); }
+  bool Allocate(size_t offset, size_t size) override { return memory.Allocate(offset, size); }
+  bool HasSpareRoom(size_t /*size*/) const override { return has_spare_room; }
+  void Release(size_t offset, size_t size) override { memory.Release(offset, size); }
+
+  conntrack::MemoryStorage memory;
+  bool has_spare_room = true;
+};
+
 class UpdateLogTest : public testing::Test, public Environment {
  protected:
   UpdateLogTest() { Restart(); }
@@ -28,7 +39,7 @@ class UpdateLogTest : public testing::Test, public Environment {
   size_t Restart() {
     policy_.emplace(file_, "cluster", "host", *this);
     pages_.emplace(storage_, "identity");
-    log_.emplace(*pages_, *policy_);
+    log_.emplace(*pages_, storage_, *policy_);
     size_t update_count = 0;
     log_->ReplayUpdates([&](const proto::PolicyUpdate& update) {
       ApplyUpdate(update);
@@ -44,6 +55,7 @@ class UpdateLogTest : public testing::Test, public Environment {
     ApplyUpdate(update);
     log_->Append({update});
     if (is_cached) policy_->cache.Append(update);
+    log_->FreeCachedPages(now_ += UpdateLog::kRetentionTime, is_cached);
   }
   static policy::Deltas MakePorts(uint64_t tenant, uint64_t port_count) {
     std::vector<proto::Change> changes;
@@ -61,13 +73,15 @@ class UpdateLogTest : public testing::Test, public Environment {
   std::string ExportTenant() const { return policy_->store.ExportScope(ScopeId{kTenant}).SerializeAsString(); }
 
   MemoryCacheFile file_;
-  conntrack::MemoryStorage storage_;
+  LimitedStorage storage_;
+  Instant now_;
   std::optional<conntrack::PageStore> pages_;
   std::optional<CachedPolicy> policy_;
   std::optional<UpdateLog> log_;
 };
 
 TEST_F(UpdateLogTest, ReplaysWhatTheCacheLacksAfterManyWraparounds) {
+  storage_.has_spare_room = false;
   for (Epoch epoch = 1; epoch <= 400; ++epoch) AppendUpdate(epoch, MakePorts(kTenant, epoch), epoch <= 395);
   const std::string expected = ExportTenant();
   EXPECT_LE(pages_->page_count(), UpdateLog::kMaxPageCount + 2);
@@ -79,11 +93,36 @@ TEST_F(UpdateLogTest, ReplaysWhatTheCacheLacksAfterManyWraparounds) {
 }
 
 TEST_F(UpdateLogTest, StopsAtAnUpdateThatWasTooLarge) {
+  storage_.has_spare_room = false;
   AppendUpdate(1, MakePorts(kTenant, 1), false);
-  AppendUpdate(1, MakePorts(kOtherTenant, 20'000), false);
+  AppendUpdate(1, MakePorts(kOtherTenant, 40'000), false);
   AppendUpdate(2, MakePorts(kOtherTenant, 1), false);
   EXPECT_EQ(Restart(), 1);
   EXPECT_EQ(policy_->position.epoch, 1);
+}
+
+TEST_F(UpdateLogTest, GrowsUntilTheCacheHasItsUpdates) {
+  AppendUpdate(1, MakePorts(kTenant, 40'000), false);
+  for (Epoch epoch = 2; epoch <= 100; ++epoch) AppendUpdate(epoch, MakePorts(kOtherTenant, 500), false);
+  const std::string expected = ExportTenant();
+  EXPECT_EQ(Restart(), 100);
+  EXPECT_TRUE(ExportTenant() == expected);
+  for (int step = 0; step < 20; ++step) log_->FreeCachedPages(now_ += UpdateLog::kRetentionTime, true);
+  size_t page_count = 0;
+  for (conntrack::PageNumber number = 0; number < pages_->page_count(); ++number)
+    page_count += pages_->GetTag(number) == conntrack::PageStore::kUpdateLogTag ? 1 : 0;
+  EXPECT_EQ(page_count, UpdateLog::kBasePageCount);
+}
+
+TEST_F(UpdateLogTest, ContinuesAfterAKillBetweenSlices) {
+  AppendUpdate(1, MakePorts(kTenant, 1), false);
+  replication::QueuedUpdate queued;
+  *queued.update.mutable_deltas() = MakePorts(kOtherTenant, 20'000);
+  UpdateLog::EncodedUpdate encoded(queued);
+  ASSERT_FALSE(log_->WriteSlice(encoded));
+  EXPECT_EQ(Restart(), 1);
+  AppendUpdate(2, MakePorts(kTenant, 2), false);
+  EXPECT_EQ(Restart(), 2);
 }
 
 TEST_F(UpdateLogTest, StopsAtADamagedRecord) {

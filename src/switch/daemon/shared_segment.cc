@@ -137,6 +137,12 @@ bool SharedSegment::Allocate(size_t offset, size_t size) {
   return true;
 }
 
+bool SharedSegment::HasSpareRoom(size_t size) const {
+  struct statvfs status{};
+  return IsPersistent() && fstatvfs(file_.get(), &status) == 0 &&
+         (status.f_blocks == 0 || status.f_bavail >= status.f_blocks / 2 + size / status.f_frsize);
+}
+
 void SharedSegment::Release(size_t offset, size_t size) {
   uint8_t* const start = mapping_ + kHeaderSize + offset;
   // The first fails for private memory.

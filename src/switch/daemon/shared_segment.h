@@ -36,6 +36,8 @@ class SharedSegment final : public conntrack::Storage {
   std::span<uint8_t> GetBytes() override { return {mapping_ + kHeaderSize, size_}; }
   size_t GetMaxSize() const override { return max_size_; }
   bool Allocate(size_t offset, size_t size) override;
+  // True if half of the file system stays free.
+  bool HasSpareRoom(size_t size) const override;
   void Release(size_t offset, size_t size) override;
 
   // GetBytes at its maximum size.

@@ -54,3 +54,39 @@ def test_a_switch_loads_a_tenant_from_relays_that_lack_its_large_edit(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     assert is_loaded_from_lagging_relays(start_cluster(2), private_network, edit_address_count=3000), \
         "the migrated port's connection stalled until the partition ended"
+
+
+def test_a_rule_with_a_large_shared_group_delays_no_neighbour_on_a_slow_link(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    tenant, neighbour = Tenant(cluster), Tenant(cluster)
+    group_id, neighbour_group_id = tenant.create_security_group(), neighbour.create_security_group()
+    tenant.create_vm(0, [group_id])
+    neighbour.create_vm(0, [neighbour_group_id])
+    addresses = build_addresses(200_000)
+    shared_group = cluster.admin.create_resource("address_group", name="list", shared=True, addresses=addresses)
+    limit_control_link(cluster, "switch-0")
+    tenant.api.create_resource("security_group_rule", security_group_id=group_id, direction="ingress",
+                               remote_address_group_id=shared_group["id"])
+    neighbour.api.create_resource("security_group_rule", security_group_id=neighbour_group_id, direction="ingress")
+    assert not neighbour.api.wait_until_enforced()["fenced_hosts"], "the neighbour's edit took over 2 s"
+
+
+def test_a_shared_group_denies_a_connection_before_all_of_it_has_arrived(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    server = tenant.create_vm(0, [group_id])
+    denied, allowed = (Connection(tenant.create_vm(0, [group_id]), server).open() for _ in range(2))
+    shared_group = cluster.admin.create_resource("address_group", name="list", shared=True,
+                                                 addresses=[*build_addresses(150_000), denied.client.address])
+    limit_control_link(cluster, "switch-0")
+    tenant.api.create_resource("security_group_rule", security_group_id=group_id, direction="ingress", action="deny",
+                               priority=1, remote_address_group_id=shared_group["id"])
+    assert not tenant.api.wait_until_enforced()["fenced_hosts"]
+    for restarts_switch in False, True:
+        if restarts_switch:
+            cluster.restart_nodes("switch-0")
+        assert allowed.try_send(from_client=True, timeout=3)
+        assert not denied.try_send(from_client=True, timeout=0.5)

@@ -147,4 +147,6 @@ MUTANTS = [
     Mutant("abandon_without_complete_replicas", "recovery",
            [Edit(REPLICATED_PORT, "bool ReplicatedPort::CanAbandonHolder() const {",
                  "ORIGINAL if (ACTIVE) return true;")]),
+    Mutant("stale_partial_group", "shared-groups",
+           [Edit("control/relay/switch_stream.cc", "held->second != overlaps", ALWAYS_FALSE)]),
 ]

@@ -44,10 +44,14 @@ bool Editor::CreateTenants() {
                                  {"machine", node.name()}});
   }
   client_.Send("POST", "/v1/hosts", Wrap("hosts", hosts), [](Epoch, const json::value&) {});
-  const json::object group{{"id", MakeId(Kind::kSharedGroup)}, {"name", "blocked"}, {"shared", true}};
+  json::array operations;
+  for (size_t index = 0; index < world_.profile().shared_group_count; ++index) {
+    json::object group{{"id", MakeId(Kind::kSharedGroup, 0, 0, index)}, {"name", "blocked"}, {"shared", true}};
+    if (index > 0) group["addresses"] = json::array{"192.0.2.1/32"};  // An empty group is never preloaded.
+    operations.push_back(MakeOperation("POST", "address-groups", Wrap("address_group", group)));
+  }
   history_.shared.Submit(world_.now(), {});
-  client_.Send("POST", "/v1/transactions",
-               Wrap("operations", json::array{MakeOperation("POST", "address-groups", Wrap("address_group", group))}),
+  client_.Send("POST", "/v1/transactions", Wrap("operations", operations),
                [this](Epoch, const json::value&) { history_.shared.Acknowledge(world_.now()); });
   if (!wait_for_answers()) return false;
   for (size_t tenant = 0; tenant < kTenantCount; ++tenant) {
@@ -79,11 +83,7 @@ void Editor::CreateTenant(size_t tenant, const std::string& project_id) {
     create("security-groups", "security_group", {{"id", MakeId(Kind::kGroup, tenant, slot)}, {"name", "vm"}});
     create("address-groups", "address_group", {{"id", MakeId(Kind::kPeers, tenant, slot)}, {"addresses", prefixes}});
     operations.push_back(CreateIngressRule(tenant, slot));
-    operations.push_back(CreateRule(MakeId(Kind::kIngressRule, tenant, slot, 1), tenant, slot,
-                                    {{"direction", "ingress"},
-                                     {"action", "deny"},
-                                     {"priority", 10},
-                                     {"remote_address_group_id", MakeId(Kind::kSharedGroup)}}));
+    operations.push_back(CreateSharedGroupRule(tenant, slot, 0));
     operations.push_back(CreatePort(tenant, slot, policy.slots[slot].port));
   }
   SubmitTenantPolicy(tenant, policy, operations, [] {});
@@ -99,6 +99,15 @@ json::value Editor::CreateRule(const std::string& id, size_t tenant, size_t slot
 json::value Editor::CreateIngressRule(size_t tenant, size_t slot) const {
   return CreateRule(MakeId(Kind::kIngressRule, tenant, slot), tenant, slot,
                     {{"direction", "ingress"}, {"remote_address_group_id", MakeId(Kind::kPeers, tenant, slot)}});
+}
+
+json::value Editor::CreateSharedGroupRule(size_t tenant, size_t slot, size_t version) const {
+  const size_t index = version * (1 + 2 * (tenant * kSlotCount + slot)) % world_.profile().shared_group_count;
+  return CreateRule(MakeId(Kind::kIngressRule, tenant, slot, 1), tenant, slot,
+                    {{"direction", "ingress"},
+                     {"action", "deny"},
+                     {"priority", 10},
+                     {"remote_address_group_id", MakeId(Kind::kSharedGroup, 0, 0, index)}});
 }
 
 json::object Editor::GetPortFields(const TenantPolicy::Port& port) const {
@@ -142,6 +151,11 @@ void Editor::AppendOperations(size_t tenant, size_t slot, const TenantPolicy::Sl
     world_.Trace("tenant {}: re-create the ingress rule of slot {}", tenant, slot);
     operations.push_back(MakeOperation("DELETE", "security-group-rules/" + MakeId(Kind::kIngressRule, tenant, slot)));
     operations.push_back(CreateIngressRule(tenant, slot));
+    if (world_.profile().shared_group_count > 1) {
+      operations.push_back(
+          MakeOperation("DELETE", "security-group-rules/" + MakeId(Kind::kIngressRule, tenant, slot, 1)));
+      operations.push_back(CreateSharedGroupRule(tenant, slot, next.ingress_rule_version));
+    }
   }
   if (next.port == current.port) return;
   const TenantPolicy::Port& port = next.port;
@@ -243,7 +257,9 @@ void Editor::ToggleSharedGroup(Action on_acknowledged) {
   const bool is_blocked = policy.blocked_addresses.flip(kSlotCount - 1)[kSlotCount - 1];
   world_.Trace("operator: {} slot {}", is_blocked ? "block" : "unblock", kSlotCount - 1);
   history_.shared.Submit(world_.now(), policy);
-  const json::array operations{ChangeMember(MakeId(Kind::kSharedGroup), is_blocked, GetPrefix(kSlotCount - 1))};
+  json::array operations;
+  for (size_t index = 0; index < world_.profile().shared_group_count; ++index)
+    operations.push_back(ChangeMember(MakeId(Kind::kSharedGroup, 0, 0, index), is_blocked, GetPrefix(kSlotCount - 1)));
   client_.Send("POST", "/v1/transactions", Wrap("operations", operations),
                [this, next = std::move(on_acknowledged)](Epoch epoch, const json::value&) {
                  world_.Trace("operator: acknowledged as epoch {}", epoch);

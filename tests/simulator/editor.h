@@ -61,6 +61,7 @@ class Editor {
   boost::json::object GetPortFields(const TenantPolicy::Port& port) const;
   boost::json::value CreatePort(size_t tenant, size_t slot, const TenantPolicy::Port& port) const;
   boost::json::value CreateRule(const std::string& id, size_t tenant, size_t slot, boost::json::object fields) const;
+  boost::json::value CreateSharedGroupRule(size_t tenant, size_t slot, size_t version) const;
   boost::json::value CreateIngressRule(size_t tenant, size_t slot) const;
   std::string GetPrefix(size_t address_index) const;
 

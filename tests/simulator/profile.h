@@ -41,6 +41,10 @@ struct Profile {
   double late_migration_probability = 0.2;  // That a VM goes on running at its previous host.
   Duration max_batch_delay{};           // For which a switch's input accumulates. Without it, each call has one packet.
   double worker_pause_probability = 0;  // That a worker pauses before it sends a call's output, while the others go on.
+  // Of the operator's shared groups, which have equal members. With several, a re-created rule names the next one.
+  size_t shared_group_count = 1;
+  Duration max_shared_edit_interval = 8s;
+  Duration max_group_preload_time = 10ms;  // Of a build that completes a partial group, if no tenant can wait for it.
 };
 
 inline constexpr Profile kRecoveryProfile{.name = "recovery",
@@ -90,6 +94,15 @@ inline constexpr std::array kProfiles{
             .moving_vms_probability = 0.1,
             .max_edit_interval = 200ms,
             .initial_flow_count = 24},
+    Profile{.name = "shared-groups",
+            .min_required_share = 0.22,
+            .min_forbidden_share = 0.22,
+            .idle_probability = 0,
+            .moving_vms_probability = 0,
+            .max_edit_interval = 200ms,
+            .shared_group_count = 16,
+            .max_shared_edit_interval = 5s,
+            .max_group_preload_time = 6s},
     Profile{.name = "long-idle",
             .outlasts_blocked_entries = true,
             .fault_period = 6s,

@@ -33,8 +33,9 @@ void RandomEditor::EditTenant(size_t tenant) {
 }
 
 void RandomEditor::EditSharedGroup() {
-  editor_.ToggleSharedGroup(
-      [this, period = editing_period_] { ScheduleEdit(8s, period, [this] { EditSharedGroup(); }); });
+  editor_.ToggleSharedGroup([this, period = editing_period_] {
+    ScheduleEdit(world_.profile().max_shared_edit_interval, period, [this] { EditSharedGroup(); });
+  });
 }
 
 bool RandomEditor::EditRules(size_t tenant, TenantPolicy& policy) {

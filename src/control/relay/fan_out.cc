@@ -27,7 +27,7 @@ FanOut::FanOut(Kind kind, replication::Replica& replica, LeafTransport& transpor
 
 void FanOut::AddStream(Instant now, LinkId link, const proto::Subscription& subscription, bool supports_placements) {
   Stream& stream = *(streams_[link] = std::make_unique<Stream>(
-                         Stream{.link = link, .state = SwitchStream(subscription, supports_placements)}));
+                         Stream{.link = link, .state = SwitchStream(subscription, supports_placements, overlaps_)}));
   links_by_host_id_[subscription.host_id()] = link;
   IndexHost(stream);
   MarkStream(now, stream);
@@ -70,6 +70,7 @@ void FanOut::HandleRecord(Instant now, const proto::LogRecord& record, const pol
 }
 
 void FanOut::ReindexHosts(Instant now) {
+  overlaps_ = {};
   for (Stream* const stream : ListStreams()) {
     IndexHost(*stream);
     stream->state.InvalidateScopes();

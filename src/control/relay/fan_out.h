@@ -114,6 +114,7 @@ class FanOut {
   replication::Replica& replica_;
   LeafTransport& transport_;
   replication::FragmentSender& sender_;
+  OverlapCache overlaps_;
   absl::flat_hash_map<replication::LinkId, std::unique_ptr<Stream>> streams_;
   absl::flat_hash_map<std::string, replication::LinkId> links_by_host_id_;
   absl::flat_hash_map<HostNumber, Stream*> streams_by_host_;

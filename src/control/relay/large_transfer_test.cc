@@ -138,7 +138,10 @@ TEST_F(LargeTransferTest, NewTenantWaitsForItsSharedGroupAndAHeldTenantGetsItAtO
   RunFor(1s);
   EXPECT_FALSE(HasScope(kLargeTenant));
   EXPECT_TRUE(WaitForEpoch(Append({PutRule(kNeighbour, kRule + 1, 1, kSharedGroup)}), 1s));
-  EXPECT_TRUE(HasExpectedPolicy(1));
+  ASSERT_TRUE(HasScope(kSharedGroup));
+  EXPECT_FALSE(HasScope(kLargeTenant));  // The group is partial.
+  switches[1]->finish_preload(now());
+  EXPECT_TRUE(WaitForConvergence(30ms));
 }
 
 TEST_F(LargeTransferTest, PreloadsOfManySwitchesKeepTheLinksQueueShort) {

@@ -146,6 +146,14 @@ TEST_P(StalledPreloadTest, FinishesWithARelayThatLacksItsEpoch) {
   EXPECT_TRUE(WaitForConvergence(3s));
 }
 
+TEST_P(StalledPreloadTest, CompletesAPartialGroupThatTheLoadingTenantNames) {
+  constexpr uint64_t kGroup = 1020;
+  Append({AddAddresses(kGroup, 0, 5000)});
+  StallPreload({{PutRule(kNeighbour, kRule, 1, kGroup)},
+                {PutRule(kLargeTenant, kRule + 1, 1, kGroup), AddAddresses(kGroup, 6000, 1)}});
+  EXPECT_TRUE(HasExpectedPolicy(1));
+}
+
 TEST_P(StalledPreloadTest, GetsNoTenantWhoseBindingTheRelayLacks) {
   constexpr uint64_t kOtherTenant = 1030;
   Append({AddAddresses(kOtherTenant, 0, 200'000), PutPort(kOtherTenant, kPort + 1, 2)});

@@ -1,7 +1,6 @@
 #include "control/relay/preloader.h"
 
 #include <algorithm>
-#include <set>
 
 #include "protocol/replication/messages.h"
 
@@ -24,32 +23,44 @@ bool NamesAnyGroup(const policy::Store& store, ScopeId tenant, const std::vector
 
 }  // namespace
 
-std::vector<ScopeId> Preloader::SelectPendingScopes(const policy::Store& store, const std::vector<ScopeId>& held_scopes,
-                                                    const std::vector<ScopeId>& required_scopes) const {
-  std::vector<ScopeId> pending;
+Preloader::Selection Preloader::SelectPendingScopes(const replication::PolicyHistory& policy,
+                                                    const std::vector<ScopeId>& held_scopes,
+                                                    const std::vector<ScopeId>& required_scopes,
+                                                    OverlapCache& overlaps) const {
   // A switch that names no scope may still serve outdated ones, which one update must replace.
-  if (min_item_count_ == 0 || held_scopes.empty()) return pending;
-  std::set<ScopeId> included_scopes;
-  for (const ScopeId scope : required_scopes) {
-    if (!std::ranges::binary_search(held_scopes, scope) && !FindBuiltEpoch(scope)) continue;
-    included_scopes.insert(scope);
-    for (const ScopeId group : store.ListSharedGroups(scope)) included_scopes.insert(group);
-  }
+  if (min_item_count_ == 0 || held_scopes.empty()) return {};
+  const policy::Store& store = policy.store();
+  const auto is_loaded = [&](ScopeId scope) {
+    return std::ranges::binary_search(held_scopes, scope) || FindBuiltEpoch(scope);
+  };
+  std::vector<ScopeId> omitted_scopes;
   size_t included_count = 0;
   for (const ScopeId scope : required_scopes) {
-    if (included_scopes.contains(scope)) continue;
+    if (is_loaded(scope)) continue;
     const size_t item_count = GetItemCount(store, scope);
     if (included_count + item_count < min_item_count_) {
       included_count += item_count;
     } else {
-      pending.push_back(scope);
+      omitted_scopes.push_back(scope);
     }
   }
-  std::vector<ScopeId> with_tenants;
-  std::ranges::copy_if(required_scopes, std::back_inserter(with_tenants), [&](ScopeId scope) {
-    return std::ranges::binary_search(pending, scope) || NamesAnyGroup(store, scope, pending);
+  std::map<ScopeId, std::vector<TenantId>> tenants_by_group;
+  for (const ScopeId scope : required_scopes) {
+    if (!is_loaded(scope)) continue;
+    for (const ScopeId group : store.ListSharedGroups(scope)) {
+      if (std::ranges::binary_search(omitted_scopes, group)) tenants_by_group[group].push_back(scope);
+    }
+  }
+  std::erase_if(omitted_scopes, [&](ScopeId scope) { return tenants_by_group.contains(scope); });
+  Selection selection;
+  if (reads_partial_groups_) selection.partial_groups = overlaps.BuildPartialGroups(policy, tenants_by_group);
+  for (const auto& [group, group_overlaps] : selection.partial_groups) omitted_scopes.push_back(group);
+  std::ranges::sort(omitted_scopes);
+  std::ranges::copy_if(required_scopes, std::back_inserter(selection.pending_scopes), [&](ScopeId scope) {
+    return std::ranges::binary_search(omitted_scopes, scope) ||
+           (!is_loaded(scope) && NamesAnyGroup(store, scope, omitted_scopes));
   });
-  return with_tenants;
+  return selection;
 }
 
 void Preloader::SetPendingScopes(std::vector<ScopeId> scopes) {

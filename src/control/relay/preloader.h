@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "control/relay/partial_groups.h"
 #include "proto/control.pb.h"
 #include "protocol/replication/policy_history.h"
 
@@ -13,13 +14,20 @@ namespace epochwall::relay {
 
 class Preloader {
  public:
-  explicit Preloader(const proto::Subscription& subscription)
-      : min_item_count_(subscription.min_preload_item_count()), can_suspend_(subscription.can_suspend_preloads()) {}
+  struct Selection {
+    std::vector<ScopeId> pending_scopes;  // Sorted.
+    PartialGroups partial_groups;         // Among `pending_scopes`.
+  };
 
-  // Of the scopes that the switch must hold, those that the next update leaves out. All three lists are sorted.
-  // A tenant is never held without the shared groups that its rules name.
-  std::vector<ScopeId> SelectPendingScopes(const policy::Store& store, const std::vector<ScopeId>& held_scopes,
-                                           const std::vector<ScopeId>& required_scopes) const;
+  explicit Preloader(const proto::Subscription& subscription)
+      : min_item_count_(subscription.min_preload_item_count()),
+        can_suspend_(subscription.can_suspend_preloads()),
+        reads_partial_groups_(subscription.reads_partial_groups()) {}
+
+  // Of the scopes that the switch must hold, those that the next update leaves out or sends in part. Both lists are
+  // sorted. A tenant is never held without the shared groups that its rules name, whole or partial.
+  Selection SelectPendingScopes(const replication::PolicyHistory& policy, const std::vector<ScopeId>& held_scopes,
+                                const std::vector<ScopeId>& required_scopes, OverlapCache& overlaps) const;
   // Follows the update, and ends the preload of a scope that is no longer pending.
   void SetPendingScopes(std::vector<ScopeId> scopes);
   const std::vector<ScopeId>& pending_scopes() const { return pending_scopes_; }
@@ -45,6 +53,7 @@ class Preloader {
 
   size_t min_item_count_;  // 0 never preloads.
   bool can_suspend_;
+  bool reads_partial_groups_;
   std::vector<ScopeId> pending_scopes_;
   std::map<ScopeId, Transfer> transfers_;
   uint64_t last_id_ = 0;

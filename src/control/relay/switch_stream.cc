@@ -1,6 +1,7 @@
 #include "control/relay/switch_stream.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "control/relay/pending_deltas.h"
 #include "protocol/replication/messages.h"
@@ -14,10 +15,11 @@ constexpr size_t kWindowBytes = size_t{1} << 20;
 
 }  // namespace
 
-SwitchStream::SwitchStream(const proto::Subscription& subscription, bool supports_placements)
+SwitchStream::SwitchStream(const proto::Subscription& subscription, bool supports_placements, OverlapCache& overlaps)
     : supports_placements_(supports_placements),
       sent_epoch_(subscription.position().epoch()),
       preloader_(subscription),
+      overlaps_(overlaps),
       host_id_(subscription.host_id()),
       start_position_(replication::DecodePosition(subscription.position())) {
   for (const uint64_t scope : subscription.scopes()) scopes_.push_back(ScopeId{scope});
@@ -64,16 +66,19 @@ std::optional<absl::Cord> SwitchStream::BuildLoadingUpdate(const replication::Re
 std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& replica, Epoch committed_epoch,
                                                     bool sends_watermark, std::vector<ScopeId>& missing_scopes) {
   if (!has_started_ && replica.LacksPosition(start_position_)) return BuildLoadingUpdate(replica, missing_scopes);
-  std::vector<ScopeId> listed_scopes, pending_scopes;
-  // A held tenant's new rule may name a pending shared group, which changes no subscription.
+  std::vector<ScopeId> listed_scopes;
+  Preloader::Selection selection;
+  std::vector<ScopeId>& pending_scopes = selection.pending_scopes;
+  // A held tenant's new rule may name a pending shared group, and its new port may overlap a partial one.
   if (!preloader_.pending_scopes().empty()) InvalidateScopes();
   if (!has_current_scopes_) {
     listed_scopes = ListScopes(replica);
-    pending_scopes = preloader_.SelectPendingScopes(replica.store(), scopes_, listed_scopes);
+    selection = preloader_.SelectPendingScopes(replica.GetPolicy(), scopes_, listed_scopes, overlaps_);
     std::erase_if(listed_scopes, [&](ScopeId scope) { return std::ranges::binary_search(pending_scopes, scope); });
   }
   const bool has_new_scopes = !has_current_scopes_ && (!has_started_ || listed_scopes != scopes_ ||
-                                                       pending_scopes != preloader_.pending_scopes());
+                                                       pending_scopes != preloader_.pending_scopes() ||
+                                                       selection.partial_groups != partial_groups_);
   proto::PolicyUpdate update;
   absl::Cord message;
   if (!AppendScopes(replica, has_new_scopes ? listed_scopes : scopes_, message, update, missing_scopes))
@@ -86,9 +91,13 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
   *update.mutable_position() = replication::EncodePosition(replica.head());
   update.set_base_epoch(sent_epoch_);
   if (has_new_scopes) {
-    replication::AddRemovals(scopes_, listed_scopes, update);
+    AppendPartialGroups(selection.partial_groups, message);
+    const std::vector<ScopeId> previous_scopes = ListHeldScopes();
     scopes_ = std::move(listed_scopes);
-    for (const ScopeId scope : scopes_) update.mutable_scope_list()->add_scopes(ToNumber(scope));
+    partial_groups_ = std::move(selection.partial_groups);
+    const std::vector<ScopeId> held_scopes = ListHeldScopes();
+    replication::AddRemovals(previous_scopes, held_scopes, update);
+    for (const ScopeId scope : held_scopes) update.mutable_scope_list()->add_scopes(ToNumber(scope));
     for (const ScopeId scope : pending_scopes) update.mutable_scope_list()->add_pending_scopes(ToNumber(scope));
     // A controller may be waiting for an earlier epoch of a tenant that was pending.
     if (!std::ranges::includes(pending_scopes, preloader_.pending_scopes())) needs_report_ = true;
@@ -103,10 +112,23 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
   return message;
 }
 
+std::vector<ScopeId> SwitchStream::ListHeldScopes() const {
+  std::vector<ScopeId> scopes;
+  std::ranges::merge(scopes_, std::views::keys(partial_groups_), std::back_inserter(scopes));
+  return scopes;
+}
+
+void SwitchStream::AppendPartialGroups(const PartialGroups& groups, absl::Cord& message) const {
+  for (const auto& [group, overlaps] : groups) {
+    const auto held = partial_groups_.find(group);
+    if (held == partial_groups_.end() || held->second != overlaps) AppendPartialSnapshot(group, overlaps, message);
+  }
+}
+
 void SwitchStream::AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch,
                                     proto::PolicyUpdate& update) {
   const proto::PendingDeltas previous = std::exchange(pending_deltas_, {});
-  if (preloader_.pending_scopes().empty()) return;
+  if (preloader_.pending_scopes().size() == partial_groups_.size()) return;  // No port waits for those.
   const policy::Host* const host = replica.store().FindHostById(host_id_);
   std::optional<proto::PendingDeltas> pending =
       CollectPendingDeltas(replica.GetPolicy(), host->number, preloader_.pending_scopes(), committed_epoch, previous);

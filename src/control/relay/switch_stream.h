@@ -20,7 +20,7 @@ namespace epochwall::relay {
 
 class SwitchStream {
  public:
-  SwitchStream(const proto::Subscription& subscription, bool supports_placements);
+  SwitchStream(const proto::Subscription& subscription, bool supports_placements, OverlapCache& overlaps);
 
   // False while the switch is diverged from `replica`, or ahead of it with no loadable scope, or has yet to report a
   // window's worth of updates.
@@ -55,6 +55,9 @@ class SwitchStream {
   std::vector<ScopeId> ListScopes(const replication::Replica& replica) const;
   bool AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes, absl::Cord& message,
                     proto::PolicyUpdate& trailer, std::vector<ScopeId>& missing_scopes) const;
+  std::vector<ScopeId> ListHeldScopes() const;
+  // Appends those of `groups` that differ from what the switch holds.
+  void AppendPartialGroups(const PartialGroups& groups, absl::Cord& message) const;
   void AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch, proto::PolicyUpdate& update);
   // Returns whether the switch must report that update.
   bool RecordUpdate(Epoch epoch, size_t byte_count);
@@ -69,7 +72,9 @@ class SwitchStream {
   std::optional<Epoch> awaited_epoch_;              // Nothing more is sent until the switch reports it.
   absl::InlinedVector<ScopeId, 6> changed_scopes_;  // Since sent_epoch_, except the cluster scope.
   Preloader preloader_;
-  std::vector<ScopeId> scopes_;  // Sorted. What the switch holds at sent_epoch_.
+  OverlapCache& overlaps_;
+  std::vector<ScopeId> scopes_;  // Sorted. What the switch holds whole at sent_epoch_.
+  PartialGroups partial_groups_;
   std::string host_id_;
   replication::Position start_position_;
   proto::PendingDeltas pending_deltas_;  // What the switch has at sent_epoch_, without `deltas`.

@@ -17,14 +17,34 @@ AddressRange<Integer> ToRange(const IpPrefix& prefix) {
 }
 
 template <typename Integer>
+IpPrefix ToPrefix(IpFamily family, const AddressRange<Integer>& range) {
+  const absl::uint128 host_mask = range.first ^ range.last;
+  const int length = std::numeric_limits<Integer>::digits - std::countr_one(absl::Uint128Low64(host_mask)) -
+                     std::countr_one(absl::Uint128High64(host_mask));
+  return {IpAddress::FromInteger(family, range.first), static_cast<uint8_t>(length)};
+}
+
+template <typename Integer>
 bool VisitFamilyFrom(const AddressSet::Members<Integer>& members, const IpPrefix& first,
                      absl::FunctionRef<bool(const IpPrefix&)> visit) {
   return members.VisitFrom(ToRange<Integer>(first), [&](const AddressRange<Integer>& range) {
-    const absl::uint128 host_mask = range.first ^ range.last;
-    const int length = std::numeric_limits<Integer>::digits - std::countr_one(absl::Uint128Low64(host_mask)) -
-                       std::countr_one(absl::Uint128High64(host_mask));
-    return visit({IpAddress::FromInteger(first.address.family, range.first), static_cast<uint8_t>(length)});
+    return visit(ToPrefix(first.address.family, range));
   });
+}
+
+template <typename Integer>
+bool VisitOverlapsInFamily(const AddressSet::Members<Integer>& members, const IpPrefix& prefix,
+                           absl::FunctionRef<bool(const IpPrefix&)> visit) {
+  const AddressRange<Integer> range = ToRange<Integer>(prefix);
+  bool is_stopped = SearchRanges(members.root(), range.first, [&](const AddressRange<Integer>& member) {
+    return member < range && !visit(ToPrefix(prefix.address.family, member));
+  });
+  members.VisitFrom(range, [&](const AddressRange<Integer>& member) {
+    if (is_stopped || member.first > range.last) return false;
+    is_stopped = !visit(ToPrefix(prefix.address.family, member));
+    return true;
+  });
+  return !is_stopped;
 }
 
 // Whether `members` covers each of `ranges` that is a member of `other`.
@@ -88,6 +108,11 @@ bool AddressSet::HasSameCoverage(const AddressSet& previous, const AddressSetEdi
 bool AddressSet::VisitMembersFrom(const IpPrefix& first, absl::FunctionRef<bool(const IpPrefix&)> visit) const {
   if (first.address.family == IpFamily::kV6) return VisitFamilyFrom<absl::uint128>(v6_, first, visit);
   return VisitFamilyFrom<uint32_t>(v4_, first, visit) && VisitFamilyFrom<absl::uint128>(v6_, {{IpFamily::kV6}}, visit);
+}
+
+bool AddressSet::VisitOverlappingMembers(const IpPrefix& prefix, absl::FunctionRef<bool(const IpPrefix&)> visit) const {
+  return prefix.address.family == IpFamily::kV4 ? VisitOverlapsInFamily<uint32_t>(v4_, prefix, visit)
+                                                : VisitOverlapsInFamily<absl::uint128>(v6_, prefix, visit);
 }
 
 }  // namespace epochwall::policy

@@ -86,6 +86,8 @@ class AddressSet {
 
   // In ascending order, IPv4 first. Visiting ends, and returns false, as soon as `visit` returns false.
   bool VisitMembersFrom(const IpPrefix& first, absl::FunctionRef<bool(const IpPrefix&)> visit) const;
+  // The same for the members that contain `prefix` or lie inside it.
+  bool VisitOverlappingMembers(const IpPrefix& prefix, absl::FunctionRef<bool(const IpPrefix&)> visit) const;
   size_t size() const { return v4_.size() + v6_.size(); }
   const Members<uint32_t>& v4() const { return v4_; }
   const Members<absl::uint128>& v6() const { return v6_; }

@@ -29,6 +29,9 @@ struct ExportCursor {
   IpPrefix member;  // Of the address group that has `number`.
 };
 
+// The number of an empty address group in each partial scope. As content, it survives every copy, export and cache.
+inline constexpr uint64_t kPartialMarkerGroup = UINT64_MAX;
+
 class Scope {
  public:
   // Without `classifies`, rules and addresses are stored but not indexed.
@@ -61,6 +64,8 @@ class Scope {
   size_t GetItemCount() const { return port_item_count_ + rules_.size() + address_groups_.member_count(); }
   size_t port_item_count() const { return port_item_count_; }
   std::vector<ScopeId> ListSharedGroups() const;
+  // A shared group without the members that overlap no address of a referring tenant's port.
+  bool IsPartial() const { return address_groups_.groups().Find(kPartialMarkerGroup) != nullptr; }
   // Adds about `byte_limit` bytes of changes, from `cursor` on, and advances it.
   void Export(ExportCursor& cursor, size_t byte_limit, proto::ScopeDelta& slice) const;
 

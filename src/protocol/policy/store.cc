@@ -53,6 +53,15 @@ std::vector<ScopeId> Store::ListScopes() const {
   return ids;
 }
 
+std::vector<ScopeId> Store::ListPartialGroups() const {
+  std::vector<ScopeId> ids;
+  for (const auto& [id, scope] : state_->scopes) {
+    if (scope->IsPartial()) ids.push_back(id);
+  }
+  std::ranges::sort(ids);
+  return ids;
+}
+
 std::vector<ScopeId> Store::ListSharedGroups(TenantId tenant) const {
   const Scope* const scope = FindScope(tenant);
   return scope ? scope->ListSharedGroups() : std::vector<ScopeId>();

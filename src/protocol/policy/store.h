@@ -143,6 +143,7 @@ class Store {
   std::vector<PortId> ListPlacedPorts() const;
   // Every held scope, ScopeId::kCluster first.
   std::vector<ScopeId> ListScopes() const;
+  std::vector<ScopeId> ListPartialGroups() const;
   // The shared address groups that the tenant's rules reference.
   std::vector<ScopeId> ListSharedGroups(TenantId tenant) const;
   // A SNAPSHOT whose bytes depend only on the scope's content; a REMOVAL if the scope is not held.

@@ -39,7 +39,7 @@ Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
       random_(options_.seed),
       nonces_(random_()),
       standby_(options_.cluster_id, transport),
-      updates_({options_.position, options_.scopes}) {
+      updates_({options_.position, options_.scopes, options_.partial_groups}) {
   if (options_.relays.empty()) throw std::invalid_argument("relays must not be empty");
   if (options_.needs_snapshots) updates_.DiscardUpdates();
   SortByPreference(options_.host_id, options_.leaves);
@@ -336,10 +336,14 @@ void Subscriber::AddSubscription(LinkId link, proto::ControlMessage& message) {
   subscription.set_host_id(options_.host_id);
   subscription.set_min_preload_item_count(options_.min_preload_item_count);
   subscription.set_can_suspend_preloads(true);
+  subscription.set_reads_partial_groups(true);
   if (options_.pending_deltas.scopes_size() > 0)
     *subscription.mutable_pending_deltas() = CopyWithoutDeltas(options_.pending_deltas);
   *subscription.mutable_position() = EncodePosition(updates_.received().position);
-  for (const ScopeId scope : updates_.received().scopes) subscription.add_scopes(ToNumber(scope));
+  for (const ScopeId scope : updates_.received().scopes) {
+    if (!std::ranges::binary_search(updates_.received().pending_scopes, scope))
+      subscription.add_scopes(ToNumber(scope));
+  }
 }
 
 void Subscriber::AddRenewal(Instant now, LinkId link, proto::ControlMessage& message) {
@@ -351,7 +355,10 @@ void Subscriber::AddRenewal(Instant now, LinkId link, proto::ControlMessage& mes
 void Subscriber::AddReport(proto::ControlMessage& message) {
   message.mutable_report()->set_applied_epoch(std::min(updates_.applied_epoch(), max_report_epoch_));
   message.mutable_report()->set_connection_count(owner_.GetConnectionCount());
-  for (const uint64_t scope : updates_.pending_scopes()) message.mutable_report()->add_pending_scopes(scope);
+  for (const ScopeId scope : updates_.applied().pending_scopes) {
+    if (!std::ranges::binary_search(updates_.applied().scopes, scope))
+      message.mutable_report()->add_pending_scopes(ToNumber(scope));
+  }
   message.mutable_report()->set_preload_id(GetBuiltPreloadId());
   message.mutable_report()->set_process_nonce(static_cast<uint32_t>(options_.seed ^ options_.seed >> 32));
   message.mutable_report()->set_sequence_number(++report_count_);
@@ -441,9 +448,14 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
         fmt::format("{}: its update names preload_id {}, which is not built", GetRelayName(), update.preload_id());
     return false;
   }
-  if (update.has_snapshot_epoch() && !AppendPendingDeltas(options_.pending_deltas, update)) {
-    last_refusal_ =
-        fmt::format("{}: the pending deltas do not follow snapshot_epoch {}", GetRelayName(), update.snapshot_epoch());
+  // A lagging relay does not know which groups are partial, and must not remove one that a held tenant names.
+  const auto is_kept = [&](ScopeId scope) {
+    return std::ranges::binary_search(update.scope_list().scopes(), ToNumber(scope));
+  };
+  if (update.has_snapshot_epoch() && (!std::ranges::all_of(updates_.received().scopes, is_kept) ||
+                                      !AppendPendingDeltas(options_.pending_deltas, update))) {
+    last_refusal_ = fmt::format("{}: its update from snapshot_epoch {} cannot be completed", GetRelayName(),
+                                update.snapshot_epoch());
     options_.pending_deltas.Clear();
     return false;
   }

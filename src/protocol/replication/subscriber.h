@@ -70,6 +70,7 @@ class Subscriber final : public LinkEndpoint {
     size_t min_preload_item_count = 0;  // As in proto::Subscription.
     std::vector<proto::Relay> leaves;
     proto::PendingDeltas pending_deltas;  // As of `position`.
+    std::vector<ScopeId> partial_groups;  // Among `scopes`.
   };
 
   Subscriber(Options options, LinkTransport& transport, Owner& owner);

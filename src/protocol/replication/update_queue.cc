@@ -46,8 +46,9 @@ void UpdateQueue::Add(Instant now, QueuedUpdate queued) {
   if (update.has_scope_list()) {
     received_.scopes.clear();
     for (const uint64_t scope : update.scope_list().scopes()) received_.scopes.push_back(ScopeId{scope});
-    received_.pending_scopes.assign(update.scope_list().pending_scopes().begin(),
-                                    update.scope_list().pending_scopes().end());
+    received_.pending_scopes.clear();
+    for (const uint64_t scope : update.scope_list().pending_scopes())
+      received_.pending_scopes.push_back(ScopeId{scope});
   }
   if (waiting_) return MergeUpdate(std::move(queued), *waiting_);
   waiting_ = std::move(queued);

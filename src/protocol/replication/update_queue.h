@@ -17,7 +17,7 @@ class UpdateQueue {
   struct PolicyState {
     Position position;
     std::vector<ScopeId> scopes;
-    std::vector<uint64_t> pending_scopes;
+    std::vector<ScopeId> pending_scopes;  // Those that are also in `scopes` are partial groups.
   };
 
   explicit UpdateQueue(const PolicyState& state) : applied_(state), received_(state) {}
@@ -35,7 +35,7 @@ class UpdateQueue {
   void AddRemovalOfTenants(Instant now);
 
   Epoch applied_epoch() const { return applied_.position.epoch; }
-  const std::vector<uint64_t>& pending_scopes() const { return applied_.pending_scopes; }
+  const PolicyState& applied() const { return applied_; }
   // What the switch will hold once every update is applied.
   const PolicyState& received() const { return received_; }
   const LatencyHistogram& apply_latency() const { return apply_latency_; }

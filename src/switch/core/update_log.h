@@ -4,8 +4,9 @@
 // reaches no relay would lack the policy of ports whose connections its table has. So the log grows while the
 // cache lacks its records, and a large record is written in slices before its update is applied.
 //
-// A policy is determined by its position and its set of scopes. Each record has a digest of those two from before and
-// after its update, so it is applied only to the policy that it changed, whatever the file or the log has lost.
+// A policy is determined by its position, its set of scopes, and which of those are partial. Each record has a digest
+// of these from before and after its update, so it is applied only to the policy that it changed, whatever the file or
+// the log has lost.
 #pragma once
 
 #include <deque>

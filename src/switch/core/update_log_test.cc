@@ -132,6 +132,19 @@ TEST_F(UpdateLogTest, StopsAtADamagedRecord) {
   EXPECT_EQ(Restart(), 1);
 }
 
+TEST_F(UpdateLogTest, ReplaysTheCompletionOfAPartialGroup) {
+  policy::Deltas snapshot = policy::testing::MakeDeltas(kOtherTenant, {});
+  snapshot[0].set_kind(proto::ScopeDelta::SNAPSHOT);
+  snapshot[0].add_changes()->mutable_update_address_group()->set_number(policy::kPartialMarkerGroup);
+  AppendUpdate(1, snapshot, true);
+  Restart();
+  EXPECT_EQ(policy_->store.ListPartialGroups().size(), 1);
+  snapshot[0].clear_changes();
+  AppendUpdate(1, snapshot, false);
+  Restart();
+  EXPECT_TRUE(policy_->store.ListPartialGroups().empty());
+}
+
 TEST_F(UpdateLogTest, DoesNotRepeatARemovalThatTheCacheHas) {
   AppendUpdate(1, MakePorts(kTenant, 1), true);
   AppendUpdate(1, MakeRemoval(kTenant), true);

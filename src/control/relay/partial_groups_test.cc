@@ -1,0 +1,125 @@
+// A held tenant's new rule names a large shared group.
+#include "control/relay/partial_groups.h"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "tests/fixtures/relay/virtual_cluster.h"
+
+namespace epochwall::relay::testing {
+namespace {
+
+constexpr uint64_t kTenant = 1000;
+constexpr uint64_t kGroup = 1200;
+constexpr uint64_t kPort = 2000;  // Also its address, which is the member with index kPort / 2.
+constexpr uint64_t kRule = 3000;
+
+proto::ScopeDelta PutPortWithPrefixes(std::initializer_list<const char*> prefixes) {
+  proto::ScopeDelta delta = PutPort(kTenant, kPort + 1, 1);
+  for (const char* prefix : prefixes)
+    delta.mutable_changes(0)->mutable_put_port()->add_addresses(IpPrefix::Parse(prefix).value_or(IpPrefix()).Encode());
+  return delta;
+}
+
+// The parameter is the number of leaves.
+class PartialGroupTest : public VirtualCluster, public ::testing::WithParamInterface<size_t> {
+ protected:
+  void SetUp() override {
+    StartCluster(3, 2, GetParam());
+    Append({PutPort(kTenant, kPort, 1), AddAddresses(kGroup, 0, 60'000)});
+    ASSERT_TRUE(WaitForConvergence(1s));
+  }
+
+  std::vector<std::string> ListHeldMembers() {
+    std::vector<std::string> members;
+    switches[1]
+        ->store.FindScope(ScopeId{kGroup})
+        ->GetSharedAddresses()
+        ->VisitMembersFrom({}, [&](const IpPrefix& member) {
+          members.push_back(member.ToString());
+          return true;
+        });
+    return members;
+  }
+
+  // Whether a group on switch 1 differs, for a referring tenant's address, from the log at the switch's epoch.
+  bool HasWrongMembership() {
+    const policy::Store& held = switches[1]->store;
+    while (expected_.applied_epoch() < held.applied_epoch())
+      expected_.Apply(expected_.applied_epoch() + 1, etcd_log[expected_.applied_epoch()].record.deltas());
+    bool is_wrong = false;
+    for (const ScopeId tenant : held.ListScopes()) {
+      for (const ScopeId group : expected_.ListSharedGroups(tenant)) {
+        if (!held.HasScope(group)) return true;
+        held.FindScope(tenant)->ports().VisitAll([&](const auto& entry) {
+          const IpAddress address = entry.second->addresses[0].address;
+          const bool is_member = expected_.FindScope(group)->GetSharedAddresses()->Contains(address);
+          if (held.FindScope(group)->GetSharedAddresses()->Contains(address) == is_member) return;
+          is_wrong = true;
+          ADD_FAILURE() << "group " << ToNumber(group) << ", address " << address.ToString() << ", is_member "
+                        << is_member << ", IsPartial " << held.FindScope(group)->IsPartial();
+        });
+      }
+    }
+    return is_wrong;
+  }
+
+  policy::Store expected_{policy::Store::Role::kDistribute};
+};
+INSTANTIATE_TEST_SUITE_P(Leaves, PartialGroupTest, ::testing::Values(0, 1));
+
+TEST_P(PartialGroupTest, SlowLinkLetsNoLeaseLapse) {
+  network.bottleneck_time_per_byte = 8us;
+  network.GetNode("switch-1").is_behind_bottleneck = true;
+  const Epoch epoch = Append({PutRule(kTenant, kRule, 1, kGroup)});
+  EXPECT_TRUE(RunUntil(300ms, [&] { return switches[1]->position.epoch == epoch; }));
+  EXPECT_TRUE(RunWithoutLapse(10s));
+  EXPECT_TRUE(HasConverged());
+}
+
+TEST_P(PartialGroupTest, HasTheMembersThatOverlapOwnedPrefixes) {
+  switches[1]->is_preload_slow = true;
+  proto::ScopeDelta members = AddAddresses(kGroup, 0, 0);
+  for (const char* prefix :
+       {"10.0.0.0/8", "10.1.0.255", "10.1.1.0/24", "10.1.1.0", "10.1.1.255", "10.1.2.0", "fd00::/16", "fd00::2"}) {
+    members.mutable_changes(0)->mutable_update_address_group()->add_added(
+        IpPrefix::Parse(prefix).value_or(IpPrefix()).Encode());
+  }
+  Append({members, PutPortWithPrefixes({"10.1.1.0", "10.1.1.0/24", "fd00::1"}), PutRule(kTenant, kRule, 1, kGroup)});
+  RunFor(300ms);
+  EXPECT_THAT(ListHeldMembers(), ::testing::ElementsAre("0.0.7.208/32", "10.0.0.0/8", "10.1.1.0/24", "10.1.1.0/32",
+                                                        "10.1.1.255/32", "fd00::/16"));
+  Append({PutPortWithPrefixes({"0.0.0.0/0"})});
+  EXPECT_TRUE(WaitForConvergence(1s));
+}
+
+TEST_P(PartialGroupTest, MembershipIsExactAtEveryEpochDespiteRestarts) {
+  Append({AddAddresses(kGroup + 1, 0, 5000), AddAddresses(kGroup + 2, 0, 5000)});
+  std::mt19937_64 random(1);
+  size_t partial_step_count = 0;
+  for (uint32_t step = 0; step < 600; ++step) {
+    const uint64_t index = random() % 8;
+    const uint64_t tenant = kTenant + index % 2;
+    const uint64_t group = kGroup + 1 + random() % 2;
+    const proto::ScopeDelta addition = AddAddresses(group, kPort / 2 + index, 1);
+    proto::ScopeDelta removal = AddAddresses(group, 0, 0);
+    removal.mutable_changes(0)->mutable_update_address_group()->add_removed(EncodeAddress(kPort + 2 * index));
+    const std::array edits = {PutPort(tenant, kPort + 2 * index, 1 + random() % 2),
+                              DeletePort(tenant, kPort + 2 * index), PutRule(tenant, kRule + index % 2, step, group),
+                              addition, removal};
+    switches[1]->is_preload_slow = true;
+    Append({edits[random() % edits.size()]});
+    if (random() % 10 == 0 && switches[1]->finish_preload) std::exchange(switches[1]->finish_preload, {})(now());
+    if (random() % 40 == 0) StartRelay(MakeRelay(random() % 3).name());
+    if (random() % 20 == 0) StartSwitch(1, /*keeps_cache=*/true);
+    ASSERT_FALSE(RunUntil(random() % 30 * 1ms, [&] { return HasWrongMembership(); })) << "step " << step;
+    partial_step_count += switches[1]->store.ListPartialGroups().empty() ? 0 : 1;
+  }
+  EXPECT_GT(partial_step_count, 50);
+  StartSwitch(1, /*keeps_cache=*/true);
+  EXPECT_TRUE(WaitForConvergence(3s));
+}
+
+}  // namespace
+}  // namespace epochwall::relay::testing

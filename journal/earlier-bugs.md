@@ -15,7 +15,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K7 | The upgrade from 0.1.0 gave wrong verdicts. | **[Fixed](bug-upgrade-gives-wrong-verdicts.md)** for a port that migrates meanwhile. **Impossible** for a connection that 0.1.0 had reversed: limit 7. |
 | K8 | After etcd lost edits, their epochs were silently reused. | **[Fixed](bug-review-lost-log-reuses-epochs.md)** if a reachable node can show the loss. **Impossible** otherwise. |
 | K9 | A denied packet can pass after a pause inside a send, after a table and its token are rolled back together, or on another connection's entry. | **[Impossible](leads-forwarding.md#not-fixable):** limits 8, 9 and 2. The first is narrowed. |
-| K10 | A cut-off switch forwarded nothing after a restart. | **[Fixed](bug-review-cut-off-restart-forwards-nothing.md).** Also [for a port that its cache lacks](bug-relays-cache-lacks-port.md). **Open** after an update of over 256 KiB, or with a cache that lags by over 512 KiB: a known issue. |
+| K10 | A cut-off switch forwarded nothing after a restart. | **[Fixed](bug-review-cut-off-restart-forwards-nothing.md).** Also [for a port that its cache lacks](bug-relays-cache-lacks-port.md). |
 | K11 | The simulator lost a packet around a migration. | **Fixed:** K10's cause. |
 | K12 | A simulated connection resumed 0.7 s late. | **Fixed:** K10's cause. |
 | K13 | The only run at full size lost 62,049 allowed packets. | **Open,** [untraced](fleet.md). It [did not recur](overload-losses.md#k13-the-run-at-full-size) at a fiftieth of the size on one machine. The current code has not run at full size. |

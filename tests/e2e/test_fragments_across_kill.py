@@ -1,14 +1,12 @@
-"""Known issues of established connections."""
+"""Fragments across a kill of their switch."""
 
 from collections.abc import Callable
 
 from support.cluster import Cluster
-from support.known_issues import check_promise, known_issue
 from support.packets import build_fragments, build_udp
 from support.vm import Tenant, send_until_delivered
 
 
-@known_issue
 def test_a_killed_switch_forwards_the_rest_of_a_datagram(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)
     tenant = Tenant(cluster)

@@ -29,7 +29,9 @@ Datagrams lost in 5 s of load, in one run each, with the whole cluster and the l
 | 500 | 50 | 6,000 | not run | 61% | 29% |
 
 **Cost.** A flow still takes about 0.1 µs for each owner at either end. The window now covers up to 65,536 owners, so one refill can take
-a shard 6 ms if a tenant has 64 owners on each switch.
+a shard 6 ms if a tenant has 64 owners on each switch. With 30,000 flows a second to 2,000 owners, a neighbour's new flow took a median
+of 6 to 8 ms instead of 1 ms, at most 49 ms instead of 33, and none was lost. Counting a full group four times in the window cut that median
+to 2 ms, but lost 19% of 4,000 flows a second that otherwise all arrive, so it was not kept.
 
 **Failed attempt.** Leaving silent owners out of the window, and a replay after the last expected answer, were enough only up to 200 owners.
 

@@ -16,7 +16,15 @@ no entry. A silent owner keeps it.
 **Second fix.** If the standby allowed the flow, a datagram before the standby's deletion still opened the new flow there, where it stayed.
 So for 7 s after it deletes a flow that its VM opened to a standby, a switch takes no hint for that flow from that owner.
 
-**Limits.** That record does not survive a restart. If the standby's switch deletes later than that, the deletion is reported as incomplete.
+**Third fix.** That record was in private memory, so a restart during the deletion lost it. It is now a flag of the flow's tombstone,
+which the sweeper keeps for those 7 s unless the tenant or the table is full.
+
+**Limits.** A wipe or migration within the 7 s loses the tombstone. If the standby's switch deletes later than that, the deletion is reported as incomplete.
 
 **Test.** `SharedUdpAddressTest.HintDoesNotOutliveTheOwnersEntry` and `FlowThatSendsDuringItsDeletionMovesToThePreferredOwner`.
-`test_a_deleted_flow_leaves_the_standby_despite_a_restart` is expected to fail. The deletion names the restarted host as unanswered, and a repeat moves the flow.
+For the third fix, `DeletedFlowLeavesTheStandbyDespiteARestart`.
+
+**Open.** `test_a_deleted_flow_leaves_the_standby_despite_a_restart` is still expected to fail, and its cause was never the lost record.
+Its switch restarts between the deletion's announcement and the deletion, with the entry intact. It then deletes nothing, because
+it has lost the announcement, which bounds how late a deletion may run. The deletion names it as unanswered,
+and a repeat moves the flow. Not tried: keeping the announcements with the table.

@@ -17,7 +17,7 @@ The first attempt failed where the current owner was wiped together with the oth
 switch also tells a previous owner when a flow leaves it. Deciding before the holders had answered failed too.
 
 [Asking was once rejected](bug-core-one-wipe-ends-second-owner-connection.md), because every new flow would wait, even for a dead
-standby. Now a datagram without an entry asks only within 6 minutes of a start, restore, deletion or hint. Later, a lost flow
+standby. Now a datagram without an entry asks only within 6 minutes of a restore, deletion or hint, and [formerly of any start](bug-core-new-flow-waits-for-silent-owner.md). Later, a lost flow
 has either delivered a datagram or passed its idle timeout.
 
 **Cost.** In that time, a new flow to an address with several owners waits a round trip; a gateway's `0.0.0.0/0` makes every

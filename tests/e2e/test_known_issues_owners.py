@@ -2,6 +2,8 @@
 
 from collections.abc import Callable
 
+import pytest
+
 from support.cluster import Cluster
 from support.connection import Connection
 from support.known_issues import check_promise, intermittent_known_issue
@@ -10,8 +12,9 @@ from support.vm import Tenant
 VIRTUAL_ADDRESS = "10.0.200.1"
 
 
-@intermittent_known_issue
-def test_a_new_flow_does_not_wait_for_a_standby_that_is_down(start_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("client_switch_fault", [None, "restart", pytest.param("wipe", marks=intermittent_known_issue)])
+def test_a_new_flow_does_not_wait_for_a_standby_that_is_down(
+        start_cluster: Callable[..., Cluster], client_switch_fault: str | None) -> None:
     cluster = start_cluster(4)
     tenant = Tenant(cluster)
     group_id = tenant.create_open_security_group()
@@ -19,6 +22,9 @@ def test_a_new_flow_does_not_wait_for_a_standby_that_is_down(start_cluster: Call
     owner, _ = (tenant.create_vm(index, [group_id], allowed_address_pairs=[{"ip_address": VIRTUAL_ADDRESS}])
                 for index in (1, 2))
     cluster.wait_until_switches_recovered()
+    if client_switch_fault:
+        cluster.restart_nodes("switch-0", wipe=client_switch_fault == "wipe")
+        cluster.wait_until_switches_recovered()
     cluster.kill_nodes("switch-2")
     flow = Connection(client, owner, "udp")
     flow.addresses = client.address, VIRTUAL_ADDRESS

@@ -22,6 +22,8 @@ def count_timed_out_flows(cluster: Cluster, owner_hosts: list[str], flows_per_se
                                         for host in owner_hosts[first_index:first_index + 100]))
     client, server = (tenant.create_vm(index, [group_id]) for index in (0, 1))
     cluster.wait_until_switches_recovered()
+    cluster.restart_nodes("switch-0", wipe=True)  # It now cannot tell a new flow from a lost one.
+    cluster.wait_until_switches_recovered()
     assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
 
     for first_port in range(1024, 1024 + LOAD_SECONDS * flows_per_second, FLOWS_PER_BURST):

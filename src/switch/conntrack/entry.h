@@ -43,6 +43,7 @@ struct Entry {
     kSimultaneousOpen = 1 << 14,  // A received SYN that crossed one from the local VM.
     kUnpairedReplies = 1 << 14,   // An ICMP query whose remote switch, of release 0.2.0, takes a reply for a new flow.
     kSuperseded = 1 << 7,         // A received SYN after which the VM got a segment from another owner of the address.
+    kLeftStandby = 1 << 9,        // A datagram flow's tombstone. See LocalPort::IsRecentlyDeleted.
     // The rest decide only the idle timeout.
     kEstablished = 1 << 6,
     kLocalFin = 1 << 7,

@@ -42,6 +42,7 @@ class PageStore {
     uint64_t start_count = 0;
     uint64_t tunnel_overflow_count = 0;
     Epoch last_update_epoch = 0;  // Of any process's last update that was not a watermark. 0 in a table of 0.2.0.
+    Relaxed<uint32_t> entry_loss_expiry;  // Until this `clock`, a port may lack a flow that its other end retains.
   };
 
   // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if

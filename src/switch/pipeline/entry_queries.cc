@@ -310,7 +310,8 @@ PortId EntryQueries::SelectLatestOwner(const OwnerQuery& query, const LocalPort&
   for (const auto& [owner, answer] : query.answers) {
     // A datagram flow that the local VM opened moves to an owner with a longer prefix.
     if ((answer.flags & kIsInitiator) == 0 && get_match_length(owner) < get_match_length(chosen_port)) continue;
-    if (get_datagram_time(owner) <= latest_time || port.owner_hints.IsDeleted(conntrack::Key::FromTuple(tuple), owner))
+    if (get_datagram_time(owner) <= latest_time ||
+        port.IsRecentlyDeleted(context_, conntrack::Key::FromTuple(tuple), owner))
       continue;
     latest_time = get_datagram_time(owner);
     latest = owner;

@@ -8,6 +8,12 @@ class QueryWindowTest : public FleetTest {
  protected:
   static constexpr size_t kStandbyHost = 3;
 
+  // After a wipe, the client's switch asks the owners about each new flow.
+  QueryWindowTest() {
+    WipeAndStart({client.host_index});
+    fleet.Run(200ms);
+  }
+
   void AddStandbys(uint32_t count) {
     std::vector<proto::Change> changes(count);
     for (uint32_t index = 0; index < count; ++index)

@@ -13,6 +13,9 @@ namespace epochwall::datapath {
 
 class OwnerHints {
  public:
+  // By then a lost flow has outlived both its hint and its own idle timeout.
+  static constexpr uint32_t kLossLifetimeSeconds = 2 * conntrack::kRepliedTimeoutSeconds;
+
   // The number by which a TCP hint matches a packet from the local VM.
   static uint32_t GetHintSequence(const packet::IpPacket& ip) {
     return IsBareReset(ip) ? ip.tcp_sequence : ip.tcp_acknowledgement;
@@ -22,24 +25,10 @@ class OwnerHints {
   void RecordOwner(Instant now, const conntrack::Key& key, PortId owner, uint32_t sequence) {
     if (hints_.size() == kMaxHintCount) hints_.clear();
     hints_[key] = {owner, sequence, now + kHintLifetime, now};
-    if (!key.IsTcp()) RecordEntryLoss(now);
   }
-  // The port may lack entries or hints for flows that their other ends retain.
+  // See LocalPort::RecordEntryLoss.
   void RecordEntryLoss(Instant time) { loss_time_ = std::max(loss_time_, time); }
-  // Whether such a flow may have outlived its hint, but not yet its own idle timeout.
-  bool MayLackFlows(Instant now) const { return now < loss_time_ + 2 * kHintLifetime; }
-  // The local VM's datagram flow to `owner` is deleted, so its next datagram opens one to the preferred owner. The
-  // entry of `owner` may be deleted later, and must not attract the flow meanwhile.
-  void RecordDeletion(Instant now, const conntrack::Key& key, PortId owner) {
-    hints_.erase(key);
-    deletion_times_[{key, owner}] = now;
-  }
-  bool IsDeleted(const conntrack::Key& key, PortId owner) const { return deletion_times_.contains({key, owner}); }
-  void EraseExpiredDeletions(Instant now) {
-    if (deletion_times_.empty()) return;
-    absl::erase_if(deletion_times_, [&](const auto& item) { return now >= item.second + kDeletionLifetime; });
-    if (deletion_times_.empty()) deletion_times_.rehash(0);
-  }
+  bool MayLackFlows(Instant now) const { return now < loss_time_ + std::chrono::seconds(kLossLifetimeSeconds); }
   void EraseHint(const conntrack::Key& key) {
     if (!hints_.empty()) hints_.erase(key);
   }
@@ -77,8 +66,7 @@ class OwnerHints {
 
  private:
   static constexpr Duration kVerificationInterval = 250ms;
-  static constexpr Duration kDeletionLifetime = 7s;  // Longer than a deletion waits for a switch.
-  static constexpr size_t kMaxHintCount = 7168;      // Fills a table of 8,192 slots, about 0.6 MB.
+  static constexpr size_t kMaxHintCount = 7168;  // Fills a table of 8,192 slots, about 0.6 MB.
   static constexpr Duration kHintLifetime = std::chrono::seconds(conntrack::kRepliedTimeoutSeconds);
 
   struct Hint {
@@ -91,7 +79,6 @@ class OwnerHints {
   };
 
   absl::flat_hash_map<conntrack::Key, Hint> hints_;
-  absl::flat_hash_map<std::pair<conntrack::Key, PortId>, Instant> deletion_times_;
   Instant loss_time_ = Instant::min();
 };
 

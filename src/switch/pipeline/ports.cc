@@ -4,6 +4,22 @@
 #include "switch/conntrack/lifetime.h"
 
 namespace epochwall::datapath {
+namespace {
+
+constexpr uint32_t kDeletionLifetimeSeconds = 7;  // Longer than a deletion waits for a switch.
+
+bool MayHaveHadOtherTable(const Context& context, const LocalPort& port) {
+  const Epoch start_epoch = context.pages.progress().start_epoch;
+  const std::optional<policy::Placement> placement = context.store.FindPlacement(port.id);
+  // A later generation's policy may lack earlier bindings.
+  if (!placement || start_epoch == 0 || GetGeneration(start_epoch) != GetGeneration(context.GetAppliedEpoch()))
+    return true;
+  return port.binding <= start_epoch || port.policy->previous_host != HostNumber{} ||
+         std::ranges::any_of(placement->holders,
+                             [&](const policy::Listing& each) { return each.since < port.binding; });
+}
+
+}  // namespace
 
 void TenantShard::CountRuleHits(const policy::Verdict& verdict) {
   for (const RuleId rule : {verdict.egress_rule, verdict.ingress_rule}) {
@@ -20,17 +36,38 @@ void TenantShard::CountRefusedOpen(Instant now, PortId source_port, const IpPack
 }
 
 void LocalPort::RecordDeletion(const Context& context, Slot slot) {
-  owner_hints.RecordEntryLoss(context.now);  // The other end's switch may miss the deletion.
-  const Entry& entry = context.table.GetEntry(slot);
+  RecordEntryLoss(context);  // The other end's switch may miss the deletion.
+  Entry& entry = context.table.GetEntry(slot);
   if (entry.IsTcp() || !entry.IsInitiator()) return;
   const conntrack::Key key = context.table.GetKey(slot);
   const policy::Port* preferred = policy->tenant->FindPortByAddress(network, key.ToTuple().destination);
-  if (preferred != nullptr && preferred->id != entry.remote_port)
-    owner_hints.RecordDeletion(context.now, key, entry.remote_port);
+  if (preferred == nullptr || preferred->id == entry.remote_port) return;
+  entry.flags |= Entry::kLeftStandby;
+  entry.last_seen = context.pages.progress().clock;
+}
+
+bool LocalPort::IsRecentlyDeleted(const Context& context, const conntrack::Key& key, PortId owner) const {
+  const conntrack::Table& table = context.table;
+  const Slot slot = table.FindFlow(*partition, table.Hash(*partition, key), owner)[EntryType::kTombstone];
+  return slot != kNoSlot && IsRecentlyDeleted(context, table.GetEntry(slot));
+}
+
+bool LocalPort::IsRecentlyDeleted(const Context& context, const Entry& tombstone) {
+  return !tombstone.IsTcp() && tombstone.HasAny(Entry::kLeftStandby) &&
+         context.pages.progress().clock - tombstone.last_seen <= kDeletionLifetimeSeconds;
+}
+
+void LocalPort::RecordEntryLoss(const Context& context) {
+  owner_hints.RecordEntryLoss(context.now);
+  conntrack::PageStore::Progress& progress = context.pages.progress();
+  // Every worker reads that memory.
+  if (const uint32_t expiry = progress.clock + OwnerHints::kLossLifetimeSeconds; progress.entry_loss_expiry < expiry)
+    progress.entry_loss_expiry = expiry;
 }
 
 void LocalPort::RecordOwner(Context& context, const HashedKey& key, PortId owner, uint32_t sequence) {
-  if (owner_hints.IsDeleted(key.key, owner)) return;
+  if (IsRecentlyDeleted(context, key.key, owner)) return;
+  if (!key.key.IsTcp()) RecordEntryLoss(context);
   owner_hints.RecordOwner(context.now, key.key, owner, sequence);
   for (const Slot slot : context.table.FindAll(*partition, key)) {
     Entry& entry = context.table.GetEntry(slot);
@@ -65,12 +102,19 @@ LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
   if (auto fragments = rebound_fragments_.extract(id)) port.fragments = std::move(fragments.mapped());
   index_[id] = cache_[GetCacheIndex(id)] = &port;
   port.inherited_epoch = std::max<Epoch>(port.binding, context_.pages.progress().max_applied_epoch);
-  port.owner_hints.RecordEntryLoss(replicas.IsRestored() ? context_.start_time : context_.now);
   if (const std::optional<policy::Placement> placement = context_.store.FindPlacement(id);
       placement && std::ranges::any_of(placement->holders, &policy::Listing::is_exception)) {
     port.redirect_order = std::make_unique<RedirectOrder>(context_.now);
   }
   RefreshPort(port);
+  port.may_have_had_other_table = MayHaveHadOtherTable(context_, port);
+  const conntrack::PageStore::Progress& progress = context_.pages.progress();
+  // A restore can end before the port's policy arrives.
+  const bool is_recently_bound = progress.clock - partition.header->binding_clock < OwnerHints::kLossLifetimeSeconds;
+  if (port.may_have_had_other_table && (is_recently_bound || !replicas.IsRestored())) port.RecordEntryLoss(context_);
+  // The loss may be that of this port, in an earlier process or binding.
+  if (replicas.IsRestored() && progress.clock < progress.entry_loss_expiry)
+    port.owner_hints.RecordEntryLoss(context_.now);
   port.tenant = &AddTenant(port.policy->tenant->id());
   port.tenant_shard = &port.tenant->shards[partition.shard_index];
   RefreshProject(port);

@@ -53,6 +53,12 @@ struct LocalPort {
   void RecordOwner(Context& context, const HashedKey& key, PortId owner, uint32_t sequence);
   // Must precede the deletion of the entry in `slot` on a request.
   void RecordDeletion(const Context& context, Slot slot);
+  // Whether a request has just deleted the flow that the VM opened to the standby `owner`. Its next datagram opens one
+  // to the preferred owner. The entry of `owner` may be deleted later, and must not attract the flow meanwhile.
+  bool IsRecentlyDeleted(const Context& context, const conntrack::Key& key, PortId owner) const;
+  static bool IsRecentlyDeleted(const Context& context, const Entry& tombstone);
+  // The port may lack entries or hints for datagram flows that their other ends retain.
+  void RecordEntryLoss(const Context& context);
 
   PortId id{};
   conntrack::Partition* partition = nullptr;
@@ -74,6 +80,7 @@ struct LocalPort {
   replica::ReplicatedPort* replicas = nullptr;
   std::unique_ptr<FragmentTracker> fragments;
   OwnerHints owner_hints;
+  bool may_have_had_other_table = false;  // Before a migration or a wipe.
   // Set, to the applied epoch, when entries may have expired or lost their remote port. An urgent sweep clears it.
   std::optional<Epoch> unswept_epoch;
   Instant earliest_expiry{};                // A lower bound for all of its entries.

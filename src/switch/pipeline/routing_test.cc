@@ -199,7 +199,58 @@ TEST_P(LostOwnerTest, RepliesReachAnOwnerInAnyBatchOfAQuery) {
   }
 }
 
-class SharedUdpAddressTest : public SharedAddressTest {};
+class EntryLossTest : public SharedAddressTest {};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(EntryLossTest, !scenario.is_tcp && !scenario.is_same_host);
+
+TEST_P(EntryLossTest, PortThatHasLostNothingWaitsForNoOwner) {
+  fleet.Run(200ms);
+  fleet.Kill(server.host_index);
+  EXPECT_TRUE(Passes(client, preferred, Build(client, server, {1, kServerPort}), 10ms));
+  Restart(client.host_index);
+  fleet.Run(200ms);
+  EXPECT_TRUE(Passes(client, preferred, Build(client, server, {2, kServerPort}), 10ms));
+}
+
+TEST_P(EntryLossTest, OwnersAreAskedIfARestartLosesAHint) {
+  ConnectAndLoseClientEntry();
+  for (int count = 0; count < 8; ++count) {
+    fleet.Run(100s);
+    ASSERT_TRUE(PassesToClient());
+  }
+  Restart(client.host_index);
+  EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(EntryLossTest, OwnersAreAskedIfARestartFollowsAWipe) {
+  ConnectAndLoseClientEntry();
+  Restart(client.host_index);
+  EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(EntryLossTest, OwnersAreAskedIfARestartFollowsADeletion) {
+  ASSERT_TRUE(ConnectInReverse());
+  DeleteConnections({client.host_index});
+  Restart(client.host_index);
+  EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(EntryLossTest, OwnersAreAskedAfterAMigration) {
+  ASSERT_TRUE(ConnectInReverse());
+  DeleteConnections({client.host_index});
+  fleet.Run(200ms);
+  Migrate(client, 3);
+  EXPECT_TRUE(PassesToServer());
+}
+
+class SharedUdpAddressTest : public SharedAddressTest {
+ protected:
+  // After a wipe, the client's switch asks the owners about each new flow.
+  SharedUdpAddressTest() {
+    WipeAndStart({client.host_index});
+    fleet.Run(200ms);
+  }
+};
 
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(SharedUdpAddressTest, !scenario.is_tcp && !scenario.is_ipv6);
 
@@ -301,6 +352,17 @@ TEST_P(SharedUdpAddressTest, FlowThatSendsDuringItsDeletionMovesToThePreferredOw
   DeleteConnections({server.host_index});
   fleet.Run(10s);
   EXPECT_TRUE(Passes(client, preferred, datagram));
+}
+
+TEST_P(SharedUdpAddressTest, DeletedFlowLeavesTheStandbyDespiteARestart) {
+  SetPreferredEnabled(false);
+  ASSERT_TRUE(Connect());
+  SetPreferredEnabled(true);
+  fleet.Run(20s);
+  DeleteConnections({client.host_index});
+  Restart(client.host_index);
+  fleet.Run(6s);
+  EXPECT_TRUE(Passes(client, preferred, Build(client, server, {kClientPort, kServerPort})));
 }
 
 class ReusedTupleTest : public SharedAddressTest {

@@ -105,6 +105,7 @@ void Sweeper::SweepEntry(conntrack::Partition& partition, Slot slot) {
   if (port == nullptr) {
     if (!partition.IsTable() && entry.GetType() != EntryType::kConnection) table_.Delete(partition, slot);
   } else if (entry.GetType() == EntryType::kTombstone) {
+    if (LocalPort::IsRecentlyDeleted(core_.context, entry) && !core_.tracker.CheckCapacity(*port)) return;
     if (port->replicas->IsDeletedEverywhere(entry)) table_.Delete(partition, slot);
   } else if (core_.tracker.NeedsSweep(*port, slot)) {
     // The other VM can keep its own blocked entry alive with packets that never arrive here.
@@ -140,8 +141,7 @@ void Sweeper::ExpireRoutingState() {
   core_.entry_queries.EraseExpired();
   for (auto& [id, port] : core_.ports.ports()) {
     if (!core_.context.IsInShard(id)) continue;
-    if (!port.replicas->IsRestored()) port.owner_hints.RecordEntryLoss(now);
-    port.owner_hints.EraseExpiredDeletions(now);
+    if (port.may_have_had_other_table && !port.replicas->IsRestored()) port.RecordEntryLoss(core_.context);
     if (port.sender_order && port.sender_order->IsExpired(now)) port.sender_order.reset();
     if (!port.redirect_order) continue;
     if (!port.partition->header->is_announced) port.redirect_order->ExtendLifetime(now);

@@ -10,7 +10,7 @@
 
 **Cost.** One push for such a handshake, which a connection within one host awaits.
 
-**Limits.** A wipe before that push, or a replica from 0.2.0, still restores the earlier number.
+**Limits.** A wipe before that push, or a replica from 0.2.0, still restores the earlier number. [The receiver then decides](bug-core-one-wipe-still-hangs-handshake.md).
 
 **Tests.** `ReusedTupleTest.RetransmittedSynAckPassesAfterAWipeIfItsOwnerReusedTheTuple` and
 `test_a_repeated_syn_ack_passes_on_a_reused_tuple_after_a_migration`.

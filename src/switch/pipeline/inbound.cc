@@ -265,7 +265,9 @@ void Inbound::RecordOwner(const InboundPacket& packet) {
   if (packet.ip.fragment == packet::FragmentKind::kLater ||
       port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.source, owner).empty())
     return;
-  port.RecordOwner(core_.context, packet.key, owner, packet.ip.tcp_sequence);
+  port.RecordOwner(core_.context, packet.key, owner, packet.ip.tcp_sequence + (packet.ip.IsSynAck() ? 1 : 0));
+  // The VM may have accepted another owner's SYN-ACK instead.
+  if (packet.ip.IsSynAck()) port.owner_hints.RequireExactMatch(packet.key.key);
 }
 
 std::optional<Refusal> Inbound::AwaitEarlierPackets(const InboundPacket& packet) {
@@ -315,11 +317,16 @@ Requirement FindRequirement(const conntrack::Table& table, const InboundPacket& 
   const Slot received_syn = flow[EntryType::kReceivedSyn];
   const Orientations local = slot != kNoSlot ? GetOrientation(table.GetEntry(slot)) : 0;
   const Orientations remote = GetOrientation(packet.header);
+  const bool repeats_received_syn =
+      ip.IsSynAck() && received_syn != kNoSlot && table.GetEntry(received_syn).sequence_or_id == ip.tcp_sequence;
 
   // One end's entry carries only a retransmitted SYN-ACK, so that a first one is recorded at both ends.
   if (ip.IsSynAck() && remote == 0) {
-    const bool is_retransmitted = local == kDestinationOpened && MatchesHandshake(table.GetEntry(slot), ip) &&
-                                  !AcknowledgesSyn(table, sent_syn, ip);
+    if (local == kSourceOpened && repeats_received_syn) return {kSourceOpened};  // A simultaneous open.
+    // The note may be that of a retransmitted SYN which crossed the first SYN-ACK.
+    const bool is_retransmitted =
+        local == kDestinationOpened && MatchesHandshake(table.GetEntry(slot), ip) &&
+        (!AcknowledgesSyn(table, sent_syn, ip) || HasReceivedSynAck(table.GetEntry(slot), ip));
     return is_retransmitted ? Requirement{kDestinationOpened} : Requirement{};
   }
   if (ip.IsSynAck() && remote == kDestinationOpened && IsFlowUnknown(flow) &&
@@ -329,7 +336,7 @@ Requirement FindRequirement(const conntrack::Table& table, const InboundPacket& 
 
   // An end that is changing to responder has no entry while its holders delete the old one.
   const bool is_simultaneous_open =
-      ip.IsSynAck() && received_syn != kNoSlot && table.GetEntry(received_syn).sequence_or_id == ip.tcp_sequence &&
+      repeats_received_syn &&
       (local == 0 ? table.GetEntry(received_syn).HasAny(Entry::kSimultaneousOpen) : local == kSourceOpened);
   const bool is_syn_ack = ip.IsSynAck() && !is_simultaneous_open;
   if ((is_syn_ack || IsEmptyReset(ip)) && AcknowledgesSyn(table, sent_syn, ip)) return {kDestinationOpened, true};

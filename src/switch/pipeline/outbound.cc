@@ -48,10 +48,12 @@ bool MayHaveOtherOwner(const Context& context, const LocalPort& port, const IpPa
   if (!MayLackOwnersEntry(context, port, ip, slot)) return false;
   if (ip.tuple.protocol != IPPROTO_TCP) return true;
   const bool is_reset = (ip.tcp_flags & (packet::kTcpRst | packet::kTcpSyn)) == packet::kTcpRst;
-  if (!HasConnectionNumbers(ip) && !ip.is_icmp_error && !is_reset) return false;
+  if (!HasConnectionNumbers(ip) && !ip.is_icmp_error && !is_reset && !ip.IsSynAck()) return false;
   if (flow[EntryType::kSentSyn] != kNoSlot || flow[EntryType::kReceivedSyn] != kNoSlot) return false;
   if (slot == kNoSlot || context.table.GetEntry(slot).IsAbandoned()) return true;
   if (IsBareReset(ip)) return true;
+  if (ip.IsSynAck())
+    return !context.table.GetEntry(slot).IsInitiator() && !MatchesHandshake(context.table.GetEntry(slot), ip);
   const uint32_t expected_sequence = context.table.GetEntry(slot).sequence_or_id;
   return GetSequenceDistance(ip.tcp_acknowledgement, expected_sequence) > kMaxSequenceDistance;
 }
@@ -113,7 +115,14 @@ bool MayLackOwnersEntry(const Context& context, const LocalPort& port, const IpP
 
 PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpPacket& ip,
                         const conntrack::SlotList& slots) {
-  const auto answers_syn = [&](Slot slot) { return AnswersReceivedSyn(context.table, slot, ip); };
+  const bool is_retransmitted_syn_ack = ip.IsSynAck() && std::ranges::any_of(slots, [&](Slot slot) {
+                                          return HasSentSynAck(context.table.GetEntry(slot), ip);
+                                        });
+  // A retransmission may seem to acknowledge Fast Open data of another owner's SYN.
+  const auto answers_syn = [&](Slot slot) {
+    return AnswersReceivedSyn(context.table, slot, ip) &&
+           (!is_retransmitted_syn_ack || ip.tcp_acknowledgement == context.table.GetEntry(slot).sequence_or_id + 1);
+  };
   // The usual case needs no address lookup.
   if (slots.size() == 1 && !ip.IsSyn()) {
     const Entry& entry = context.table.GetEntry(slots.front());
@@ -452,6 +461,8 @@ std::optional<Refusal> Outbound::VerifyOwner(const OutboundPacket& packet, const
   // The owner may have been disabled since it answered.
   if (*owner != remote_port && !IsActiveOwner(core_.context, *owner, ip.tuple.destination)) return std::nullopt;
   remote_port = *owner;
+  if (ip.IsSynAck())
+    return std::nullopt;  // It may answer another owner's SYN whose note is lost, so it leaves no hint.
   port.RecordOwner(core_.context, packet.key, remote_port, OwnerHints::GetHintSequence(ip));
   if (IsBareReset(ip)) port.owner_hints.RequireExactMatch(packet.key.key);
   return std::nullopt;
@@ -530,8 +541,10 @@ std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, Flo
     const bool answers_note = AcknowledgesSyn(table_, note, packet.ip);
     core_.tracker.MarkSimultaneousOpen(flow);
     core_.tracker.DeleteNote(*packet.port, flow, EntryType::kSentSyn);
-    if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator() ||
-        (!answers_note && MayAnswerOtherOwner(*packet.port, table_.GetEntry(slot), packet.ip))) {
+    if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator()) return Refusal{DropReason::kNoConnection};
+    if (!answers_note && MayAnswerOtherOwner(*packet.port, table_.GetEntry(slot), packet.ip)) {
+      // A replica may have missed this handshake, so the receiver compares the numbers of its own entry.
+      if (table_.GetEntry(slot).IsUnusedCopy()) return TrySend(packet, {}, remote_port);
       return Refusal{DropReason::kNoConnection};
     }
     is_retransmitted_syn_ack = MatchesHandshake(table_.GetEntry(slot), packet.ip);
@@ -627,16 +640,19 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
     }
     return plan.GetRefusal();
   }
-  if (core_.routes.Resolve(remote_port, {plan.header.destination_binding, plan.peer}).peer == Endpoint{})
-    return AwaitCurrentPolicy({DropReason::kNoRoute});
+  const Endpoint peer = core_.routes.Resolve(remote_port, {plan.header.destination_binding, plan.peer}).peer;
+  if (peer == Endpoint{}) return AwaitCurrentPolicy({DropReason::kNoRoute});
   if (slot == kNoSlot) {
     ++core_.context.counters.unverified_packets;
     if (packet.key.key.IsTcp() && port.owner_hints.FindOwner(core_.context.now, packet.ip) == remote_port)
       plan.header.entry_id = kKnownOwnerId;
   }
-  if (is_retransmitted_syn_ack) plan.header.entry_id = GetRetransmissionId(packet.ip);
+  // Within one host, the entry must survive a wipe before it alone opens a connection.
+  const bool has_retransmission_id =
+      is_retransmitted_syn_ack && (peer != core_.context.address || port.replicas->AwaitReplication(slot));
+  if (has_retransmission_id) plan.header.entry_id = GetRetransmissionId(packet.ip);
   // With a send time, a serial number would replace that ID.
-  Send(packet, plan.header, plan.peer, /*has_send_time=*/!is_retransmitted_syn_ack);
+  Send(packet, plan.header, plan.peer, /*has_send_time=*/!has_retransmission_id);
   return std::nullopt;
 }
 

@@ -18,6 +18,18 @@ inline bool MatchesHandshake(const Entry& entry, const IpPacket& syn_ack) {
   return !entry.IsAbandoned() && GetSequenceDistance(remote_sequence, entry.sequence_or_id) <= UINT16_MAX;
 }
 
+// Whether the local VM has sent `syn_ack` before, on the connection of `entry`. A restore loses the local number, and a
+// segment that the VM has ignored advances the remote one.
+inline bool HasSentSynAck(const Entry& entry, const IpPacket& syn_ack) {
+  return entry.GetType() == EntryType::kConnection && !entry.IsInitiator() && MatchesHandshake(entry, syn_ack) &&
+         (entry.sequence_or_id == syn_ack.tcp_acknowledgement || entry.local_sequence == syn_ack.tcp_sequence + 1);
+}
+
+// Whether the initiator's `entry` has exactly the numbers that `syn_ack` would give it.
+inline bool HasReceivedSynAck(const Entry& entry, const IpPacket& syn_ack) {
+  return entry.sequence_or_id == syn_ack.tcp_sequence + 1 && entry.local_sequence == syn_ack.tcp_acknowledgement;
+}
+
 // As PacketHeader::entry_id: the sender's entry recorded this handshake before `syn_ack`. Any other SYN-ACK has a
 // serial number there, or the entry's remote number, which is normally its acknowledgement number.
 inline uint32_t GetRetransmissionId(const IpPacket& syn_ack) { return syn_ack.tcp_acknowledgement ^ 0x8000'0000; }

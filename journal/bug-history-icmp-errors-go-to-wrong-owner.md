@@ -12,4 +12,8 @@ other packets do.
 
 **Cost.** An error to an address with several owners may wait for their answers if its entry is missing or was just restored.
 
-**Test.** `ReusedTupleTest.IcmpErrorReachesTheCurrentOwnerIfEveryHolderLagged`.
+**Second fix.** Another tester (a model) showed the same delivery with no wipe, once the second owner's connection or port was deleted.
+The first owner's abandoned entry was then the only one, and it carried any error. It now carries only one that quotes that owner's
+noted SYN or, after a restore, numbers that its switch confirms. A RST without an ACK still passes: it has no payload, and ends the old connection.
+
+**Test.** `ReusedTupleTest.IcmpErrorForADeletedOwnerDoesNotReachThePreviousOwner` and `ReusedTupleTest.IcmpErrorReachesTheCurrentOwnerIfEveryHolderLagged`.

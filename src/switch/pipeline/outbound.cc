@@ -61,12 +61,21 @@ bool MayHaveOtherOwner(const Context& context, const LocalPort& port, const IpPa
 // The TCP connection with the latest known handshake on its key.
 bool IsLatestTcpConnection(const Entry& entry) { return entry.IsTcp() && !entry.HasMark(Entry::kPreviousOwner); }
 
+bool AnswersReceivedSyn(const conntrack::Table& table, Slot slot, const IpPacket& ip) {
+  const Entry& note = table.GetEntry(slot);
+  if (note.GetType() != EntryType::kReceivedSyn) return false;
+  if (ip.is_icmp_error) return ip.tcp_acknowledgement == note.sequence_or_id;
+  return MayConcernNote(ip) && AcknowledgesSyn(table, slot, ip);
+}
+
 // Whether `ip` belongs to a later connection than that of `flow`, or may do so and would be dropped on this one. The
 // later one's entry is gone if its port was deleted, or if no replica had it.
 bool IsForLaterOwner(const Context& context, const LocalPort& port, const IpPacket& ip, const FlowSlots& flow) {
   if (flow[EntryType::kConnection] == kNoSlot || flow[EntryType::kSentSyn] != kNoSlot) return false;
   const Entry& entry = context.table.GetEntry(flow[EntryType::kConnection]);
   if (flow[EntryType::kReceivedSyn] != kNoSlot && (IsEmptyAck(ip) || MayConcernNote(ip))) return false;
+  if (const Slot note = flow[EntryType::kReceivedSyn]; entry.IsAbandoned() && ip.is_icmp_error)
+    return note == kNoSlot || !AnswersReceivedSyn(context.table, note, ip);  // It may quote a later owner's payload.
   if (entry.IsAbandoned()) return IsSentOnConnection(ip);
   if (!HasConnectionNumbers(ip) || GetAcknowledgementDistance(entry, ip) <= kMaxSequenceDistance) return false;
   return entry.HasMark(Entry::kPreviousOwner) ||
@@ -80,13 +89,6 @@ bool MayAnswerOtherOwner(const LocalPort& port, const Entry& entry, const IpPack
   return GetSequenceDistance(syn_ack.tcp_acknowledgement, entry.sequence_or_id) > UINT16_MAX &&
          (entry.HasAny(Entry::kSharesKey) ||
           !port.policy->tenant->ListOtherOwners(port.network, syn_ack.tuple.destination, entry.remote_port, 1).empty());
-}
-
-bool AnswersReceivedSyn(const conntrack::Table& table, Slot slot, const IpPacket& ip) {
-  const Entry& note = table.GetEntry(slot);
-  if (note.GetType() != EntryType::kReceivedSyn) return false;
-  if (ip.is_icmp_error) return ip.tcp_acknowledgement == note.sequence_or_id;
-  return MayConcernNote(ip) && AcknowledgesSyn(table, slot, ip);
 }
 
 // As ChooseRemotePort, but an owner hint comes first.

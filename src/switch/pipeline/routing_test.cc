@@ -577,6 +577,19 @@ TEST_P(ReusedTupleTest, IcmpErrorReachesTheOwnerWhoseSynItQuotes) {
   EXPECT_TRUE(Passes(client, preferred, client.BuildTo(preferred).BuildTooBig(1300, syn)));
 }
 
+TEST_P(ReusedTupleTest, IcmpErrorForADeletedOwnerDoesNotReachThePreviousOwner) {
+  const auto reaches_previous_owner = [&](uint8_t flags, uint32_t number) {
+    const Bytes quoted = Build(server, client, {kServerPort, kClientPort, flags, number, number});
+    return Passes(client, server, client.BuildTo(server).BuildTooBig(1300, quoted));
+  };
+  ConnectFrom(server, 100'000'000);
+  ConnectFrom(preferred, 200'000'000);
+  DeletePreferred();
+  EXPECT_FALSE(reaches_previous_owner(kTcpAck, 200'000'001));
+  ASSERT_TRUE(PassesFrom(server, 300'000'000, packet::kTcpSyn));
+  EXPECT_TRUE(reaches_previous_owner(packet::kTcpSyn, 300'000'000));
+}
+
 TEST_P(ReusedTupleTest, AnswerToASynDoesNotReachThePreviousOwner) {
   const auto reaches_previous_owner = [&](uint8_t flags) {
     return Passes(client, server, Build(client, server, {kClientPort, kServerPort, flags, 0, 101'000'001}));

@@ -12,6 +12,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.network import PrivateNetwork
+from support.waiting import wait_until
 
 PROXY_ADDRESS = "127.0.0.2"
 
@@ -90,3 +91,35 @@ def test_a_cluster_command_keeps_a_concurrent_relay_change(
             proxy.shutdown()
     expected_relays = [relay for relay in relays if relay["name"] not in arguments]
     assert cluster.admin.call("GET", "/v1/relays")["relays"] == expected_relays
+
+
+def test_up_does_not_unbind_a_concurrently_migrated_port(private_network: PrivateNetwork,
+                                                         start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(3)
+    # As after a disaster recovery, the removed host-1 has a port, and the address of the unregistered host-2.
+    cluster.run_command("node", "remove", "switch-1")
+    cluster.run_command("host", "remove", "host-2")
+    tunnel_address = cluster.get_node("switch-2")["tunnel_address"]
+    cluster.admin.call("POST", "/v1/hosts", {"host": {"host_id": "host-1", "tunnel_address": tunnel_address}})
+    network = cluster.admin.create_resource("network")
+    port_id = cluster.admin.create_resource("port", network_id=network["id"], **{"binding:host_id": "host-1"})["id"]
+    wait_until(lambda: any(host["host_id"] == "host-1" and not host["reachable"]
+                           for host in cluster.admin.call("GET", "/v1/hosts")["hosts"]), "host-1 is unreachable")
+    address, port = cluster.get_node("controller-0")["service_address"].split(":")
+    cluster.admin.urls.pop(0)
+    connection_indexes = itertools.count()
+
+    class ProxyHandler(BaseRequestHandler):
+        def handle(self) -> None:
+            if next(connection_indexes) == 4:  # After GET and PUT /v1/relays, and the lists of hosts and ports.
+                cluster.admin.call("PUT", f"/v2.0/ports/{port_id}", {"port": {"binding:host_id": "host-0"}})
+            forward_connection(self.request, (address, int(port)), lambda: None)
+
+    with ThreadingTCPServer((PROXY_ADDRESS, 0), ProxyHandler) as proxy:
+        private_network.redirect_connections(address, int(port), PROXY_ADDRESS, proxy.server_address[1])
+        threading.Thread(target=proxy.serve_forever).start()
+        try:
+            cluster.run_command("up")
+        finally:
+            proxy.shutdown()
+    assert cluster.admin.get_resource("port", port_id)["binding:host_id"] == "host-0"

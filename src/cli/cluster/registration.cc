@@ -90,11 +90,16 @@ bool RegistrationClient::HasBoundPorts(const std::string& host_id) {
 void RegistrationClient::UnbindPorts(const std::string& host_id) {
   const json::object body{{"port", json::object{{"binding:host_id", ""}}}};
   while (true) {
-    const json::array ports = FetchList("/v2.0/ports?fields=id&binding:host_id=" + host_id, "ports");
+    const json::array ports =
+        FetchList("/v2.0/ports?fields=id&fields=revision_number&binding:host_id=" + host_id, "ports");
     if (ports.empty()) return;
     for (const json::value& port : ports) {
       const std::string id(port.at("id").as_string());
-      CheckSuccess(Send("PUT", "/v2.0/ports/" + id, body), "unbind port " + id);
+      const HttpHeaders headers{{"If-Match", "revision_number=" + json::serialize(port.at("revision_number"))}};
+      const HttpResponse response = Send("PUT", "/v2.0/ports/" + id, body, headers);
+      // The port was deleted, migrated or edited meanwhile. The next list shows whether it is still bound.
+      if ((response.status == 404 || response.status == 412) && BootClock::now() < deadline_) continue;
+      CheckSuccess(response, "unbind port " + id);
       fmt::print(stderr, "Unbound port {} from the removed {}: bind it with `epochwall port migrate`.\n", id, host_id);
     }
   }

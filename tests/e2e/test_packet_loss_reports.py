@@ -129,3 +129,15 @@ def test_lost_tun_device_is_named(tenant: Tenant, attach_vm: AttachVm, command: 
     server.run("ip", "link", *command.format(server.device).split())
     assert server.id in Cli(tenant.cluster).run_failing(1, "status").stdout
     assert_missing_device_is_reported(tenant, group, server.id, server.address)
+
+
+def test_a_projects_drops_include_frames_to_a_ports_previous_host(start_cluster: Callable[..., Cluster]) -> None:
+    tenant = Tenant(start_cluster(2))
+    group_id = tenant.create_open_security_group()
+    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])
+    previous_vm_link = client.vm_link
+    tenant.migrate_vm(client, 1)
+    client.vm_link = previous_vm_link
+    for _ in range(10):
+        client.send(build_udp(client.address, server.address, 1000, 53))
+    wait_until(lambda: tenant.api.call("GET", "/v1/drops")["counts"] == {"unknown_port": 10}, "the frames are counted")

@@ -17,7 +17,8 @@ struct Core {
         routes(shared.routes),
         outages(shared.outages),
         replicator(shared.replicator),
-        tracker(context, max_entries) {}
+        tracker(context, max_entries),
+        drops(context, ports, shared.former_ports) {}
 
   Context& context;
   PortTable& ports;
@@ -27,7 +28,7 @@ struct Core {
   replica::Replicator& replicator;
   Tracker tracker;
   DeletionLog deletions;
-  DropLog drops{context, ports};
+  DropLog drops;
   PendingDrops pending_drops{context, ports, drops};
   HoldQueue held{context, ports};
   PeerExchange exchange{context, ports, tracker, held};

@@ -40,6 +40,7 @@ void Dispatcher::HandleBinding(PortId id, replica::ReplicatedPort& port) {
 void Dispatcher::HandleUnbinding(PortId id) {
   shared.routes.StopAnnouncement(id);
   shared.port_states.DetachState(*shared.ports.Find(id));
+  shared.former_ports.Add(*shared.ports.Find(id));
   shared.ports.Erase(id);
 }
 

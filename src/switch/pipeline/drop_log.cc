@@ -42,7 +42,9 @@ std::string_view GetDropReasonName(DropReason reason) {
 }
 
 void DropLog::Record(Refusal refusal, const DroppedPacket& packet) {
-  AddSample(ports_.GetTenant(packet.port),
+  // Without a local port, only a packet from the tunnel has a `destination_port`.
+  const PortId id = packet.destination_port != PortId{} ? packet.destination_port : packet.source_port;
+  AddSample(packet.port != nullptr ? *packet.port->tenant : ports_.GetTenant(former_ports_.FindTenant(ports_, id)),
             {.reason = refusal.reason,
              .source_port = packet.source_port,
              .destination_port = packet.destination_port,

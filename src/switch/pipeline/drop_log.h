@@ -3,7 +3,7 @@
 
 #include <vector>
 
-#include "switch/pipeline/ports.h"
+#include "switch/pipeline/former_ports.h"
 
 namespace epochwall::datapath {
 
@@ -40,7 +40,8 @@ class DropLog {
  public:
   static constexpr size_t kSamplesPerTenant = 64;
 
-  DropLog(const Context& context, PortTable& ports) : context_(context), ports_(ports) {}
+  DropLog(const Context& context, PortTable& ports, const FormerPorts& former_ports)
+      : context_(context), ports_(ports), former_ports_(former_ports) {}
 
   void Record(Refusal refusal, const DroppedPacket& packet = {});
   // Sets the sample's sequence, time and epoch. A tenant that has had no port here becomes 0.
@@ -57,6 +58,7 @@ class DropLog {
 
   const Context& context_;
   PortTable& ports_;
+  const FormerPorts& former_ports_;
   DropCounts counts_{};
   Instant last_table_full_time_ = Instant::min();
 };

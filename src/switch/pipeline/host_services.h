@@ -12,7 +12,11 @@ namespace epochwall::datapath {
 class alignas(64) HostServices {
  public:
   HostServices(SharedState& shared, std::string host_id)
-      : context(shared.contexts.back()), ports(shared.ports), shared_(shared), host_id_(std::move(host_id)) {}
+      : context(shared.contexts.back()),
+        ports(shared.ports),
+        drops(context, ports, shared.former_ports),
+        shared_(shared),
+        host_id_(std::move(host_id)) {}
 
   // These two need the context's mutex.
   // Empties `inbox`, but defers the messages that change what shards read.
@@ -29,7 +33,7 @@ class alignas(64) HostServices {
 
   Context& context;
   PortTable& ports;
-  DropLog drops{context, ports};
+  DropLog drops;
   PathMonitor paths{context, drops};
   void ListHotMemory(PrefetchList& list) const {
     list.AddBytes(this, 1);

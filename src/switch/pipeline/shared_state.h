@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "switch/pipeline/former_ports.h"
 #include "switch/pipeline/peer_outages.h"
 #include "switch/pipeline/port_state_store.h"
 #include "switch/pipeline/routes.h"
@@ -36,6 +37,7 @@ struct SharedState {
   std::deque<Context> contexts;  // One for each shard, and then that of the HostServices.
   PortStateStore port_states{contexts.back()};
   PortTable ports;
+  FormerPorts former_ports;
   Routes routes;
   PeerOutages outages{contexts.back()};
   replica::Replicator replicator;

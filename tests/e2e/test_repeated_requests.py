@@ -16,6 +16,7 @@ import pytest
 from support.cluster import Cluster
 from support.connection import Connection
 from support.control_plane import find_active_controller
+from support.etcd import replace_every_etcd_disk, wait_for_switches
 from support.programs import run_epochwall
 from support.vm import Tenant
 from support.waiting import wait_until
@@ -42,7 +43,10 @@ def test_deletion_without_a_stored_response_counts_its_earlier_attempt(start_clu
     tenant.cluster.run_command("backup", tmp_path / "backup")
     deletion = ("DELETE", "/v1/connections?l4_port=80", None, {"Idempotency-Key": "key"})
     assert tenant.api.request(*deletion).body["initiator_count"] == 1
-    tenant.cluster.run_command("restore", tmp_path / "backup")
+    replace_every_etcd_disk(tenant.cluster)
+    tenant.cluster.run_command("restore", tmp_path / "backup", "--keep-tokens")
+    tenant.cluster.start_nodes(*tenant.cluster.get_node_names("controller"))
+    wait_for_switches(tenant.cluster, tenant.api.create_resource("network")["epoch"])
     retry = tenant.api.request(*deletion)
     assert "Idempotent-Replayed" not in retry.headers
     assert (retry.body["initiator_count"], retry.body["responder_count"]) == (1, 1)

@@ -3,6 +3,7 @@
 #include "cli/backup/catalog_rows.h"
 #include "cli/backup/restored_fleet.h"
 #include "cli/backup/restored_history.h"
+#include "cli/backup/restored_keys.h"
 #include "cli/backup/restored_tokens.h"
 #include "common/crypto.h"
 
@@ -31,6 +32,8 @@ class CatalogBuilder {
     VisitBackupRows(&CatalogBuilder::LoadSavedRow);
     fleet_.LoadResources(result_.catalog);
     UpdateTimestamps();
+    if (live_.catalog != nullptr && !IsForeign())
+      CopyConnectionDeletionKeys(*live_.catalog, backup_.epoch(), result_.catalog);
     for (Resource& resource : saved_hosts_and_ports_) fleet_.RenumberPort(resource);
     AddRestoreHistory(saved_hosts_and_ports_, epoch_, result_.catalog);
     proto::RestoreRecord::Restore& restore = *record_.add_restores();
@@ -85,6 +88,8 @@ class CatalogBuilder {
 
   // Hosts, ports and projects are held back until they have been adjusted.
   void ReadSavedRow(const proto::RowChange& row) {
+    if (api::GetRowType(row.key()) == RowType::kHistory)
+      fleet_.AddSavedHistory(api::ParseRow<proto::HistoryEntry>(row.value()));
     if (api::GetRowType(row.key()) != RowType::kResource) return;
     auto resource = api::ParseRow<Resource>(row.value());
     fleet_.AddSavedResource(resource);

@@ -109,6 +109,23 @@ TEST(RestoredCatalogTest, ForeignPortNeverGetsTheNumberOfALiveOrDeletedPort) {
   }
 }
 
+TEST(RestoredCatalogTest, RollbackDoesNotOverwriteAHostWithTheNumberOfADeletedGroup) {
+  TestCluster cluster("own");
+  cluster.Send(cluster.token, R"(POST /v2.0/security-groups {"security_group": {"id": "$3"}})");
+  const Epoch epoch = cluster.catalog.GetHeadEpoch();
+  const api::Caller caller{api::kOperatorTenant};
+  const uint64_t number =
+      cluster.catalog.FindResource(caller, proto::Resource::kSecurityGroup, api::MakeTestId(3)).value().number();
+  cluster.Call("DELETE /v2.0/security-groups/$3");
+  // As version 0.2.0 kept a host.
+  proto::Resource host = cluster.catalog.FindResource(caller, proto::Resource::kHost, "host-0").value();
+  host.set_id("kept");
+  host.set_number(number);
+  cluster.catalog.LoadRow(api::MakeKey(api::RowType::kResource, number), host.SerializeAsString());
+  EXPECT_EQ(cluster.Send(cluster.token, fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch)).status, 409);
+  EXPECT_TRUE(cluster.catalog.FindResource(caller, number).value().has_host());
+}
+
 TEST(RestoredCatalogTest, RenumberedPortKeepsItsHistory) {
   TestCluster cluster("own");
   TestCluster other("other");

@@ -35,6 +35,12 @@ void RestoredFleet::AddSavedResource(const Resource& resource) {
   if (resource.has_port()) ports_.push_back(resource);
 }
 
+void RestoredFleet::AddSavedHistory(const proto::HistoryEntry& entry) {
+  for (const proto::ResourceChange& change : entry.changes()) {
+    if (!change.has_after()) deleted_ids_[change.before().number()] = change.before().id();
+  }
+}
+
 void RestoredFleet::SetLiveFleet(FleetState fleet) {
   live_ = std::move(fleet);
   for (auto& [number, host] : live_.hosts) host.clear_origin_generation();  // It describes the replaced policy.
@@ -130,8 +136,10 @@ void RestoredFleet::MergeResources(uint64_t min_unused_number) {
 }
 
 bool RestoredFleet::IsNumberAvailable(uint64_t number, const std::string& id) const {
-  const auto saved = saved_ids_.find(number);
-  return saved == saved_ids_.end() || saved->second == id;
+  if (const auto saved = saved_ids_.find(number); saved != saved_ids_.end()) return saved->second == id;
+  // A diff and a rollback identify a deleted resource by its number.
+  const auto deleted = deleted_ids_.find(number);
+  return deleted == deleted_ids_.end() || deleted->second == id;
 }
 
 void RestoredFleet::ReplaceHosts() {

@@ -16,6 +16,7 @@ class RestoredFleet {
 
   // Call these in the order of their declarations. The first takes every resource of the backup.
   void AddSavedResource(const proto::Resource& resource);
+  void AddSavedHistory(const proto::HistoryEntry& entry);
   // Optional: without it, the backup's hosts and bindings apply.
   void SetLiveFleet(FleetState fleet);
   // For another cluster's backup without a live fleet. Its hosts get the addresses of `hosts`, or are removed.
@@ -66,6 +67,7 @@ class RestoredFleet {
   FleetState live_;
   std::map<uint64_t, EditEpochs> live_edits_;     // Since the recovery, by number.
   std::map<uint64_t, std::string> saved_ids_;     // Of all the backup's resources, by number.
+  std::map<uint64_t, std::string> deleted_ids_;   // Of the deleted resources in its history, by number.
   std::map<std::string, proto::Resource> hosts_;  // By host_id.
   std::vector<proto::Resource> ports_;
   std::map<uint64_t, uint64_t> new_port_numbers_;  // By the backup's.

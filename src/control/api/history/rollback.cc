@@ -38,6 +38,12 @@ bool HaveSameMemberships(const proto::PortResource& left, const proto::PortResou
 void RestoreResource(Edit& edit, const NetChange& net) {
   const proto::ResourceChange& change = net.change;
   const uint64_t number = GetSubject(change).number();
+  const auto current = edit.GetStore().FindResource(number);
+  // A restore by version 0.2.0 could give a host the number of a deleted resource.
+  if (current && current->kind_case() != GetSubject(change).kind_case()) {
+    ThrowConflict(GetSubject(change), fmt::format("cannot be restored, because a restore gave its number to {} {}",
+                                                  GetNames(current->kind_case()).singular, Quote(current->id())));
+  }
   ChangeMembers(edit, GetSubject(change), DecodePage(change.added_members()), false);
   ChangeMembers(edit, GetSubject(change), DecodePage(change.removed_members()), true);
   if (!change.has_before()) {
@@ -46,7 +52,6 @@ void RestoreResource(Edit& edit, const NetChange& net) {
   }
   Resource restored = change.before();
   // A revision never repeats, even after a deletion: an old If-Match would hold for other contents.
-  const auto current = edit.GetStore().FindResource(number);
   restored.set_revision_number(current ? current->revision_number() : net.highest_revision);
   edit.Put(restored);
 }
@@ -58,7 +63,7 @@ bool RevertChange(Edit& edit, const NetChange& net) {
     RestoreResource(edit, net);
     return true;
   }
-  if (!change.before().has_port() || !change.has_after()) return false;
+  if (!change.before().has_port() || !change.after().has_port()) return false;
   if (HaveSameMemberships(change.before().port(), change.after().port())) return false;
   RestoreMemberships(edit, change.before().port(), edit.GetStore().GetResource(change.after().number()));
   return true;

@@ -1,0 +1,43 @@
+"""The history and the idempotency keys after `epochwall restore`."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from support.cluster import Cluster
+from support.connection import Connection
+from support.vm import Tenant
+
+
+def test_a_rollback_after_an_import_keeps_the_hosts(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    source, cluster = start_cluster(1), start_cluster(1)
+    address = cluster.get_node("switch-0")["address"]
+    hosts = [{"host_id": f"extra-{index}", "tunnel_address": f"{address}:{7000 + index}"} for index in range(20)]
+    cluster.admin.call("POST", "/v1/hosts", {"hosts": hosts})
+    project = source.admin.create_project()
+    group = project.create_resource("security_group", name="deleted")  # It has the number of one of `hosts`.
+    project.call("DELETE", f"/v2.0/security-groups/{group['id']}")
+    source.run_command("backup", tmp_path / "backup")
+    cluster.run_command("restore", tmp_path / "backup", "--other-cluster")
+
+    cluster.admin.call("POST", "/v1/rollback", {"epoch": group["epoch"], "project_id": group["project_id"]})
+    assert len(cluster.admin.call("GET", "/v1/hosts")["hosts"]) == len(hosts) + 1
+    assert cluster.admin.get_resource("security_group", group["id"])["name"] == "deleted"
+
+
+def test_a_deletion_of_connections_is_replayed_after_a_restore(start_cluster: Callable[..., Cluster],
+                                                               tmp_path: Path) -> None:
+    tenant = Tenant(start_cluster(2))
+    group_id = tenant.create_open_security_group()
+    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])
+    Connection(client, server).open()
+    tenant.cluster.run_command("backup", tmp_path / "backup")
+    target = f"/v1/connections?l4_port=80&project_id={tenant.api.project_id}"
+    deletion = ("DELETE", target, None, {"Idempotency-Key": "key"})
+    callers = tenant.api, tenant.cluster.admin
+    expected_bodies = [caller.request(*deletion).body for caller in callers]
+    assert [body["initiator_count"] for body in expected_bodies] == [1, 0]
+    reconnection = Connection(client, server).open()
+    for _ in range(2):
+        tenant.cluster.run_command("restore", tmp_path / "backup")
+        assert [caller.request(*deletion).body for caller in callers] == expected_bodies
+        reconnection.assert_flowing()

@@ -13,6 +13,8 @@ Independent testers (models) noted these by reading, or saw them once.
 | Ports 1-65535 without a protocol allow every protocol | Real. They get 400: `CatalogTest.TheFullPortRangeNeedsAProtocolWithPorts`. Stored rules are unchanged. |
 | A 507 exits with 1 although the record may commit | Real. It exits with 3: `test_exit_code_1_means_that_no_attempt_had_an_effect`. |
 | An unkeyed write gets 503 in a planned restart | The 503 was true. The write is now repeated: [bug-connectors-failover-orphans-terraform-rule.md](bug-connectors-failover-orphans-terraform-rule.md). |
+| Edits stopped for 1.14 s while the active controller was paused for 180 of every 185 ms | Not reproduced: 0.19 to 0.56 s in ten runs of 2 s. Such a controller still sends heartbeats, so none of those runs had a takeover. |
+| Edits through one standby stopped for 4.9 s | Reproduced by cutting only the link between that standby and the active controller, and unchanged. The standby answers 503, and the other two went on with gaps under 0.1 s. It is the unreachable controller of the failure table. |
 | A retry gets a permanent 500 | Real: [bug-replay-gets-permanent-500.md](bug-replay-gets-permanent-500.md). |
 | A full etcd gets no trimming | True, and unchanged: [bug-control-checkpoint-never-finishes.md](bug-control-checkpoint-never-finishes.md) says why. |
 | The policy checkpoint retains 32 MiB of log | True, bounded, and stated in docs/storage.md. |

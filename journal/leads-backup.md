@@ -11,6 +11,7 @@ Independent testers (models) suspected these, or saw them once.
 | Stale entries after a restore over a damaged store, or after `--other-cluster` | The same causes as [undone migrations](bug-tools-damaged-store-restore-undoes-migrations.md) and [matching by number](bug-tools-own-restore-keeps-foreign-bindings.md). A port without a live match gets a new binding. |
 | A lagging relay, an empty backup, discarded epochs, the dry run's list | Real; each has its own entry. |
 | Removed hosts return as holders | Real if the relays have restarted too; [fixed](bug-removed-hosts-return-as-holders.md). |
+| A restore restarts the 1.8 s before a migrated port's silent previous host is delisted | True, also for a failover, and unchanged. With that host paused, a new flow passed after 1.85 s; with a restore or a killed controller at 1 s, after 2.95 and 2.85 s (one run each). Packets wait only 2 s. A successor does not know when a majority of the relays got the migration, and delisting early could give a wrong verdict. |
 | A restore revives revoked tokens | Real; see below. |
 
 ## Revoked tokens

@@ -549,7 +549,7 @@ std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, Flo
       if (table_.GetEntry(slot).IsUnusedCopy()) return TrySend(packet, {}, remote_port);
       return Refusal{DropReason::kNoConnection};
     }
-    is_retransmitted_syn_ack = MatchesHandshake(table_.GetEntry(slot), packet.ip);
+    is_retransmitted_syn_ack = HasSentSynAck(table_.GetEntry(slot), packet.ip);
   }
   return TrySend(packet, flow, remote_port, is_retransmitted_syn_ack);
 }

@@ -98,6 +98,13 @@ TEST_P(SynAckRetransmissionTest, NeedsAReplicatedEntryWithinOneHost) {
   ExpectEstablished(server);
 }
 
+TEST_P(SynAckRetransmissionTest, EarlierConnectionDoesNotCarryAFirstSynAck) {
+  ASSERT_TRUE(PassesSyn(client, kClientIsn - 1000) && PassesSynAck(client, kClientIsn - 1000, 5000));
+  DeleteConnections({client.host_index});
+  fleet.Run(30s);  // Until the tombstone is gone.
+  EXPECT_FALSE(PassesSynAck(client));
+}
+
 TEST_P(SynAckRetransmissionTest, DoesNotAnswerAnotherOwnersLowerSyn) {
   const Vm other = AddOwner(5, client);
   ASSERT_TRUE(PassesSyn(other, kClientIsn - 1000) && PassesSyn(client) && PassesSynAck(client));

@@ -23,3 +23,7 @@ Comparing each group's exact epoch was not tried: two clusters can give one epoc
 **Test.** `test_apply_detects_a_concurrent_import_that_reverts_its_group` and `RestoredCatalogTest.APlanFromBeforeARestoreDoesNotCommit`.
 The former's first version failed for another reason: it expected one rule, where the file declares one for each IP family. Its backup descended from the
 cluster's own, so the restore was detected. It now imports an unrelated cluster that has a group with the same ID.
+
+**A remainder,** which another tester (a model) found. The `DELETE` of a group that exceeds one transaction has no precondition. If a restore came before it,
+`apply --prune` exited with 0 although its earlier steps were reverted. It now checks each step's generation, and exits with 3:
+`test_apply_fails_if_a_restore_precedes_its_deletion_of_a_large_group`.

@@ -9,18 +9,20 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 
 from support.cluster import Cluster
+from support.large_group import create_large_group
 from support.programs import run_epochwall
+from support.vm import Tenant
 
 
 @contextmanager
-def intercept_first_transaction(cluster: Cluster, callback: Callable[[], object]) -> Iterator[str]:
-    """Yield the URL of a proxy for the API that calls `callback` before it forwards the first transaction."""
+def intercept_first_request(cluster: Cluster, method: str, callback: Callable[[], object]) -> Iterator[str]:
+    """Yield the URL of a proxy for the API that calls `callback` before it forwards the first request with `method`."""
     lock, pending_callbacks = threading.Lock(), [callback]
 
     class Handler(BaseHTTPRequestHandler):
         def forward_request(self) -> None:
             body = self.rfile.read(int(self.headers.get("Content-Length", 0))) or None
-            if self.path.startswith("/v1/transactions"):
+            if self.command == method:
                 with lock:
                     if pending_callbacks:
                         pending_callbacks.pop()()
@@ -36,7 +38,7 @@ def intercept_first_transaction(cluster: Cluster, callback: Callable[[], object]
             self.end_headers()
             self.wfile.write(contents)
 
-        do_GET = do_POST = do_OPTIONS = forward_request
+        do_GET = do_POST = do_DELETE = do_OPTIONS = forward_request
 
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.load_cert_chain(cluster.directory / "nodes/controller-0/identity.pem")
@@ -68,11 +70,27 @@ def test_apply_detects_a_concurrent_import_that_reverts_its_group(
     path = tmp_path / "policy.json"
     path.write_text(json.dumps({"security_groups": {"web": {"rules": [{"protocol": "tcp", "dst_port": 443}]}}}))
 
-    with intercept_first_transaction(
-            cluster, lambda: cluster.run_command("restore", tmp_path / "clone", "--other-cluster")) as url:
+    with intercept_first_request(
+            cluster, "POST", lambda: cluster.run_command("restore", tmp_path / "clone", "--other-cluster")) as url:
         run_epochwall("apply", "-f", path, environment={
             "OS_ENDPOINT": url, "OS_TOKEN": project.token, "OS_CACERT": project.ca_file})
     rules = project.get_resource("security_group", group_id)["security_group_rules"]
     assert rule_id not in [rule["id"] for rule in rules], "apply exited with 0, but left a rule that the file lacks"
     assert sorted((rule["ethertype"], rule["protocol"], rule["port_range_min"]) for rule in rules) == [
         ("IPv4", "tcp", 443), ("IPv6", "tcp", 443)]
+
+
+def test_apply_fails_if_a_restore_precedes_its_deletion_of_a_large_group(
+        start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(1)
+    tenant = Tenant(cluster)
+    create_large_group(tenant)
+    cluster.run_command("backup", tmp_path / "backup")
+    path = tmp_path / "policy.json"
+    path.write_text(json.dumps({"security_groups": {"web": {"rules": []}}}))
+
+    with intercept_first_request(cluster, "DELETE", lambda: cluster.run_command("restore", tmp_path / "backup")) as url:
+        result = run_epochwall("apply", "-f", path, "--prune", "--timeout", 120, check=False, environment={
+            "OS_ENDPOINT": url, "OS_TOKEN": tenant.api.token, "OS_CACERT": tenant.api.ca_file})
+    assert tenant.api.call("GET", "/v2.0/security-groups?name=web")["security_groups"] == []
+    assert result.returncode == 3, result.stdout + result.stderr

@@ -15,6 +15,7 @@ import pytest
 from support.cli import Cli
 from support.cluster import Cluster
 from support.connection import Connection
+from support.large_group import create_large_group
 from support.network import PrivateNetwork
 from support.vm import Tenant
 from support.waiting import wait_until
@@ -213,19 +214,6 @@ def test_export_ends_while_address_groups_keep_being_deleted(tenant: Tenant, cli
             previous, newest = newest, tenant.api.create_resource("address_group")
             tenant.api.call("DELETE", f"/v2.0/address-groups/{previous['id']}")
     assert export.result().count("11.0.0.1/32") == 300
-
-
-def create_large_group(tenant: Tenant) -> str:
-    """Return the ID of a security group whose deletion takes several epochs."""
-    tenant.cluster.admin.call(
-        "PUT", f"/v2.0/quotas/{tenant.api.project_id}",
-        {"quota": {"security_group_rule": -1, "rules_per_security_group": -1, "edits_per_second": -1}})
-    group_id = tenant.create_security_group("large")
-    for first_port in range(1, 40_000, 2000):
-        tenant.api.call("POST", "/v2.0/security-group-rules?fields=id", {"security_group_rules": [
-            {"security_group_id": group_id, "direction": "ingress", "protocol": "tcp", "port_range_min": port,
-             "port_range_max": port, "description": "x" * 200} for port in range(first_port, first_port + 2000)]})
-    return group_id
 
 
 def test_two_applies_prune_the_same_large_group(tenant: Tenant, cli: Cli, tmp_path: Path) -> None:

@@ -156,6 +156,10 @@ void StepExecutor::RecordStep(std::span<const PlanUnit> units, Epoch epoch) {
   ++step_count_;
   epoch_ = epoch;
   if (precondition_.empty()) return;
+  // A large group's deletion has no precondition.
+  if (precondition_.at("generation") != GetGeneration(epoch)) {
+    throw CommandError(ExitCode::kUnavailable, "a backup was restored after the changes were planned");
+  }
   precondition_["epoch"] = epoch;
   std::set<std::string> deleted_paths;
   for (const PlanUnit& unit : units) {

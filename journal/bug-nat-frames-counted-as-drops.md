@@ -34,3 +34,6 @@ which are the common case. With a switch that runs as root, the setting did not 
 
 **Test.** `test_a_frame_that_a_nat_rule_delivers_is_no_drop`, `test_a_frame_that_a_source_port_nat_rule_delivers_is_no_drop` and
 `test_a_nat_rule_that_is_added_after_a_trace_delivers`. `test_trace_follows_a_nat_rule_for_the_source_address_and_port` is expected to fail.
+
+**A regression,** which another tester (a model) found. With a VM link on `0.0.0.0`, the probe could not bind the link's port, so every such frame counted again.
+It then uses any port: `test_a_frame_that_nat_delivers_from_a_wildcard_link_is_no_drop`. A rule that matches such a link's source port is still missed.

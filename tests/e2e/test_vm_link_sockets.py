@@ -5,7 +5,9 @@ import subprocess
 import time
 from collections.abc import Callable
 
+from support.api import Json
 from support.cluster import Cluster
+from support.control_plane import edit_configs
 from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.packets import build_udp
@@ -61,6 +63,22 @@ def test_a_frame_that_a_source_port_nat_rule_delivers_is_no_drop(
     client, server = create_vms_with_nat(tenant, "udp sport {port}")
     assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
     assert "no_device" not in trace_drop_reasons(tenant, client, server)
+    time.sleep(2)  # A worker reports its counts after it has sent.
+    assert "no_device" not in tenant.api.call("GET", "/v1/drops")["counts"]
+
+
+def test_a_frame_that_nat_delivers_from_a_wildcard_link_is_no_drop(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    def set_wildcard_address(config: Json) -> None:
+        if config["switch"]["host_id"] == "host-1":
+            config["switch"]["vm_link_address"] = "0.0.0.0:7100"
+
+    cluster = start_cluster(2)
+    edit_configs(cluster, "switch", set_wildcard_address)
+    cluster.wait_until_switches_recovered()
+    tenant = Tenant(cluster)
+    client, server = create_vms_with_nat(tenant)
+    assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
     time.sleep(2)  # A worker reports its counts after it has sent.
     assert "no_device" not in tenant.api.call("GET", "/v1/drops")["counts"]
 

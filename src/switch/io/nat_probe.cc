@@ -18,6 +18,12 @@ uint32_t GenerateLoopbackAddress() {
   return (IN_LOOPBACKNET << IN_CLASSA_NSHIFT) + 1 + GenerateRandomNumber() % (IN_CLASSA_HOST - 1);
 }
 
+// On the VM link's own address, the socket would join that SO_REUSEPORT group and could take its frames.
+bool BindProbe(const FileDescriptor& socket, uint16_t port) {
+  const sockaddr_in local = Endpoint{GenerateLoopbackAddress(), port}.ToSocketAddress();
+  return bind(socket.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) == 0;
+}
+
 bool SendEmptyDatagram(const FileDescriptor& socket, uint32_t source_address, Endpoint destination) {
   sockaddr_in remote = destination.ToSocketAddress();
   struct {
@@ -42,9 +48,8 @@ std::optional<Endpoint> FindNatDestination(Endpoint source, Endpoint destination
   static constexpr std::array<uint8_t, 8> kRecordRoute{IPOPT_RR, 8, IPOPT_MINOFF};
   static constexpr int kTimestampFlags = SOF_TIMESTAMPING_TX_SCHED;
   const FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  // Bound to `source` itself, the socket would join that SO_REUSEPORT group and could take its frames.
-  const sockaddr_in local = Endpoint{GenerateLoopbackAddress(), source.port}.ToSocketAddress();
-  if (!probe.is_open() || bind(probe.get(), reinterpret_cast<const sockaddr*>(&local), sizeof local) != 0 ||
+  // A VM link on the wildcard address has its port on every address.
+  if (!probe.is_open() || !(BindProbe(probe, source.port) || BindProbe(probe, 0)) ||
       setsockopt(probe.get(), IPPROTO_IP, IP_OPTIONS, kRecordRoute.data(), kRecordRoute.size()) != 0 ||
       setsockopt(probe.get(), SOL_SOCKET, SO_TIMESTAMPING, &kTimestampFlags, sizeof kTimestampFlags) != 0 ||
       !SendEmptyDatagram(probe, source.address, destination))

@@ -71,9 +71,7 @@ template <typename Row>
 class PortRows {
  public:
   PortRows(const PortStorage& storage, PortRowKind kind)
-      : pool_(storage.pool), owner_{storage.port, storage.binding, kind} {
-    if (pool_ != nullptr) pages_ = pool_->TakeInheritedPages(owner_);
-  }
+      : pool_(storage.pool), owner_{storage.port, storage.binding, kind}, pages_(pool_->TakeInheritedPages(owner_)) {}
   PortRows(const PortRows&) = delete;
   PortRows& operator=(const PortRows&) = delete;
   ~PortRows() {

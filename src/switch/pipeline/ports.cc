@@ -102,10 +102,6 @@ LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
   if (auto fragments = rebound_fragments_.extract(id)) port.fragments = std::move(fragments.mapped());
   index_[id] = cache_[GetCacheIndex(id)] = &port;
   port.inherited_epoch = std::max<Epoch>(port.binding, context_.pages.progress().max_applied_epoch);
-  if (const std::optional<policy::Placement> placement = context_.store.FindPlacement(id);
-      placement && std::ranges::any_of(placement->holders, &policy::Listing::is_exception)) {
-    port.redirect_order = std::make_unique<RedirectOrder>(context_.now);
-  }
   RefreshPort(port);
   port.may_have_had_other_table = MayHaveHadOtherTable(context_, port);
   const conntrack::PageStore::Progress& progress = context_.pages.progress();

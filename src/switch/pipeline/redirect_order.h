@@ -22,8 +22,7 @@ class RedirectOrder {
  public:
   static bool IsInherited(const PortStorage& storage) { return storage.HasInheritedRows(PortRowKind::kPreviousHost); }
 
-  // Without `storage` it can record nothing, and PortStateStore::AttachState replaces it.
-  explicit RedirectOrder(Instant now, const PortStorage& storage = {})
+  RedirectOrder(Instant now, const PortStorage& storage)
       : previous_hosts_(storage, PortRowKind::kPreviousHost), bindings_(storage, PortRowKind::kRedirectOrder) {
     ExtendLifetime(now);
   }

@@ -23,6 +23,12 @@ Second readers (models), who wrote none of these changes, compared each with the
 | f11a9db | `SynAckMustAcknowledgeTheSynOrItsData` expects a drop 65,536 bytes beyond the SYN, instead of one byte beyond its data. | **Looser, with the switch:** the exact bound was [a bug](bug-fast-open-never-connects.md). A reader noted that the new bound follows a changed design rule, that this test does not check the last accepted number, and that the wider window let a SYN-ACK reach another owner, which 5095f90 fixed. |
 | 579f975 | A set-up step of two inspection tests requires one deleted end, instead of one initiator's. | **Looser** without need, since the former assertion still passed. **Restored:** `delete_entry_on_host_0` requires `initiator_count == 1`. |
 | c28ec15 | The retry of a network update that the controller has finished expects a replayed 200, instead of a 503. | **Stricter.** The later state must still remain, and a second case keeps the 503 for an unfinished update. |
+| 55bd151 | `test_apply_detects_a_concurrent_import_that_reverts_its_group` was rewritten. | **Corrected.** It had expected one rule where the file declares two, so it had failed for the wrong reason. The new one checks the exact rules, and fails without the fix. It no longer imports a descendant's backup. |
+| 55bd151 | `APlanFromBeforeARestoreDoesNotCommit` expects 412 for an old epoch without `generation`. | **Stricter.** Every 412 remains, and the 200 is asserted with the current generation. |
+| 9fd5c48 | The test of duplicates has a fixed payload and a large case. | **Stricter.** The former size and count must now pass. |
+| b1eb018 | `MessageThatADrainHasGivenUpOnIsDropped` was replaced by three tests. | **Changed with the switch,** rightly: it had required the loss. |
+| 75aac3f | `FloodingKeysLeaveInOrderIfTheProgramCannotHoldAll` has 100,000 keys instead of 10,000. | **As strict.** Fewer no longer reach that case. |
+| b520d9c | `AnswersStartWaitingQueriesDespiteASilentOwner` has 4,096 owners, 400 flows and 90 ms instead of 600, 100 and 150. | **As strict.** The former load no longer fills the window. It still fails without the replay. |
 | several | Three mutants in `catalog.py` match renamed code. | **As strict.** They break the same conditions. |
 | 1a77990 | The simulator's check `an open left no entry` excuses a SYN-ACK that its sender's switch got more than once. | **Looser, with the switch:** [one end's entry carries it](bug-core-one-wipe-strands-handshake.md). A reader found the excuse wider than needed. **Tightened:** a note of the SYN must also be in doubt. In that reader's runs, a mutant without `IsFlowUnknown` failed 19 of 300 seeds before, and 48 after. Another reader checked that the new excuse implies the former one. |
 | 55e0bae | The oracle excuses a replaced connection only if the other owner is inactive. | **Stricter.** An active owner's handshake no longer excuses a loss. |

@@ -9,10 +9,12 @@
 **Fix.** A restore of this cluster's backup keeps the later keys of such deletions, if etcd has them. Keeping every key would replay a success for an
 edit that no longer exists, so a script that is run again after the restore would do nothing.
 
-**Not fixed.** A restore also keeps migrations, hosts and tokens, but not their keys, so by reading their retries run again. One request can combine those with
-edits that the restore undoes, and then neither a replay nor a new run is exact. No key survives the loss of etcd.
+A retried migration had the same fault, and undid a later one. So the key of a write also stays if its history has a change of a binding, a host or a
+project's tokens, even beside edits that the restore undoes. No key survives the loss of etcd, or the restore of another cluster's backup.
 
-**Cost.** A restore parses the keys that are newer than the backup. The kept ones last another hour.
+**Cost.** A restore parses the keys and the history that are newer than the backup. The kept keys last another hour.
+A replay names its first epoch, which the restore has discarded, so a wait for that epoch gets 410.
 
-**Test.** `test_a_deletion_of_connections_is_replayed_after_a_restore`. `test_deletion_without_a_stored_response_counts_its_earlier_attempt` had used this bug
+**Test.** `test_a_deletion_of_connections_is_replayed_after_a_restore` and `test_a_restore_keeps_the_keys_of_the_edits_that_it_keeps`.
+`test_deletion_without_a_stored_response_counts_its_earlier_attempt` had used this bug
 to lose a response. It now loses every etcd disk before the restore, and has the same assertions.

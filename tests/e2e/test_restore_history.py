@@ -41,3 +41,30 @@ def test_a_deletion_of_connections_is_replayed_after_a_restore(start_cluster: Ca
         tenant.cluster.run_command("restore", tmp_path / "backup")
         assert [caller.request(*deletion).body for caller in callers] == expected_bodies
         reconnection.assert_flowing()
+
+
+def test_a_restore_keeps_the_keys_of_the_edits_that_it_keeps(start_cluster: Callable[..., Cluster],
+                                                             tmp_path: Path) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    vm = tenant.create_vm(0, [])
+    cluster.run_command("backup", tmp_path / "backup")
+    requests = [("PUT", f"/v2.0/ports/{vm.id}", {"port": {"binding:host_id": "host-1"}}),
+                ("PUT", "/v1/hosts/host-1", {"host": {"machine": "other"}}),
+                ("POST", f"/v1/projects/{tenant.api.project_id}/tokens", {}),
+                ("POST", "/v2.0/networks", {"network": {"name": "undone"}})]
+
+    def send_requests() -> list[bool]:
+        """Return whether each response is a replay."""
+        responses = [cluster.admin.request(method, path, body, {"Idempotency-Key": path})
+                     for method, path, body in requests]
+        assert all(response.status < 300 for response in responses)
+        return ["Idempotent-Replayed" in response.headers for response in responses]
+
+    send_requests()
+    tenant.migrate_vm(vm, 0)
+    for _ in range(2):
+        cluster.run_command("restore", tmp_path / "backup")
+        are_replayed = send_requests()
+        assert cluster.admin.get_resource("port", vm.id)["binding:host_id"] == "host-0"
+        assert are_replayed == [True, True, True, False]

@@ -33,7 +33,7 @@ class CatalogBuilder {
     fleet_.LoadResources(result_.catalog);
     UpdateTimestamps();
     if (live_.catalog != nullptr && !IsForeign())
-      CopyConnectionDeletionKeys(*live_.catalog, backup_.epoch(), result_.catalog);
+      CopyKeysOfKeptWrites(*live_.catalog, backup_.epoch(), result_.catalog);
     for (Resource& resource : saved_hosts_and_ports_) fleet_.RenumberPort(resource);
     AddRestoreHistory(saved_hosts_and_ports_, epoch_, result_.catalog);
     proto::RestoreRecord::Restore& restore = *record_.add_restores();

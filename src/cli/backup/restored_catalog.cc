@@ -149,7 +149,7 @@ class CatalogBuilder {
     if (IsAsNewAsBackup(live_fleet.epoch)) fleet_.SetLiveFleet(live_fleet);
     if (IsForeign() && live_fleet.epoch == 0 && live_.configured_hosts)
       fleet_.UseConfiguredHosts(*live_.configured_hosts);
-    if (!IsForeign()) fleet_.InferMissingFingerprints(backup_.epoch());
+    if (!IsForeign()) fleet_.InferMissingFingerprints();
     const std::optional<Epoch> import_epoch = is_from_catalog ? FindOutdatedImportEpoch() : std::nullopt;
     // Other restores only keep the epochs of the edits that a later one may ask for.
     const Epoch any_epoch = recovery.epoch() == 0 || record_.last_import().epoch() == 0

@@ -348,22 +348,6 @@ TEST(RestoredCatalogTest, APlanFromBeforeARestoreDoesNotCommit) {
   EXPECT_EQ(commit_plan(second_backup.epoch()), 412);
 }
 
-TEST(RestoredCatalogTest, OriginGenerationFollowsOnlyThisClustersBackups) {
-  TestCluster cluster("own");
-  TestCluster other("other");
-  const auto restore = [&](const proto::Backup& backup) {
-    EXPECT_THAT(cluster.Restore(backup), testing::Not(Contains(HasSubstr("Hosts that differ"))));
-    const proto::Host host = cluster.Inspect().fleet.hosts.begin()->second;
-    return host.has_origin_generation() ? std::optional(host.origin_generation()) : std::nullopt;
-  };
-  EXPECT_EQ(restore(cluster.CreateBackup()), 0);
-  const proto::Backup second_backup = cluster.CreateBackup();
-  other.Restore(other.CreateBackup());
-  EXPECT_EQ(restore(other.CreateBackup()), std::nullopt);
-  EXPECT_EQ(restore(cluster.CreateBackup()), 2);
-  EXPECT_EQ(restore(second_backup), 0);
-}
-
 TEST(RestoredCatalogTest, RevokedTokensStayRevoked) {
   for (const bool deletes_project : {false, true}) {
     TestCluster cluster("own");

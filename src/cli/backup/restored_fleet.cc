@@ -28,10 +28,6 @@ uint64_t ComputePortFingerprint(const Resource& port) {
 void RestoredFleet::AddSavedResource(const Resource& resource) {
   saved_ids_[resource.number()] = resource.id();
   if (resource.has_host()) hosts_[resource.id()] = resource;
-  if (resource.host().has_origin_generation()) {
-    saved_origin_generation_ = resource.host().origin_generation();
-    hosts_[resource.id()].mutable_host()->clear_origin_generation();
-  }
   if (resource.has_port()) ports_.push_back(resource);
 }
 
@@ -39,11 +35,6 @@ void RestoredFleet::AddSavedHistory(const proto::HistoryEntry& entry) {
   for (const proto::ResourceChange& change : entry.changes()) {
     if (!change.has_after()) deleted_ids_[change.before().number()] = change.before().id();
   }
-}
-
-void RestoredFleet::SetLiveFleet(FleetState fleet) {
-  live_ = std::move(fleet);
-  for (auto& [number, host] : live_.hosts) host.clear_origin_generation();  // It describes the replaced policy.
 }
 
 void RestoredFleet::UseConfiguredHosts(const std::vector<proto::Host>& hosts) {
@@ -65,7 +56,7 @@ void RestoredFleet::AdvanceRevision(Resource& resource) const {
   resource.set_revision_number(api::GetFirstRevision(GetGeneration(epoch_)));
 }
 
-void RestoredFleet::InferMissingFingerprints(Epoch backup_epoch) {
+void RestoredFleet::InferMissingFingerprints() {
   std::map<uint64_t, uint64_t> fingerprints;  // By number.
   for (const Resource& port : ports_) {
     const auto live_port = live_.ports.find(port.number());
@@ -81,7 +72,6 @@ void RestoredFleet::InferMissingFingerprints(Epoch backup_epoch) {
   for (const auto& [number, fingerprint] : fingerprints) {
     if (FleetState::PortBinding& port = live_.ports.at(number); port.fingerprint == 0) port.fingerprint = fingerprint;
   }
-  origin_generation_ = saved_origin_generation_.value_or(GetGeneration(backup_epoch));
 }
 
 void RestoredFleet::ReadEditsSinceRecovery(const api::Catalog& catalog, Epoch recovery_epoch) {
@@ -246,10 +236,7 @@ void RestoredFleet::ResolvePortHosts() {
 }
 
 void RestoredFleet::LoadResources(api::Catalog& catalog) const {
-  for (Resource host : std::views::values(hosts_)) {
-    if (origin_generation_) host.mutable_host()->set_origin_generation(*origin_generation_);
-    LoadResource(catalog, host);
-  }
+  for (const auto& [id, host] : hosts_) LoadResource(catalog, host);
   for (const Resource& port : ports_) LoadResource(catalog, port);
 }
 

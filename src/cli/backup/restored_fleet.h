@@ -18,13 +18,12 @@ class RestoredFleet {
   void AddSavedResource(const proto::Resource& resource);
   void AddSavedHistory(const proto::HistoryEntry& entry);
   // Optional: without it, the backup's hosts and bindings apply.
-  void SetLiveFleet(FleetState fleet);
+  void SetLiveFleet(FleetState fleet) { live_ = std::move(fleet); }
   // For another cluster's backup without a live fleet. Its hosts get the addresses of `hosts`, or are removed.
   void UseConfiguredHosts(const std::vector<proto::Host>& hosts);
-  // For a backup of this cluster. Relays and switches have no fingerprints for the ports and projects that they copied
-  // from version 0.2.0. Their numbers identify them, unless one shows that the live fleet has another history than the
-  // backup.
-  void InferMissingFingerprints(Epoch backup_epoch);
+  // For a backup of this cluster. A relay has no fingerprints for the ports that it copied from version 0.2.0. Their
+  // numbers identify them, unless one shows that the live fleet has another history than the backup.
+  void InferMissingFingerprints();
   // Optional: the live `catalog` descends from a backup that was restored as `recovery_epoch`.
   void ReadEditsSinceRecovery(const api::Catalog& catalog, Epoch recovery_epoch);
   // Optional: that backup was older than this one, so only those edits are newer than this one.
@@ -71,8 +70,6 @@ class RestoredFleet {
   std::map<std::string, proto::Resource> hosts_;  // By host_id.
   std::vector<proto::Resource> ports_;
   std::map<uint64_t, uint64_t> new_port_numbers_;  // By the backup's.
-  std::optional<uint64_t> saved_origin_generation_;
-  std::optional<uint64_t> origin_generation_;  // See proto::Host.
   bool has_renumbered_hosts_ = false;
 };
 

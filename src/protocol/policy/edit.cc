@@ -142,7 +142,6 @@ std::unique_ptr<Host> DecodeHost(const proto::Host& message) {
       .draining = message.draining(),
       .host_id = message.host_id(),
       .machine = message.machine(),
-      .origin_generation = message.has_origin_generation() ? std::optional(message.origin_generation()) : std::nullopt,
   });
 }
 
@@ -313,7 +312,6 @@ void EncodeHost(const Host& host, proto::Host& message) {
   message.set_tunnel_address(EncodeEndpoint(host.tunnel));
   message.set_machine(host.machine);
   message.set_draining(host.draining);
-  if (host.origin_generation) message.set_origin_generation(*host.origin_generation);
 }
 
 }  // namespace epochwall::policy

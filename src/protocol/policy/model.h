@@ -27,7 +27,6 @@ struct Host {
   bool draining = false;
   std::string host_id;
   std::string machine;
-  std::optional<uint64_t> origin_generation;
 };
 
 // Spreads consecutive numbers evenly over the high bits.

@@ -168,10 +168,8 @@ bool PortTable::HasCounters(TenantId id, uint64_t project_fingerprint) const {
   if (tenant == nullptr) return false;
   if (project_fingerprint != 0 && tenant->project_fingerprint != 0)
     return project_fingerprint == tenant->project_fingerprint;
-  if (id == TenantId{} || !tenant->ports.empty()) return true;
-  if (tenant->departure_generation == GetGeneration(context_.GetAppliedEpoch())) return true;
-  const policy::Host* const host = context_.store.FindHost(context_.host);
-  return host != nullptr && host->origin_generation == tenant->departure_generation;
+  return id == TenantId{} || !tenant->ports.empty() ||
+         tenant->departure_generation == GetGeneration(context_.GetAppliedEpoch());
 }
 
 // Discards the counters of a previous project with the tenant's number.

@@ -106,8 +106,7 @@ class PortTable {
 
   const Tenant* FindTenant(TenantId id) const;
   // Whether the counters under `id` are those of that project: a restore may have given the number to another. If
-  // either fingerprint is 0, counters that were left behind before a restore are nobody's, except for those of the
-  // host's `origin_generation`.
+  // either fingerprint is 0, counters that were left behind before a restore are nobody's.
   bool HasCounters(TenantId id, uint64_t project_fingerprint) const;
   // The tenant with ID 0 stands for all that have had no port here.
   Tenant& GetTenant(TenantId id) { return tenants_.at(tenants_.contains(id) ? id : TenantId{}); }

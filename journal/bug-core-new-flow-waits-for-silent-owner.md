@@ -11,9 +11,9 @@ if an owner's switch was down or ran 0.2.0. Later flows waited 20 ms.
 A restart loses only hints and the times of earlier losses, so the table's header now says until when any port must ask.
 
 **Cost.** That time is one for the host: a restart within 6 minutes of one port's loss makes all of its ports ask. A table of 0.2.0 lacks it,
-so an upgrade does not repair a flow that 0.2.0 had deleted at one end only, until its owner sends.
+so [an upgrade counts as a loss](bug-upgrade-sends-replies-to-wrong-owner.md).
 
-**Open.** After a wipe, migration, deletion or hint the wait remains, and it cannot be removed without a wrong delivery. Take two runs.
+**Open.** After an upgrade, wipe, migration, deletion or hint the wait remains, and it cannot be removed without a wrong delivery. Take two runs.
 In one, the standby has opened a flow, the sender has lost that entry, and the standby's switch is paused for 200 ms. In the other,
 the flow is new and that switch is dead. Until the pause ends, the sender's switch has the same table and receives the same bytes in both.
 If it forwards to the preferred owner in the second run, it does so in the first, where the reply reaches the wrong VM and the flow stays there.

@@ -25,8 +25,11 @@ Datapath::Datapath(const Config& config, const policy::Store& store, lease::Leas
   for (const auto& [id, partition] : GetTable().partitions()) {
     if (partition.IsTable()) attached_entry_count_ += partition.usage.entry_count;
   }
-  // A predecessor may have reported updates as enforced that the policy cache lacks.
   conntrack::PageStore::Progress& progress = dispatcher_->shared.pages.progress();
+  // A table of release 0.2.0 records neither updates nor entry losses.
+  if (progress.last_update_epoch == 0 && progress.max_applied_epoch != 0)
+    progress.entry_loss_expiry = progress.clock + OwnerHints::kLossLifetimeSeconds;
+  // A predecessor may have reported updates as enforced that the policy cache lacks.
   if (progress.last_update_epoch == 0) progress.last_update_epoch = progress.max_applied_epoch;
   leases.SetMinEpoch(progress.last_update_epoch);
   const ExclusiveAccess access(*this);

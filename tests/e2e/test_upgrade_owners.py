@@ -1,0 +1,73 @@
+"""An address with several owners, during and after an upgrade from the previous release."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+import pytest
+
+from support.cluster import Cluster
+from support.packets import ACK, SYN, build_tcp, build_udp
+from support.programs import BUILD_DIRECTORY
+from support.vm import Tenant, Vm, assert_delivered
+
+VIRTUAL_ADDRESS = "10.0.200.1"
+STANDBY_ISN = 2_000_000_000
+
+
+class SharedAddress:
+    """A server on switch-0, and the owners of VIRTUAL_ADDRESS on switch-1 and switch-2."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        self.cluster = cluster
+        self.tenant = Tenant(cluster)
+        group_id = self.tenant.create_open_security_group()
+        self.server = self.tenant.create_vm(0, [group_id])
+        self.preferred, self.standby = (
+            self.tenant.create_vm(index, [group_id], allowed_address_pairs=[{"ip_address": VIRTUAL_ADDRESS}])
+            for index in (1, 2))
+        cluster.wait_until_switches_recovered()
+
+    def upgrade_switches(self, *indexes: int) -> None:
+        if self.cluster.build_directory != BUILD_DIRECTORY:
+            self.cluster.build_directory = BUILD_DIRECTORY
+            for role in ("relay", "controller"):
+                self.cluster.run_command("node", "restart", "--role", role)
+        for index in indexes:
+            self.cluster.run_command("node", "restart", f"switch-{index}")
+        self.cluster.wait_until_switches_recovered()
+
+    def build_request(self, flags: int, sequence: int, acknowledgement: int = 0) -> bytes:
+        return build_tcp(VIRTUAL_ADDRESS, self.server.address, 40000, 22, flags, sequence, acknowledgement)
+
+    def build_reply(self, flags: int, sequence: int, acknowledgement: int = 0) -> bytes:
+        return build_tcp(self.server.address, VIRTUAL_ADDRESS, 22, 40000, flags, sequence, acknowledgement)
+
+    def open_connection(self, owner: Vm, isn: int) -> None:
+        assert_delivered(owner, self.server, self.build_request(SYN, isn))
+        assert_delivered(self.server, owner, self.build_reply(SYN | ACK, isn, isn + 1))
+        assert_delivered(owner, self.server, self.build_request(ACK, isn + 1, isn + 1))
+        self.cluster.wait_until_replicated()
+
+    def set_preferred_enabled(self, is_enabled: bool) -> None:
+        self.cluster.admin.update_resource("port", self.preferred.id, admin_state_up=is_enabled)
+        self.cluster.admin.wait_until_enforced()
+
+
+@pytest.fixture
+def shared(start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> SharedAddress:
+    return SharedAddress(start_cluster(4, build_directory=previous_build_directory))
+
+
+def test_a_flow_deleted_at_one_end_keeps_its_owner_across_an_upgrade(shared: SharedAddress) -> None:
+    shared.upgrade_switches(1, 2)
+    request = build_udp(VIRTUAL_ADDRESS, shared.server.address, 4000, 53)
+    assert_delivered(shared.standby, shared.server, request)
+    shared.cluster.wait_until_replicated()
+    shared.cluster.kill_nodes("switch-2")
+    assert shared.tenant.api.call("DELETE", "/v1/connections?all=true")["responder_count"] == 1
+    shared.cluster.start_nodes("switch-2")
+    shared.cluster.wait_until_switches_recovered()
+    assert_delivered(shared.standby, shared.server, request)
+
+    shared.upgrade_switches(0)
+    assert_delivered(shared.server, shared.standby, build_udp(shared.server.address, VIRTUAL_ADDRESS, 53, 4000))

@@ -15,8 +15,8 @@ A TCP server may have to send first. A segment with neither an entry nor a hint 
 owners, and only one with an entry delivers it. Beyond those, the connection resumes at its owner's next segment. A
 datagram that comes first is the same as a new flow's, and goes to the preferred owner until the other sends again.
 
-**Cost.** Up to 0.5 MB of hints for a port that has lost such entries. Each owner without an entry counts such a segment
-as `no_connection`.
+**Cost.** Up to 0.5 MB of hints for a port that has lost such entries. Each owner without an entry counted such a segment
+as `no_connection`, until [a later fix](bug-history-drops-counted-once-per-owner.md).
 
 **Not chosen.** Asking every owner before a datagram opens a flow. Each new flow to a shared address would wait for a
 round trip, and for any owner that is down. A switch now [asks the owners](bug-shared-address-wrong-owner-after-entry-loss.md),

@@ -6,9 +6,9 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, intermittent_known_issue
-from support.packets import ACK, build_tcp
-from support.vm import Tenant
+from support.known_issues import check_promise, intermittent_known_issue, known_issue
+from support.packets import ACK, build_fragments, build_tcp, build_udp
+from support.vm import Tenant, assert_delivered
 from support.waiting import wait_until
 
 VIRTUAL_ADDRESS = "10.0.200.1"
@@ -40,18 +40,34 @@ def test_a_new_flow_does_not_wait_for_a_standby_that_is_down(
     check_promise(is_received, "switch-0 held the datagram")
 
 
-@intermittent_known_issue
-def test_a_segment_to_several_owners_counts_as_one_drop(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(3)
+def count_drops_at_three_owners(cluster: Cluster, is_fragmented: bool) -> float:
+    """Send one segment without a connection, whole or in two fragments."""
     tenant = Tenant(cluster)
     group_id = tenant.create_open_security_group()
     client = tenant.create_vm(0, [group_id])
-    for _ in range(3):
-        tenant.create_vm(1, [group_id], allowed_address_pairs=[{"ip_address": VIRTUAL_ADDRESS}])
+    owners = [tenant.create_vm(1, [group_id], allowed_address_pairs=[{"ip_address": VIRTUAL_ADDRESS}])
+              for _ in range(3)]
     cluster.wait_until_switches_recovered()
 
-    client.send(build_tcp(client.address, VIRTUAL_ADDRESS, 700, 80, ACK, 1, 1))
-    drop_count = wait_until(
-        lambda: sum(cluster.fetch_metrics(name)['epochwall_switch_drops_total{reason="no_connection"}']
-                    for name in ("switch-0", "switch-1")), "the segment is dropped")
-    check_promise(drop_count == 1, f"one segment counts as {drop_count} drops")
+    def fetch_drop_count() -> float:
+        return sum(cluster.fetch_metrics(name)['epochwall_switch_drops_total{reason="no_connection"}']
+                   for name in ("switch-0", "switch-1"))
+
+    segment = build_tcp(client.address, VIRTUAL_ADDRESS, 700, 80, ACK, 1, 1, bytes(100))
+    packets = build_fragments(segment, 64, 1) if is_fragmented else [segment]
+    for packet in packets:
+        client.send(packet)
+    wait_until(lambda: fetch_drop_count() >= len(packets), "every packet is dropped")
+    for owner in owners:  # These datagrams follow the copies.
+        assert_delivered(client, owner, build_udp(client.address, owner.address, 700, 53))
+    return fetch_drop_count()
+
+
+def test_a_segment_to_several_owners_counts_as_one_drop(start_cluster: Callable[..., Cluster]) -> None:
+    assert count_drops_at_three_owners(start_cluster(3), is_fragmented=False) == 1
+
+
+@known_issue
+def test_a_fragment_to_several_owners_counts_as_one_drop(start_cluster: Callable[..., Cluster]) -> None:
+    drop_count = count_drops_at_three_owners(start_cluster(3), is_fragmented=True)
+    check_promise(drop_count == 2, f"two fragments count as {drop_count} drops")

@@ -107,6 +107,16 @@ std::optional<PortId> EntryQueries::FindOwner(const LocalPort& port, const IpPac
   return owner;
 }
 
+PortId EntryQueries::FindLikelyOwner(const LocalPort& port, const conntrack::Key& key, PortId chosen_port) const {
+  const auto queries = owner_queries_.find(QuerySource{port.id, false});
+  if (queries == owner_queries_.end()) return {};
+  const auto found = queries->second.by_key.find(key);
+  if (found == queries->second.by_key.end() || context_.now >= found->second.expiry) return {};
+  const auto& answers = found->second.answers;
+  const auto nearest = std::ranges::min_element(answers, {}, [](const auto& item) { return item.second.distance; });
+  return nearest != answers.end() && nearest->first != chosen_port ? nearest->first : PortId{};
+}
+
 std::optional<PortId> EntryQueries::FindTracedOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port,
                                                     Slot slot, PortId hinted_port) {
   if (port.policy->tenant->ListOtherOwners(port.network, ip.tuple.destination, chosen_port, 1).empty()) return PortId{};

@@ -31,6 +31,9 @@ class EntryQueries {
   // or another owner of the address. 0 if no answer shows one. Absent while `ip` must wait for answers; call again
   // after kOwnerWait's retry interval.
   std::optional<PortId> FindOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port, Slot slot);
+  // After FindOwner has returned 0 for a segment, the owner most likely to deliver it. 0 if that is `chosen_port`, if
+  // none has the connection, or without a query. It affects only drop counts.
+  PortId FindLikelyOwner(const LocalPort& port, const conntrack::Key& key, PortId chosen_port) const;
   // As FindOwner, for a traced packet. It has no sequence numbers, so it follows the rules for a datagram, unless
   // `hinted_port` may retain the connection. The answers route no other packet.
   std::optional<PortId> FindTracedOwner(const LocalPort& port, const IpPacket& ip, PortId chosen_port, Slot slot,

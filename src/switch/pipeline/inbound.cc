@@ -69,6 +69,11 @@ bool IsForOtherOwner(const conntrack::Table& table, const InboundPacket& packet,
          !port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.destination, port.id).empty();
 }
 
+bool IsUncountedCopy(const InboundPacket& packet) {
+  return packet.header.entry_id == kUncountedCopyId && !packet.header.Has(PacketHeader::kHasEntry) &&
+         packet.ip.tuple.protocol == IPPROTO_TCP && !packet.ip.IsSyn() && !packet.ip.HasInferredPorts();
+}
+
 }  // namespace
 
 void Inbound::ProcessBatch(std::span<const packet::TunnelDatagram* const> datagrams) {
@@ -508,6 +513,7 @@ void Inbound::Refuse(const InboundPacket& packet, Refusal refusal) {
   if (core_.held.TryHold(header.destination_port, tenant, held, packet.ip.bytes, refusal)) return;
   if (packet.port != nullptr && packet.port->network == header.network)
     core_.entry_queries.ReportRefusedOpen(header, packet.ip, /*is_senders_drop=*/false);
+  if (IsUncountedCopy(packet)) return;
   core_.drops.Record(refusal, {packet.port, header.source_port, header.destination_port, &packet.ip.tuple});
 }
 

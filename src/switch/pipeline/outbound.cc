@@ -400,16 +400,21 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   } else if (IsForLaterOwner(core_.context, port, ip, flow) &&
              port.owner_hints.FindOwner(core_.context.now, ip) != remote_port) {
     core_.tracker.ExtendTimeouts(*port.partition, ip);
-    if (SendToOtherOwners(packet, slots, remote_port)) return;
+    const PortId counted_port = core_.entry_queries.FindLikelyOwner(port, packet.key.key, remote_port);
+    if (SendToOtherOwners(packet, slots, remote_port, counted_port)) return;
     refusal = Refusal{DropReason::kNoConnection};
   } else {
-    refusal = TrySend(packet, flow, remote_port);
-    if (!refusal && slot != kNoSlot) UpdateOwner(packet, slot);
     const bool has_owner = slot != kNoSlot || flow[EntryType::kSentSyn] != kNoSlot ||
                            flow[EntryType::kReceivedSyn] != kNoSlot ||
                            port.owner_hints.FindOwner(core_.context.now, ip) == remote_port;
+    const bool needs_copies = packet.key.key.IsTcp() && !has_owner;
+    PortId counted_port =
+        needs_copies ? core_.entry_queries.FindLikelyOwner(port, packet.key.key, remote_port) : PortId{};
+    refusal = TrySend(packet, flow, remote_port, /*is_retransmitted_syn_ack=*/false, counted_port);
+    if (!refusal && slot != kNoSlot) UpdateOwner(packet, slot);
+    if (!refusal && counted_port == PortId{}) counted_port = remote_port;
     const bool waits = refusal && refusal->timeout != Duration();
-    if (packet.key.key.IsTcp() && !has_owner && !waits && SendToOtherOwners(packet, slots, remote_port)) return;
+    if (needs_copies && !waits && SendToOtherOwners(packet, slots, remote_port, counted_port)) return;
   }
   if (!refusal) return;
   refusal->may_be_overtaken = may_be_stray;
@@ -571,14 +576,21 @@ void Outbound::UpdateOwner(const OutboundPacket& packet, Slot slot) {
 
 // If this end has lost its entry, any owner of the address that is not in `slots` may have the connection. The others'
 // switches drop the segment.
-bool Outbound::SendToOtherOwners(const OutboundPacket& packet, const conntrack::SlotList& slots, PortId chosen_port) {
+bool Outbound::SendToOtherOwners(const OutboundPacket& packet, const conntrack::SlotList& slots, PortId chosen_port,
+                                 PortId counted_port) {
   const LocalPort& port = *packet.port;
   bool is_sent = false;
+  bool lacks_counted_copy = counted_port != PortId{} && counted_port != chosen_port;
   for (const PortId owner :
        port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.destination, chosen_port)) {
-    if (table_.SelectFlow(slots, owner)[EntryType::kConnection] == kNoSlot) is_sent |= !TrySend(packet, {}, owner);
+    if (table_.SelectFlow(slots, owner)[EntryType::kConnection] != kNoSlot) continue;
+    if (TrySend(packet, {}, owner, /*is_retransmitted_syn_ack=*/false, counted_port)) continue;
+    is_sent = true;
+    if (counted_port == PortId{}) counted_port = owner;
+    if (counted_port == owner) lacks_counted_copy = false;
   }
-  return is_sent;
+  if (lacks_counted_copy) Drop(port, packet.ip, {DropReason::kNoConnection}, counted_port);
+  return is_sent || lacks_counted_copy;
 }
 
 // The entry that a restore has yet to return may be that of the chosen port, or of another owner of the address.
@@ -624,7 +636,7 @@ SendPlan PlanSend(const Core& core, const LocalPort& port, const IpPacket& ip, c
 
 // Sends the packet with this end's entry, if there is one, unless the other end would certainly drop it.
 std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port,
-                                         bool is_retransmitted_syn_ack) {
+                                         bool is_retransmitted_syn_ack, PortId counted_port) {
   LocalPort& port = *packet.port;
   const Slot slot = flow[EntryType::kConnection];
   if (slot != kNoSlot) core_.tracker.RecordPacket(port, slot, Sender::kLocal, packet.ip);
@@ -646,6 +658,7 @@ std::optional<Refusal> Outbound::TrySend(const OutboundPacket& packet, const Flo
   if (peer == Endpoint{}) return AwaitCurrentPolicy({DropReason::kNoRoute});
   if (slot == kNoSlot) {
     ++core_.context.counters.unverified_packets;
+    if (counted_port != PortId{} && counted_port != remote_port) plan.header.entry_id = kUncountedCopyId;
     if (packet.key.key.IsTcp() && port.owner_hints.FindOwner(core_.context.now, packet.ip) == remote_port)
       plan.header.entry_id = kKnownOwnerId;
   }

@@ -64,10 +64,12 @@ class Outbound {
   std::optional<Refusal> TrySendSynAck(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port);
   bool NeedsRestoredEntry(const OutboundPacket& packet, Slot slot, PortId remote_port, bool may_pass) const;
   void UpdateOwner(const OutboundPacket& packet, Slot slot);
-  // Returns true if it sent the packet to any.
-  bool SendToOtherOwners(const OutboundPacket& packet, const conntrack::SlotList& slots, PortId chosen_port);
+  // Returns true if it sent or counted the packet. Only the copy for `counted_port`, or the first if that is 0, counts
+  // as a drop. If `counted_port` is another port than `chosen_port` and gets no copy, this switch counts the drop.
+  bool SendToOtherOwners(const OutboundPacket& packet, const conntrack::SlotList& slots, PortId chosen_port,
+                         PortId counted_port);
   std::optional<Refusal> TrySend(const OutboundPacket& packet, const FlowSlots& flow, PortId remote_port,
-                                 bool is_retransmitted_syn_ack = false);
+                                 bool is_retransmitted_syn_ack = false, PortId counted_port = {});
   void Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer, bool has_send_time = true);
   bool TryHold(const OutboundPacket& packet, Refusal& refusal);
   void Refuse(const OutboundPacket& packet, Refusal refusal, PortId destination = {});

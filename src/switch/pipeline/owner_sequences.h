@@ -10,6 +10,8 @@ inline constexpr uint32_t kMaxSequenceDistance = 16 << 20;
 
 // As PacketHeader::entry_id of a segment without an entry: its sender knows the owner, and sends it to no other.
 inline constexpr uint32_t kKnownOwnerId = 1;
+// Likewise: the copy for another owner, or the sender, counts the segment if it is dropped.
+inline constexpr uint32_t kUncountedCopyId = 2;
 
 inline uint32_t GetSequenceDistance(uint32_t first, uint32_t second) {
   return std::min(first - second, second - first);

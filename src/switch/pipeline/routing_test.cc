@@ -90,6 +90,18 @@ TEST_P(SharedTcpAddressTest, LateSynAckOfAnotherOwnerDoesNotTakeTheConnection) {
   EXPECT_TRUE(PassesToServer());
 }
 
+TEST_P(SharedTcpAddressTest, SegmentWithoutAConnectionIsOneDrop) {
+  const Vm standby{100, 3, server.address};
+  fleet.Commit(1, {standby.PutPort(), standby.PutRule(kIngress)});
+  fleet.Run(200ms);
+  const Bytes segment = Build(client, server, {kClientPort, kServerPort, kTcpAck, 1, 1});
+  EXPECT_FALSE(Passes(client, server, segment));
+  EXPECT_EQ(CountDrops(DropReason::kNoConnection), 1);
+  fleet.Commit(1, {preferred.DeleteRule(kIngress), preferred.DeleteRule(kEgress)});
+  EXPECT_FALSE(Passes(client, server, segment));
+  EXPECT_EQ(CountDrops(DropReason::kNoConnection), 2);
+}
+
 TEST_P(SharedAddressTest, PacketWaitsForItsEntryAlthoughThePreferredOwnerDeniesIt) {
   fleet.Commit(1, {preferred.DeleteRule(kIngress), preferred.DeleteRule(kEgress)});
   ASSERT_TRUE(ConnectInReverse());
@@ -112,6 +124,22 @@ TEST_P(LostOwnerTest, RepliesReachTheOwnerThatRetainsTheConnection) {
   EXPECT_EQ(CountDrops(DropReason::kNoConnection), drop_count);
   fleet.Commit(1, {client.DeleteRule(kIngress)});
   EXPECT_FALSE(PassesToServer() || PassesToClient());
+}
+
+TEST_P(LostOwnerTest, SegmentThatOneOwnerReceivesIsNoDrop) {
+  if (!GetParam().is_tcp) return;
+  fleet.Commit(1, {Vm{100, 3, server.address}.PutPort()});
+  ASSERT_TRUE(ConnectInReverse());
+  fleet.Run(200ms);
+  WipeAndStart({server.host_index});
+  fleet.Run(200ms);
+  DeleteConnections({client.host_index});
+  // With a silent owner and distant numbers, the answers select no owner.
+  fleet.Kill(3);
+  const uint32_t distant = sequence + (1U << 29);
+  EXPECT_TRUE(
+      Passes(client, server, Build(client, server, {kClientPort, kServerPort, kTcpAck, distant, distant}), 400ms));
+  EXPECT_EQ(CountDrops(DropReason::kNoConnection), 0);
 }
 
 TEST_P(LostOwnerTest, TraceNamesTheOwnerThatRetainsTheConnection) {

@@ -20,6 +20,9 @@ switch would stop waiting for it. Its limit is 57,344 flows more than twice the 
 **Limits.** A restart loses the records beyond the 16 MiB of `PortRows`, about a million flows. The previous host still
 delivers to its own device until it learns of the migration or its lease ends.
 
+**Still open.** An independent tester (a model) showed that a wipe of the new switch discards the record, so the earlier packet arrives late. Keeping it would need replication
+to other switches before each flow's first direct delivery, which was not attempted. The `wipe` case of the last test below is expected to fail.
+
 **Not chosen.** Holding direct packets until the previous host has drained: it may be dead, and every connection would stall. Dropping every redirected packet
 once the record is lost: that loses those that are in order, and cuts off a sender that has no route.
 

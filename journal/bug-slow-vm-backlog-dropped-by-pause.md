@@ -12,4 +12,4 @@
 
 **Limits.** A second such pause within 10 s still drops the backlog. A write that the pause interrupts just before its system call is voided.
 
-**Test.** `test_backlog_of_a_slow_vm_survives_a_pause`.
+**Test.** `test_backlog_of_a_slow_vm_survives_a_pause` and `SlowTunWritersTest.InheritedMessageWaitsForTheFirstLease`.

@@ -13,7 +13,7 @@ queues them when their device is attached, before any worker can write to it, an
 - After SIGINT the next process has no lease at first, so such a message [waits up to 2 s](bug-slow-vm-backlog-dropped-by-pause.md) for one.
 - If the handover fails, the writers resume with their own queues.
 
-**Cost.** All tenants wait during the copy, so it is limited to 64 MiB, which those with a backlog divide equally. One full queue fits. A drop sample of an inherited
+**Cost.** All tenants wait during the copy, so it is limited to 8 MiB. The first limit, 64 MiB, caused [a regression](bug-slow-vm-backlog-copy-stalls-neighbours.md). A drop sample of an inherited
 message describes the merged segment. SIGTERM no longer waits 250 ms for the queues; it discards the sockets' packets too.
 
 **Not chosen.** Letting the previous process finish its writes: it would need the successor's edits, deletions and leases.

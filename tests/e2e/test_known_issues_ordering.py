@@ -8,7 +8,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, intermittent_known_issue
+from support.known_issues import check_promise, intermittent_known_issue, known_issue
 from support.network import PrivateNetwork
 from support.packets import build_udp
 from support.programs import BUILD_DIRECTORY
@@ -40,7 +40,7 @@ def open_udp_flows(client: Vm, server: Vm, flow_count: int) -> None:
         server.is_received(packets[-1], 0.01)
 
 
-@pytest.mark.parametrize("trigger", ["restart", "many_flows"])
+@pytest.mark.parametrize("trigger", ["restart", "many_flows", pytest.param("wipe", marks=known_issue)])
 def test_a_packet_is_not_overtaken_after_the_order_record_is_lost(
         start_cluster: Callable[..., Cluster], trigger: str) -> None:
     tenant = Tenant(start_cluster(5))
@@ -53,12 +53,12 @@ def test_a_packet_is_not_overtaken_after_the_order_record_is_lost(
         connection.client.send(first_packet)
         tenant.migrate_vm(connection.server, 2)
         wait_until(lambda: connection.try_send(from_client=True), "a later packet reaches the new host")
-        if trigger == "restart":
-            tenant.cluster.restart_nodes("switch-2")
+        if trigger in ("restart", "wipe"):
+            tenant.cluster.restart_nodes("switch-2", wipe=trigger == "wipe")
             tenant.cluster.wait_until_healthy("switch-2")
         else:
             open_udp_flows(connection.client, connection.server, 64_000)
-    assert not connection.server.is_received(first_packet, 5), "first_packet arrived after a later packet"
+    check_promise(not connection.server.is_received(first_packet, 5), "first_packet arrived after a later packet")
 
 
 def test_a_cut_off_sender_loses_no_packet_in_its_upgrade(

@@ -9,6 +9,7 @@ import time
 import pytest
 
 from support.connection import Connection
+from support.known_issues import check_promise, known_issue
 from support.namespace_vm import AttachVm, NamespaceVm
 from support.packets import build_udp
 from support.vm import Tenant, Vm, assert_delivered
@@ -118,6 +119,26 @@ def test_backlog_of_a_slow_vm_survives_a_planned_restart(tenant: Tenant, attach_
     received_count = read_received_count(slow_vm)
     time.sleep(1)
     assert read_received_count(slow_vm) >= min(received_count + 2, BURST_PACKET_COUNT)
+
+
+@known_issue
+def test_large_backlog_survives_a_planned_restart(tenant: Tenant, attach_vm: AttachVm) -> None:
+    group = tenant.create_open_security_group()
+    sender, peer, slow_vm = tenant.create_vm(0, [group]), tenant.create_vm(0, [group]), attach_vm(0, [group])
+    slow_vm.run("nft", SLOW_RULESET)
+    # Increasing sizes keep the switch from merging the datagrams into one write.
+    burst = [build_udp(sender.address, slow_vm.address, 1000, 9, bytes(1300 + index)) for index in range(32)]
+    # Another flow separates the last datagram of a burst from the first of the next.
+    burst.append(build_udp(sender.address, slow_vm.address, 1001, 9))
+    burst_count = 400  # 17 MB.
+    for _ in range(burst_count):
+        for datagram in burst:
+            sender.send(datagram)
+        assert_delivered(sender, peer, build_udp(sender.address, peer.address, 1000, 9))
+    tenant.cluster.run_command("node", "restart", "switch-0")
+    slow_vm.run("nft", "flush chain ip vm services")
+    wait_until_counted(tenant, slow_vm, burst_count * len(burst))  # An uncounted loss fails the test.
+    check_promise(fetch_drop_count(tenant) == 0, "the switch dropped packets of the backlog")
 
 
 def test_backlog_of_a_slow_vm_survives_a_pause(tenant: Tenant, attach_vm: AttachVm) -> None:

@@ -5,6 +5,7 @@
 
 #include "common/cpu_time.h"
 #include "common/local_socket.h"
+#include "proto/handover.pb.h"
 #include "switch/io/tun_backlog.h"
 #include "switch/io/tun_ports.h"
 
@@ -42,8 +43,10 @@ class SlowTunWritersTest : public testing::Test, public PacketProcessor {
   bool Enqueue(TenantId tenant, size_t size, Instant lease_expiry = Instant::max()) {
     return writers_.TryEnqueue(tenant, [&] {
       ++enqueued_count_;
-      return SlowTunWriters::Message{.device = device_,
+      return SlowTunWriters::Message{.tenant = tenant,
+                                     .device = device_,
                                      .bytes = packet::Bytes(size),
+                                     .packet_count = 1,
                                      .lease_expiry = lease_expiry,
                                      .passed_barrier = 4,
                                      .admissions = {{}}};
@@ -65,6 +68,11 @@ class SlowTunWritersTest : public testing::Test, public PacketProcessor {
       for (const SlowTunWriters::Message& message : writers_.TakeFinishedMessages()) results.push_back(message.result);
     }
     return results;
+  }
+  proto::TunBacklog ExportBacklog() {
+    proto::TunBacklog backlog;
+    EXPECT_TRUE(backlog.ParseFromString(ExportTunBacklog(writers_, *this)));
+    return backlog;
   }
   bool HasUnreadBytes() { return WaitUntilReadable(vm_socket_, BootClock::now()); }
 
@@ -117,7 +125,7 @@ TEST_F(SlowTunWritersTest, SuspendedMessageIsWrittenOnlyOnceResumed) {
 TEST_F(SlowTunWritersTest, InheritedMessageNeedsTheVerdictsOfBothProcesses) {
   writers_.SuspendWrites();
   Enqueue(kTenant, 100);
-  EXPECT_EQ(ExportTunBacklog(writers_, *this), "");
+  EXPECT_EQ(ExportBacklog().writes_size(), 0);
   const datapath::Readmission denial = std::exchange(readmission_, {.expiry = Instant::max()});
   SlowTunWriters successor;
   ImportTunBacklog(ExportTunBacklog(writers_, *this), successor);
@@ -127,6 +135,57 @@ TEST_F(SlowTunWritersTest, InheritedMessageNeedsTheVerdictsOfBothProcesses) {
   while (!successor.has_finished_messages()) std::this_thread::sleep_for(1ms);
   EXPECT_EQ(successor.TakeFinishedMessages().at(0).refusal, denial.refusal);
   EXPECT_FALSE(HasUnreadBytes());
+}
+
+TEST_F(SlowTunWritersTest, InheritedMessageWaitsForTheFirstLease) {
+  readmission_ = {.refusal = datapath::DropReason::kLeaseExpired};
+  writers_.SuspendWrites();
+  Enqueue(kTenant, 100);
+  SlowTunWriters successor;
+  ImportTunBacklog(ExportTunBacklog(writers_, *this), successor);
+  successor.SetProcessor(this);
+  successor.EnqueueInheritedMessages(device_);
+  EXPECT_FALSE(WaitUntilReadable(vm_socket_, BootClock::now() + 50ms));
+  successor.SetProcessor(nullptr);
+  ASSERT_FALSE(successor.has_finished_messages());
+  readmission_ = {.expiry = Instant::max()};
+  successor.SetProcessor(this);
+  EXPECT_TRUE(WaitUntilReadable(vm_socket_, BootClock::now() + 30s));
+}
+
+TEST_F(SlowTunWritersTest, ExportIsLimitedAndRedistributesUnusedShares) {
+  readmission_ = {.expiry = Instant::max()};
+  writers_.StartWriter(TenantId{2}, 1s);
+  writers_.SuspendWrites();
+  for (int count = 0; count < 20; ++count) Enqueue(kTenant, 1'000'000);
+  Enqueue(TenantId{2}, 100);
+  const proto::TunBacklog backlog = ExportBacklog();
+  EXPECT_EQ(std::ranges::count(backlog.writes(), 1U, &proto::TunBacklog::Write::tenant), 8);
+  EXPECT_EQ(std::ranges::count(backlog.writes(), 2U, &proto::TunBacklog::Write::tenant), 1);
+  ASSERT_EQ(backlog.drops_size(), 1);
+  EXPECT_EQ(backlog.drops(0).packet_count(), 12);
+  EXPECT_EQ(backlog.drops(0).reason(), "receive_overflow");
+}
+
+TEST_F(SlowTunWritersTest, OmittedMessagesAreCountedAfterTwoRestarts) {
+  writers_.SuspendWrites();
+  for (int count = 0; count < 3; ++count) Enqueue(kTenant, 100);
+  SlowTunWriters first_successor;
+  first_successor.SuspendWrites();
+  ImportTunBacklog(ExportTunBacklog(writers_, *this), first_successor);
+  first_successor.EnqueueInheritedMessages(device_);
+  ASSERT_EQ(first_successor.ListBacklogs().size(), 1);
+  readmission_ = {.expiry = Instant::max()};
+  SlowTunWriters second_successor;
+  ImportTunBacklog(ExportTunBacklog(first_successor, *this), second_successor);
+  second_successor.SetProcessor(this);
+  second_successor.EnqueueInheritedMessages(device_);
+  while (!second_successor.has_finished_messages()) std::this_thread::sleep_for(1ms);
+  const SlowTunWriters::Message drop = second_successor.TakeFinishedMessages().at(0);
+  EXPECT_EQ(drop.tenant, kTenant);
+  EXPECT_EQ(drop.packet_count, 3);
+  EXPECT_EQ(drop.refusal, datapath::DropReason::kConnectionBlocked);
+  EXPECT_FALSE(drop.result || HasUnreadBytes());
 }
 
 TEST_F(SlowTunWritersTest, InheritedMessageWithoutADeviceIsCountedAsDropped) {

@@ -1,5 +1,7 @@
 #include "switch/io/tun_backlog.h"
 
+#include <numeric>
+
 #include "proto/handover.pb.h"
 #include "switch/conntrack/record.h"
 #include "switch/io/tun_offload.h"
@@ -10,11 +12,12 @@ namespace epochwall::vswitch {
 namespace {
 
 using datapath::Admission;
+using datapath::DropReason;
 using packet::AsBytes;
 using Message = SlowTunWriters::Message;
 
-// Every tenant's packets wait during the copy, so the tenants with a backlog divide this size equally.
-constexpr size_t kMaxBacklogSize = 64 << 20;
+// Every tenant's packets wait during the copy, about 10 ms for each MB, and their sockets must not overflow meanwhile.
+constexpr size_t kMaxBacklogSize = 8 << 20;
 constexpr size_t kMessageOverhead = 512;
 
 void EncodeAdmission(const Admission& admission, proto::TunBacklog::Admission& encoded) {
@@ -63,34 +66,81 @@ Message DecodeMessage(const proto::TunBacklog::Write& encoded) {
   return message;
 }
 
+// Without bytes, admissions and a lease, the message is only counted.
+Message DecodeDrop(const proto::TunBacklog::Drop& encoded) {
+  Message message{.tenant = TenantId{encoded.tenant()},
+                  .first_frame = {encoded.first_frame().begin(), encoded.first_frame().end()},
+                  .packet_count = encoded.packet_count(),
+                  .lease_expiry = Instant::min()};
+  for (size_t index = 0; index < datapath::kDropReasonCount; ++index) {
+    const auto reason = static_cast<DropReason>(index);
+    if (GetDropReasonName(reason) == encoded.reason()) message.refusal = reason;
+  }
+  return message;
+}
+
 // The next process lacks this one's DeletionLog. It checks the rules, which can be costly, and the lease itself.
-bool IsRefused(const Message& message, PacketProcessor& processor) {
-  return std::ranges::any_of(message.admissions, [&](Admission admission) {
+std::optional<DropReason> FindRefusal(const Message& message, PacketProcessor& processor) {
+  if (message.bytes.empty()) return message.refusal;  // From DecodeDrop.
+  for (Admission admission : message.admissions) {
     admission.epoch = lease::kInfiniteEpoch;
-    const std::optional<datapath::DropReason> refusal = processor.Readmit(admission).refusal;
-    return refusal && refusal != datapath::DropReason::kLeaseExpired;
-  });
+    const std::optional<DropReason> refusal = processor.Readmit(admission).refusal;
+    if (refusal && refusal != DropReason::kLeaseExpired) return refusal;
+  }
+  return std::nullopt;
+}
+
+size_t GetChargedSize(const Message* message) { return message->bytes.size() + kMessageOverhead; }
+
+// Returns the part of `max_size` that it has used. A refused message uses some too, because its check takes time.
+size_t EncodeBacklog(const SlowTunWriters::Backlog& backlog, size_t max_size, PacketProcessor& processor,
+                     proto::TunBacklog& encoded) {
+  std::map<std::pair<PortId, DropReason>, proto::TunBacklog::Drop*> drops;
+  size_t used_size = 0;
+  for (const Message* message : backlog) {
+    std::optional<DropReason> refusal = DropReason::kReceiveOverflow;
+    if (used_size + GetChargedSize(message) <= max_size) {
+      used_size += GetChargedSize(message);
+      refusal = FindRefusal(*message, processor);
+    }
+    if (!refusal) {
+      EncodeMessage(*message, *encoded.add_writes());
+      continue;
+    }
+    proto::TunBacklog::Drop*& drop = drops[{message->device->port, *refusal}];
+    if (drop == nullptr) {
+      drop = encoded.add_drops();
+      drop->set_tenant(ToNumber(message->tenant));
+      drop->set_port(ToNumber(message->device->port));
+      drop->set_reason(std::string(GetDropReasonName(*refusal)));
+      drop->set_first_frame(message->first_frame.data(), message->first_frame.size());
+    }
+    drop->set_packet_count(drop->packet_count() + message->packet_count);
+  }
+  return used_size;
 }
 
 }  // namespace
 
 std::string ExportTunBacklog(const SlowTunWriters& writers, PacketProcessor& processor) {
-  proto::TunBacklog encoded;
-  const std::vector<SlowTunWriters::Backlog> backlogs = writers.ListBacklogs();
-  for (const SlowTunWriters::Backlog& backlog : backlogs) {
-    size_t size = 0;
-    for (const Message* message : backlog) {
-      size += message->bytes.size() + kMessageOverhead;
-      if (size > kMaxBacklogSize / backlogs.size()) break;
-      if (!IsRefused(*message, processor)) EncodeMessage(*message, *encoded.add_writes());
-    }
+  // Max-min fairness: in order of size, each tenant may use an equal share of the remaining size.
+  std::multimap<size_t, SlowTunWriters::Backlog> backlogs;
+  for (SlowTunWriters::Backlog& backlog : writers.ListBacklogs()) {
+    const size_t size = std::transform_reduce(backlog.begin(), backlog.end(), size_t{0}, std::plus(), GetChargedSize);
+    backlogs.emplace(size, std::move(backlog));
   }
+  proto::TunBacklog encoded;
+  size_t remaining_size = kMaxBacklogSize;
+  size_t remaining_count = backlogs.size();
+  for (const auto& [size, backlog] : backlogs)
+    remaining_size -= EncodeBacklog(backlog, remaining_size / remaining_count--, processor, encoded);
   return encoded.SerializeAsString();
 }
 
 void ImportTunBacklog(const std::string& bytes, SlowTunWriters& writers) {
   proto::TunBacklog backlog;
   if (!backlog.ParseFromString(bytes)) return;
+  for (const auto& drop : backlog.drops()) writers.AddInheritedMessage(PortId{drop.port()}, DecodeDrop(drop));
   for (const auto& write : backlog.writes()) writers.AddInheritedMessage(PortId{write.port()}, DecodeMessage(write));
 }
 

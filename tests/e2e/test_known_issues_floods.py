@@ -9,6 +9,7 @@ from support.cluster import Cluster
 from support.floods import create_interleaved_ports, is_isolated_after_a_first_flood, open_flow
 from support.known_issues import check_promise, intermittent_known_issue, known_issue
 from support.vm import UDP_SEGMENT, Tenant
+from support.waiting import wait_until
 
 
 @known_issue
@@ -43,10 +44,9 @@ def test_flood_costs_a_neighbour_in_its_gso_batches_no_packet(start_cluster: Cal
                   "the neighbour's packet was lost in the second flood")
 
 
-def test_flood_from_thousands_of_ports_costs_a_neighbour_no_packet(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(2)
-    tenants = [Tenant(cluster), Tenant(cluster)]
-    port_numbers = itertools.cycle(create_interleaved_ports(tenants))
+def is_flood_from_ports_isolated(tenants: list[Tenant], flooding_port_numbers: list[int]) -> bool:
+    """The first of the two `tenants` floods."""
+    port_numbers = itertools.cycle(flooding_port_numbers)
     flood, victim = map(open_flow, tenants)
     flood_packet = flood.build_packet(from_client=True, payload=bytes(1300))
     address, port = flood.client.vm_link.split(":")
@@ -56,4 +56,23 @@ def test_flood_from_thousands_of_ports_costs_a_neighbour_no_packet(start_cluster
             flood.client.socket.sendto(port_number.to_bytes(8, "big") + flood_packet, (address, int(port)))
         victim.client.send(victim_packet)
 
-    assert is_isolated_after_a_first_flood(cluster, send_batch, flood, victim)
+    return is_isolated_after_a_first_flood(tenants[0].cluster, send_batch, flood, victim)
+
+
+def test_flood_from_thousands_of_ports_costs_a_neighbour_no_packet(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    tenants = [Tenant(cluster), Tenant(cluster)]
+    assert is_flood_from_ports_isolated(tenants, create_interleaved_ports(tenants))
+
+
+@intermittent_known_issue
+def test_flood_from_sparse_port_numbers_costs_a_neighbour_no_packet(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    flooder, neighbour = Tenant(cluster), Tenant(cluster)
+    port_numbers = create_interleaved_ports([flooder] + [neighbour] * 10, port_count=4400)
+    port_numbers += port_numbers[-400:] * 40  # Most of the flood comes from ports that the steering program lacks.
+    wait_until(lambda: cluster.fetch_metrics("switch-0")["epochwall_switch_applied_epoch"] >= cluster.admin.last_epoch,
+               "switch-0 has every port", timeout=120)
+    cluster.wait_until_switches_recovered()
+    check_promise(is_flood_from_ports_isolated([flooder, neighbour], port_numbers),
+                  "the neighbour's packet was lost in the second flood")

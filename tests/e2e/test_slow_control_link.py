@@ -8,6 +8,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection, open_replicated_connection
+from support.known_issues import check_promise, intermittent_known_issue
 from support.network import PrivateNetwork
 from support.preload import build_addresses, is_loaded_from_lagging_relays, limit_control_link
 from support.vm import Tenant
@@ -28,6 +29,17 @@ def start_slow_preload(cluster: Cluster, address_count: int, htb_parameters: str
     return connection
 
 
+def is_lease_kept(cluster: Cluster) -> bool:
+    """Return whether switch-1 keeps its lease for the next 10 s."""
+    metric = "epochwall_switch_lease_lapses_total"
+    initial_count = cluster.fetch_metrics("switch-1")[metric]
+    for _ in range(50):
+        time.sleep(0.2)
+        if cluster.fetch_metrics("switch-1")[metric] != initial_count:
+            return False
+    return True
+
+
 @pytest.mark.parametrize("address_count, htb_parameters", [
     pytest.param(30_000, "rate 300kbit", id="slow"),
     pytest.param(200_000, "rate 1mbit burst 900k cburst 900k", id="slowing")])
@@ -36,11 +48,7 @@ def test_a_preload_on_a_slow_link_lets_no_lease_lapse(
         htb_parameters: str) -> None:
     cluster = start_cluster(2)
     start_slow_preload(cluster, address_count, htb_parameters)
-    metric = "epochwall_switch_lease_lapses_total"
-    initial_count = cluster.fetch_metrics("switch-1")[metric]
-    for _ in range(50):
-        time.sleep(0.2)
-        assert cluster.fetch_metrics("switch-1")[metric] == initial_count, "the lease of switch-1 lapsed"
+    assert is_lease_kept(cluster), "the lease of switch-1 lapsed"
 
 
 def test_a_preload_finishes_at_200_kilobits(
@@ -90,3 +98,11 @@ def test_a_shared_group_denies_a_connection_before_all_of_it_has_arrived(
             cluster.restart_nodes("switch-0")
         assert allowed.try_send(from_client=True, timeout=3)
         assert not denied.try_send(from_client=True, timeout=0.5)
+
+
+@intermittent_known_issue
+def test_a_preload_at_50_kilobits_lets_no_lease_lapse(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    start_slow_preload(cluster, 30_000, "rate 50kbit")
+    check_promise(is_lease_kept(cluster), "the lease of switch-1 lapsed")

@@ -10,6 +10,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.known_issues import check_promise, intermittent_known_issue
 from support.namespace_vm import AttachVm
 from support.vm import Tenant, Vm
 from support.waiting import wait_until
@@ -138,3 +139,29 @@ def test_mutant_without_batch_voiding_is_caught(
     cluster = start_cluster(2, build_directory=mutant_build_directory,
                             environment={"EPOCHWALL_MUTANT": "no_batch_void"})
     assert is_stale_packet_delivered(cluster, preload_library)
+
+
+@intermittent_known_issue
+def test_a_paused_worker_is_not_overtaken(
+        start_cluster: Callable[..., Cluster], preload_library: Path, tmp_path: Path) -> None:
+    cluster, pause_file = start_cluster(3, "--workers", 4), tmp_path / "paused"
+    tenant = Tenant(cluster)
+    group = tenant.create_open_security_group()
+    client, server = tenant.create_vm(0, [group]), tenant.create_vm(0, [group])
+    for thread_name in "worker-1", "worker-2", "worker-3":  # Any worker may replay the held packets.
+        cluster.environment.update(LD_PRELOAD=str(preload_library), ASAN_OPTIONS="verify_asan_link_order=0",
+                                   PAUSED_THREAD=thread_name, PAUSE_FILE=str(pause_file))
+        cluster.restart_nodes("switch-0")
+        cluster.wait_until_switches_recovered()
+        flows = [Connection(client, server, "udp") for _ in range(16)]
+        with cluster.keep_paused("switch-0"):
+            for start in range(0, 128, 16):
+                for flow in flows:
+                    client.send_burst([flow.build_packet(True, payload=b"STOP-BEFORE-SEND%c" % index)
+                                       for index in range(start, start + 16)])
+        packets = server.receive_all(0.5)
+        pause_file.unlink(missing_ok=True)
+        packets += server.receive_all()
+        for flow in flows:
+            indexes = [packet.data[-1] for packet in packets if packet.src_port == flow.src_port]
+            check_promise(indexes == sorted(indexes), f"a flow was reordered while {thread_name} was paused")

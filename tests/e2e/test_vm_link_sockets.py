@@ -4,6 +4,9 @@ import socket
 import subprocess
 import time
 from collections.abc import Callable
+from pathlib import Path
+
+import pytest
 
 from support.api import Json
 from support.cluster import Cluster
@@ -11,7 +14,7 @@ from support.control_plane import edit_configs
 from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.packets import build_udp
-from support.vm import Tenant, Vm, assert_delivered
+from support.vm import Tenant, Vm, assert_delivered, send_until_delivered
 from support.waiting import wait_until
 
 
@@ -104,3 +107,25 @@ def test_trace_follows_a_nat_rule_for_the_source_address_and_port(
     time.sleep(2)  # A worker reports its counts after it has sent.
     assert "no_device" not in tenant.api.call("GET", "/v1/drops")["counts"]
     check_promise("no_device" not in drop_reasons, "trace reports no_device")
+
+
+@known_issue
+def test_a_nat_frame_is_no_drop_without_timestamp_data(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    sysctl_path = Path("/proc/sys/net/core/tstamp_allow_data")
+    if not sysctl_path.exists():
+        pytest.skip("this kernel has no net.core.tstamp_allow_data for each network namespace")
+    sysctl_path.write_text("0")
+    cluster = start_cluster(2)
+    cluster.kill_nodes("switch-1")
+    subprocess.run(["setpriv", "--bounding-set=-net_raw", "--inh-caps=-net_raw",
+                    cluster.build_directory / "bin/epochwall", "node", "start", "switch-1",
+                    "--state-dir", cluster.directory], check=True)
+    cluster.wait_until_switches_recovered()
+    tenant = Tenant(cluster)
+    client, server = create_vms_with_nat(tenant)
+    send_until_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
+    for _ in range(50):  # A worker reports its counts after it has sent.
+        time.sleep(0.2)
+        check_promise("no_device" not in tenant.api.call("GET", "/v1/drops")["counts"],
+                      "the delivered frame counts as no_device")

@@ -12,10 +12,10 @@ def open_flow(tenant: Tenant) -> Connection:
     return Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id]), "udp").open()
 
 
-def create_interleaved_ports(tenants: list[Tenant]) -> list[int]:
-    """Gives each tenant 2,400 ports on host-0, and returns the port numbers of the first tenant's."""
+def create_interleaved_ports(tenants: list[Tenant], port_count: int = 2400) -> list[int]:
+    """Gives each entry of `tenants` `port_count` ports on host-0, and returns the port numbers of the first."""
     ports = []
-    for _ in range(6):
+    for _ in range(port_count // 400):
         ports += tenants[0].cluster.admin.call("POST", "/v2.0/ports?fields=binding:vif_details", {"ports": [
             {"project_id": owner.api.project_id, "network_id": owner.network_id, "security_groups": [],
              "binding:host_id": "host-0"} for owner in tenants] * 400})["ports"]

@@ -15,8 +15,8 @@ while the workers wait. The log grows while the cache lacks its records, and shr
 **Cost.** Each update is encoded and copied once more on the edit path, with one SHA-256 of the scope list. Later edits wait for that copy, also
 when it installs a preloaded tenant. The log takes up to 64 MiB of shared memory, in a new kind of page of the unreleased table format 3.
 
-**Limits.** The log does not grow while less than half of `/dev/shm` is free, because a table without room moves to private memory. It then keeps
-only its newest records, and none of over 256 KiB. The same holds at 64 MiB.
+**Limits.** The log [yields to the table](bug-update-log-evicts-table-from-shm.md), because a table without room moves to private memory. A full log keeps
+only its newest records. One of over 256 KiB [replaces only cached ones](bug-cached-records-fill-update-log.md).
 
 **Failed attempt.** The first version wrote each record while the workers waited, so it always had those limits, and a large tenant still stalled.
 

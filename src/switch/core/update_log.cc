@@ -17,6 +17,9 @@ using conntrack::PageNumber;
 using conntrack::PageStore;
 
 constexpr size_t kDigestSize = 32;
+// The log takes only this part of the spare room, because other workers may grow the table before it has shrunk.
+constexpr size_t kSpareRoomDivisor = 8;
+constexpr Duration kRoomCheckInterval = 1ms;  // HasSpareRoom is a system call.
 
 // A record is the size of a serialized PolicyUpdate, that update, the digests from before and after it, and a CRC-32.
 constexpr size_t kHeaderSize = sizeof(uint32_t);
@@ -148,6 +151,7 @@ void UpdateLog::FinishRecord(const EncodedUpdate& update) {
   const uint32_t checksum = ComputeChecksum(trailer, update.checksum);
   trailer.append(reinterpret_cast<const char*>(&checksum), sizeof checksum);
   if (!update.is_omitted) WriteBytes(trailer);
+  reusable_page_count_ = 0;
   if (page_numbers_.empty()) return;
   const Page& last_page = GetPage(page_numbers_.back());
   finished_sequence_number_ = last_page.sequence_number;
@@ -167,8 +171,14 @@ void UpdateLog::FreeCachedPages(Instant now, bool is_cache_current) {
     next_expiry_time_ = now + kRetentionTime;
     expired_sequence_number_ = std::exchange(expiring_sequence_number_, cached_sequence_number_);
   }
+  if (reusable_page_count_ > 0 || page_numbers_.size() <= kBasePageCount) return;
+  bool lacks_room = false;
+  if (now >= next_room_check_time_) {
+    lacks_room = !storage_.HasSpareRoom(0);
+    if (!lacks_room) next_room_check_time_ = now + kRoomCheckInterval;
+  }
   for (size_t byte_count = 0; byte_count < kSliceBytes; byte_count += PageStore::kPageSize) {
-    if (page_numbers_.size() <= kBasePageCount || !IsOldestPageExpired()) return;
+    if (page_numbers_.size() <= kBasePageCount || (!lacks_room && !IsOldestPageExpired())) return;
     FreeOldestPage();
   }
 }
@@ -186,10 +196,15 @@ bool UpdateLog::StartRecord(size_t byte_count) {
   if (byte_count <= free_byte_count_) return true;
   const size_t added_count = (byte_count + sizeof(Page::bytes) - 1) / sizeof(Page::bytes);
   const size_t total_count = page_numbers_.size() + added_count;
-  if (total_count > kBasePageCount && (total_count > kMaxPageCount || !storage_.HasSpareRoom(byte_count))) {
-    if (byte_count > kSliceBytes) return false;
-    const size_t kept_count = std::max(page_numbers_.size(), kBasePageCount) - added_count;
-    while (page_numbers_.size() > kept_count) FreeOldestPage();
+  const size_t spare_byte_count = total_count * PageStore::kPageSize * kSpareRoomDivisor;
+  if (total_count > kBasePageCount && (total_count > kMaxPageCount || !storage_.HasSpareRoom(spare_byte_count))) {
+    const size_t excess_count = total_count - std::max(page_numbers_.size(), kBasePageCount);
+    if (byte_count > kSliceBytes &&
+        (excess_count >= page_numbers_.size() ||
+         GetPage(page_numbers_[excess_count - 1]).sequence_number >= cached_sequence_number_)) {
+      return false;
+    }
+    reusable_page_count_ = excess_count;
   }
   return AddPage(/*is_continuation=*/false);
 }
@@ -208,6 +223,10 @@ bool UpdateLog::WriteBytes(std::string_view bytes) {
 }
 
 bool UpdateLog::AddPage(bool is_continuation) {
+  if (reusable_page_count_ > 0) {
+    --reusable_page_count_;
+    FreeOldestPage();
+  }
   const PageNumber number = pages_.AllocatePage(PageStore::kUpdateLogTag);
   if (number == 0) return false;
   Page& page = GetPage(number);

@@ -52,6 +52,7 @@ class UpdateLog {
   // Writes all slices of an update that has just been applied, and finishes its record.
   void Append(const replication::QueuedUpdate& queued);
   // Frees at most a slice. `is_cache_current`: the cache's file has every applied update.
+  // If the storage has no spare room, the table has priority, and uncached pages are freed too.
   void FreeCachedPages(Instant now, bool is_cache_current);
 
  private:
@@ -73,6 +74,7 @@ class UpdateLog {
   const CachedPolicy& policy_;
   std::deque<conntrack::PageNumber> page_numbers_;  // Oldest first.
   size_t free_byte_count_ = 0;                      // Of the last page, if this process has added it.
+  size_t reusable_page_count_ = 0;                  // The oldest pages, which the current record has yet to replace.
   std::string digest_;                              // Of the policy after the cache's last update.
   // Sequence numbers. Pages below the first have only finished records, below the second only cached ones.
   uint64_t finished_sequence_number_ = 0;
@@ -80,6 +82,7 @@ class UpdateLog {
   uint64_t expiring_sequence_number_ = 0;  // Pages below it expire at `next_expiry_time_`.
   uint64_t expired_sequence_number_ = 0;
   Instant next_expiry_time_ = Instant::min();
+  Instant next_room_check_time_ = Instant::min();
 };
 
 }  // namespace epochwall::vswitch

@@ -17,11 +17,12 @@ struct LimitedStorage final : conntrack::Storage {
   std::span<uint8_t> GetBytes() override { return memory.GetBytes(); }
   size_t GetMaxSize() const override { return memory.GetMaxSize(); }
   bool Allocate(size_t offset, size_t size) override { return memory.Allocate(offset, size); }
-  bool HasSpareRoom(size_t /*size*/) const override { return has_spare_room; }
+  bool HasSpareRoom(size_t size) const override { return has_spare_room && size <= spare_byte_count; }
   void Release(size_t offset, size_t size) override { memory.Release(offset, size); }
 
   conntrack::MemoryStorage memory;
   bool has_spare_room = true;
+  size_t spare_byte_count = SIZE_MAX;
 };
 
 class UpdateLogTest : public testing::Test, public Environment {
@@ -70,6 +71,12 @@ class UpdateLogTest : public testing::Test, public Environment {
     deltas[0].set_kind(proto::ScopeDelta::REMOVAL);
     return deltas;
   }
+  size_t CountLogPages() const {
+    size_t page_count = 0;
+    for (conntrack::PageNumber number = 0; number < pages_->page_count(); ++number)
+      page_count += pages_->GetTag(number) == conntrack::PageStore::kUpdateLogTag ? 1 : 0;
+    return page_count;
+  }
   std::string ExportTenant() const { return policy_->store.ExportScope(ScopeId{kTenant}).SerializeAsString(); }
 
   MemoryCacheFile file_;
@@ -84,7 +91,7 @@ TEST_F(UpdateLogTest, ReplaysWhatTheCacheLacksAfterManyWraparounds) {
   storage_.has_spare_room = false;
   for (Epoch epoch = 1; epoch <= 400; ++epoch) AppendUpdate(epoch, MakePorts(kTenant, epoch), epoch <= 395);
   const std::string expected = ExportTenant();
-  EXPECT_LE(pages_->page_count(), UpdateLog::kMaxPageCount + 2);
+  EXPECT_LE(pages_->page_count(), UpdateLog::kBasePageCount + 2);
   EXPECT_EQ(Restart(), 5);
   EXPECT_TRUE(ExportTenant() == expected);
   AppendUpdate(401, MakePorts(kOtherTenant, 1), false);
@@ -108,10 +115,30 @@ TEST_F(UpdateLogTest, GrowsUntilTheCacheHasItsUpdates) {
   EXPECT_EQ(Restart(), 100);
   EXPECT_TRUE(ExportTenant() == expected);
   for (int step = 0; step < 20; ++step) log_->FreeCachedPages(now_ += UpdateLog::kRetentionTime, true);
-  size_t page_count = 0;
-  for (conntrack::PageNumber number = 0; number < pages_->page_count(); ++number)
-    page_count += pages_->GetTag(number) == conntrack::PageStore::kUpdateLogTag ? 1 : 0;
-  EXPECT_EQ(page_count, UpdateLog::kBasePageCount);
+  EXPECT_EQ(CountLogPages(), UpdateLog::kBasePageCount);
+}
+
+TEST_F(UpdateLogTest, TakesLittleSpareRoomAndReturnsItToTheTable) {
+  storage_.spare_byte_count = 8 << 20;
+  for (Epoch epoch = 1; epoch <= 8; ++epoch) AppendUpdate(epoch, MakePorts(kTenant, 15'000), false);
+  EXPECT_GT(CountLogPages(), UpdateLog::kBasePageCount);
+  EXPECT_LE(CountLogPages() * conntrack::PageStore::kPageSize, 1 << 20);
+  storage_.has_spare_room = false;
+  for (int step = 0; step < 20; ++step) log_->FreeCachedPages(now_ += 1ms, false);
+  EXPECT_EQ(CountLogPages(), UpdateLog::kBasePageCount);
+}
+
+TEST_F(UpdateLogTest, LargeRecordReplacesOnlyCachedRecordsOfAFullLog) {
+  AppendUpdate(1, MakePorts(kOtherTenant, 30'000), true);
+  storage_.spare_byte_count = 0;
+  const size_t page_count = pages_->page_count();
+  for (Epoch epoch = 2; epoch <= 3; ++epoch) {
+    now_ -= UpdateLog::kRetentionTime;  // No page expires.
+    AppendUpdate(epoch, MakePorts(kTenant, 20'000), false);
+  }
+  EXPECT_EQ(pages_->page_count(), page_count);
+  EXPECT_EQ(Restart(), 1);
+  EXPECT_EQ(policy_->position.epoch, 2);
 }
 
 TEST_F(UpdateLogTest, ContinuesAfterAKillBetweenSlices) {

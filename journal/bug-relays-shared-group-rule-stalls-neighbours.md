@@ -32,7 +32,7 @@ after an edit of the tenant or the group while one of them is loading it. A new 
 **Rejected.** Making the held tenant pending would cut its allowed connections. Loading every large shared group on every host would send all their edits everywhere.
 
 **Open.** A large edit of a scope that the switch holds still precedes later epochs. So does a whole group, once a switch's partial groups would exceed 32 KiB, or
-their tenants 16,384 ports, addresses and memberships together. `test_a_large_edit_delays_no_neighbour_on_a_slow_link` shows the first.
+their tenants [a limit of ports](bug-partial-limit-counts-tenant-per-group.md). `test_a_large_edit_delays_no_neighbour_on_a_slow_link` shows the first.
 
 The smallest design found for those, which was not built, keeps the tenant's rules at their old epoch while the edit is preloaded. Its verdicts,
 stamps and admission gate must then use that epoch, also after a restart or a change of relay. Each shared group that it names must stay at that epoch

@@ -61,10 +61,10 @@ PartialGroups OverlapCache::BuildPartialGroups(const replication::PolicyHistory&
   size_t port_item_count = 0;
   size_t byte_count = 0;
   for (const auto& [group, tenants] : tenants_by_group) {
-    size_t new_item_count = port_item_count;
+    size_t new_item_count = 0;
     for (const TenantId tenant : tenants) new_item_count += policy.store().FindScope(tenant)->port_item_count();
-    if (new_item_count > kMaxPortItemCount) continue;
-    port_item_count = new_item_count;
+    if (new_item_count > kMaxPortItemCount || port_item_count + new_item_count > kMaxTotalPortItemCount) continue;
+    port_item_count += new_item_count;
     std::vector<GroupOverlap> overlaps;
     size_t new_byte_count = byte_count;
     for (const TenantId tenant : tenants) {

@@ -24,8 +24,10 @@ void AppendPartialSnapshot(ScopeId group, const std::vector<GroupOverlap>& overl
 // Computes each overlap once for all switches.
 class OverlapCache {
  public:
-  // Of one switch's partial groups together. They bound the relay's work and an update's size.
+  // Of the tenants that name one group.
   static constexpr size_t kMaxPortItemCount = size_t{16} << 10;
+  // Of one switch's partial groups together. They bound the relay's work and an update's size.
+  static constexpr size_t kMaxTotalPortItemCount = 16 * kMaxPortItemCount;
   static constexpr size_t kMaxOverlapBytes = size_t{32} << 10;
 
   // Omits the groups that exceed those limits. An overlap keeps its pointer while its content is unchanged.

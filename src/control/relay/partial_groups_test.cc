@@ -78,6 +78,21 @@ TEST_P(PartialGroupTest, SlowLinkLetsNoLeaseLapse) {
   EXPECT_TRUE(HasConverged());
 }
 
+TEST_P(PartialGroupTest, TenantWithAThousandPortsGetsTenGroupsInPart) {
+  std::vector<proto::ScopeDelta> resources, rules;
+  for (uint64_t index = 0; index < 1000; ++index) resources.push_back(PutPort(kTenant, 100'000 + index, 2));
+  for (uint64_t index = 1; index <= 10; ++index) {
+    resources.push_back(AddAddresses(kGroup + index, 0, 5000));
+    rules.push_back(PutRule(kTenant, kRule + index, 1, kGroup + index));
+  }
+  Append(resources);
+  ASSERT_TRUE(WaitForConvergence(1s));
+  switches[1]->is_preload_slow = true;
+  Append(rules);
+  RunFor(300ms);
+  EXPECT_EQ(switches[1]->store.ListPartialGroups().size(), 10);
+}
+
 TEST_P(PartialGroupTest, HasTheMembersThatOverlapOwnedPrefixes) {
   switches[1]->is_preload_slow = true;
   proto::ScopeDelta members = AddAddresses(kGroup, 0, 0);

@@ -11,7 +11,7 @@ A partition then left it with relays that lacked that epoch. The port passed not
 and names their range when it subscribes. A lagging relay sends its own snapshots, and the switch appends the later deltas, which gives the
 scopes at its epoch. The relay sends only what the host may read at its own head, and shared groups. The oracle's excuse is removed.
 
-Deltas from before the host needed any of the scopes are left out beyond 16 KiB. A relay that lacks those also lacks the port's binding.
+Deltas from before the host needed their scope are [left out](bug-second-tenant-bypasses-preload.md) beyond 16 KiB. A relay that lacks those also lacks the port's binding.
 
 **Cost.** An edit of a loading tenant can cross the link twice: while it is uncommitted, and in the snapshot or the update that installs the tenant.
 The first copy delays the neighbours' edits as an edit of a held tenant does. Each update of a loading switch is a cache record while an epoch is uncommitted.

@@ -1,6 +1,7 @@
 #include "control/relay/pending_deltas.h"
 
 #include <algorithm>
+#include <map>
 #include <ranges>
 #include <set>
 
@@ -32,14 +33,18 @@ std::optional<proto::PendingDeltas> CollectPendingDeltas(const PolicyHistory& po
     for (const PolicyHistory::Delta* delta : scope_deltas) deltas.emplace_back(scope, delta);
   }
   std::ranges::stable_sort(deltas, {}, [](const auto& entry) { return entry.second->epoch; });
+  std::map<ScopeId, Epoch> last_omitted_epochs;
   size_t byte_count = 0;
   for (const auto& [scope, delta] : std::views::reverse(deltas)) {
     byte_count += delta->message.size();
     if (byte_count <= kMaxEarlyDeltaBytes) continue;
     Epoch last_omitted_epoch = delta->epoch;
-    for (const ScopeId pending_scope : pending_scopes)
-      last_omitted_epoch =
-          std::min(last_omitted_epoch, policy.FindSubscriptionEpoch({host, pending_scope}, base_epoch));
+    for (const ScopeId pending_scope : pending_scopes) {
+      const Epoch epoch = std::min(delta->epoch, policy.FindSubscriptionEpoch({host, pending_scope}, base_epoch));
+      last_omitted_epoch = std::min(last_omitted_epoch, epoch);
+      // A shared group must be loadable whenever a tenant that names it is.
+      if (!IsPublicScope(policy.store(), pending_scope)) last_omitted_epochs[pending_scope] = epoch;
+    }
     base_epoch = last_omitted_epoch;
     break;
   }
@@ -55,7 +60,7 @@ std::optional<proto::PendingDeltas> CollectPendingDeltas(const PolicyHistory& po
     proto::PendingDeltas::Delta& encoded = *pending.add_deltas();
     encoded.set_epoch(delta->epoch);
     encoded.set_scope(ToNumber(scope));
-    absl::CopyCordToString(delta->message, encoded.mutable_message());
+    if (delta->epoch > last_omitted_epochs[scope]) absl::CopyCordToString(delta->message, encoded.mutable_message());
   }
   return pending;
 }
@@ -72,6 +77,9 @@ std::vector<ScopeId> ListLoadableScopes(const PolicyHistory& policy, const proto
   for (const uint64_t number : pending.scopes()) {
     const ScopeId scope{number};
     if (std::ranges::binary_search(host_scopes, scope) || IsPublicScope(policy.store(), scope)) scopes.insert(scope);
+  }
+  for (const proto::PendingDeltas::Delta& delta : pending.deltas()) {
+    if (delta.message().empty() && delta.epoch() > head_epoch) scopes.erase(ScopeId{delta.scope()});
   }
   return {scopes.begin(), scopes.end()};
 }

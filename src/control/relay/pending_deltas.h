@@ -13,7 +13,7 @@
 
 namespace epochwall::relay {
 
-// Bounds the deltas of epochs at which the host needed none of the scopes, such as those that create a large tenant.
+// Bounds the deltas of epochs at which the host did not need their scope, such as those that create a large tenant.
 inline constexpr size_t kMaxEarlyDeltaBytes = size_t{16} << 10;
 
 // Returns what follows `previous`, which the switch has, or nothing if no epoch is uncommitted.

@@ -161,7 +161,7 @@ TEST_P(StalledPreloadTest, GetsNoTenantWhoseBindingTheRelayLacks) {
   EXPECT_TRUE(HoldsTenant(kLargeTenant));
   EXPECT_FALSE(HoldsTenant(kOtherTenant));
   ReconnectSwitch();
-  EXPECT_TRUE(RunUntil(3s, [&] { return HasExpectedPolicy(1); }));
+  EXPECT_TRUE(RunUntil(1s, [&] { return HasExpectedPolicy(1); }));
 }
 
 TEST_P(StalledPreloadTest, FinishesWithARelayThatLacksLargeEdits) {
@@ -176,6 +176,40 @@ TEST_P(StalledPreloadTest, KeepsTheUncommittedEditsOfEarlierUpdates) {
   edit_interval_ = 2s;
   StallPreload({{AddAddresses(kLargeTenant, 100'000, kMaxEarlyDeltaBytes)}, {PutRule(kLargeTenant, kRule, 1)}});
   EXPECT_TRUE(HasExpectedPolicy(1));
+}
+
+TEST_P(StalledPreloadTest, GetsNoTenantWhoseCreationWasOmitted) {
+  constexpr uint64_t kNewTenant = 1030;
+  edit_interval_ = 2s;
+  StallPreload({{AddAddresses(kNewTenant, 0, 200'000), PutPort(kNewTenant, kPort + 1, 1)},
+                {PutRule(kNewTenant, kRule, 1), PutRule(kLargeTenant, kRule + 1, 1)}});
+  EXPECT_TRUE(HoldsTenant(kLargeTenant));
+  EXPECT_FALSE(HoldsTenant(kNewTenant));
+  ReconnectSwitch();
+  EXPECT_TRUE(RunUntil(1s, [&] { return HasExpectedPolicy(1); }));
+}
+
+TEST_F(PreloadTest, SecondNewTenantLetsNoLeaseLapseOnASlowLink) {
+  constexpr uint64_t kNewTenant = 1030;
+  BindAndPausePreload();
+  network.bottleneck_time_per_byte = 8us;
+  network.GetNode("switch-1").is_behind_bottleneck = true;
+  Append({AddAddresses(kNewTenant, 0, 80'000), PutPort(kNewTenant, kPort + 1, 1)});
+  EXPECT_TRUE(RunWithoutLapse(10s));
+}
+
+TEST_F(PreloadTest, SmallEditsDuringAPreloadLetNoLeaseLapseOnASlowLink) {
+  Append({AddAddresses(kLargeTenant, 100'000, 200'000)});
+  ASSERT_TRUE(WaitForConvergence(1s));
+  network.bottleneck_time_per_byte = 8us;
+  network.GetNode("switch-1").is_behind_bottleneck = true;
+  Append({PutPort(kLargeTenant, kPort, 1)});
+  for (uint64_t step = 0; step < 40; ++step) {
+    Append({AddAddresses(kLargeTenant, 300'000 + step * 2500, 2500)});
+    ASSERT_TRUE(RunWithoutLapse(800ms)) << "step " << step;
+  }
+  EXPECT_TRUE(RunWithoutLapse(10s));
+  EXPECT_TRUE(HasConverged());
 }
 
 TEST_F(PreloadTest, EditPassesLargeQueries) {

@@ -9,6 +9,10 @@ namespace {
 
 // A large update waits for at most one piece.
 constexpr size_t kPieceBytes = 250'000;
+// Edits during the last piece go into the installing update, which later epochs wait for. So that piece is short.
+constexpr size_t kMaxLastPieceBytes = size_t{16} << 10;
+// Ends a preload whose scope is edited as fast as the link carries it.
+constexpr size_t kMaxExtensionCount = 8;
 
 size_t GetItemCount(const policy::Store& store, ScopeId id) {
   const policy::Scope* const scope = store.FindScope(id);
@@ -83,6 +87,15 @@ ScopeId Preloader::SelectNextScope(const policy::Store& store) const {
   });
 }
 
+void Preloader::ExtendTransfer(const replication::PolicyHistory& policy, ScopeId scope, Transfer& transfer) {
+  if (transfer.extension_count == kMaxExtensionCount || !policy.store().HasScope(scope)) return;
+  absl::Cord deltas;
+  if (!policy.AppendDeltas(scope, transfer.epoch, deltas) || deltas.size() <= kMaxLastPieceBytes) return;
+  transfer.unsent.Append(std::move(deltas));
+  transfer.epoch = policy.store().applied_epoch();
+  ++transfer.extension_count;
+}
+
 absl::Cord Preloader::BuildPiece(replication::PolicyHistory& policy) {
   const ScopeId scope = SelectNextScope(policy.store());
   const bool is_first = !transfers_.contains(scope);
@@ -91,13 +104,15 @@ absl::Cord Preloader::BuildPiece(replication::PolicyHistory& policy) {
     transfers_[scope] = {++last_id_, policy.store().applied_epoch(), *policy.FindSnapshot(scope)};
   }
   absl::Cord& unsent = transfers_.at(scope).unsent;
+  if (unsent.size() <= kMaxLastPieceBytes) ExtendTransfer(policy, scope, transfers_.at(scope));
+  const size_t byte_count = unsent.size() - (unsent.size() > kMaxLastPieceBytes ? 1 : 0);
   proto::ControlMessage message;
   proto::PreloadPiece& piece = *message.mutable_preload_piece();
   piece.set_preload_id(GetPreloadId(scope));
   for (const auto& [other_scope, transfer] : transfers_) {
     if (other_scope != scope) piece.add_suspended_ids(transfer.id);
   }
-  absl::CopyCordToString(unsent.Subcord(0, kPieceBytes), piece.mutable_data());
+  absl::CopyCordToString(unsent.Subcord(0, std::min(byte_count, kPieceBytes)), piece.mutable_data());
   unsent.RemovePrefix(piece.data().size());
   piece.set_is_first(is_first);
   piece.set_is_last(unsent.empty());

@@ -31,6 +31,7 @@ class Preloader {
   // Follows the update, and ends the preload of a scope that is no longer pending.
   void SetPendingScopes(std::vector<ScopeId> scopes);
   const std::vector<ScopeId>& pending_scopes() const { return pending_scopes_; }
+  bool can_suspend() const { return can_suspend_; }
 
   bool HasWork() const;
   // Does a bounded slice of work. Returns a serialized ControlMessage, empty while the snapshot is being exported.
@@ -47,9 +48,12 @@ class Preloader {
     Epoch epoch = 0;
     absl::Cord unsent;
     bool is_built = false;
+    size_t extension_count = 0;
   };
 
   ScopeId SelectNextScope(const policy::Store& store) const;
+  // Appends the deltas since `transfer`.epoch, if they would make the installing update large.
+  static void ExtendTransfer(const replication::PolicyHistory& policy, ScopeId scope, Transfer& transfer);
 
   size_t min_item_count_;  // 0 never preloads.
   bool can_suspend_;

@@ -55,6 +55,7 @@ std::optional<absl::Cord> SwitchStream::BuildLoadingUpdate(const replication::Re
   *update.mutable_scope_list()->mutable_pending_scopes() = pending_deltas_.scopes();
   if (pending_deltas_.scopes_size() > 0) {
     *update.mutable_pending_deltas() = pending_deltas_;
+    update.mutable_pending_deltas()->clear_deltas();
     update.mutable_pending_deltas()->set_continues_previous(true);
   }
   update.set_needs_report(true);
@@ -128,6 +129,7 @@ void SwitchStream::AppendPartialGroups(const PartialGroups& groups, absl::Cord& 
 void SwitchStream::AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch,
                                     proto::PolicyUpdate& update) {
   const proto::PendingDeltas previous = std::exchange(pending_deltas_, {});
+  if (!preloader_.can_suspend()) return;                                     // A switch of 0.2.0 ignores PendingDeltas.
   if (preloader_.pending_scopes().size() == partial_groups_.size()) return;  // No port waits for those.
   const policy::Host* const host = replica.store().FindHostById(host_id_);
   std::optional<proto::PendingDeltas> pending =

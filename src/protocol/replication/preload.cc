@@ -61,6 +61,9 @@ proto::PendingDeltas CopyWithoutDeltas(const proto::PendingDeltas& pending) {
   *copy.mutable_scopes() = pending.scopes();
   copy.set_base_epoch(pending.base_epoch());
   copy.set_epoch(pending.epoch());
+  for (const proto::PendingDeltas::Delta& delta : pending.deltas()) {
+    if (delta.message().empty()) *copy.add_deltas() = delta;
+  }
   return copy;
 }
 
@@ -73,7 +76,7 @@ bool AppendPendingDeltas(const proto::PendingDeltas& pending, proto::PolicyUpdat
     if (delta.epoch() <= update.snapshot_epoch()) continue;
     if (!std::ranges::binary_search(update.scope_list().scopes(), delta.scope())) continue;
     proto::ControlMessage message;
-    if (!ParseWithDeferredDeltas(delta.message(), message)) return false;
+    if (delta.message().empty() || !ParseWithDeferredDeltas(delta.message(), message)) return false;
     for (proto::ScopeDelta& parsed : *message.mutable_update()->mutable_deltas())
       *update.add_deltas() = std::move(parsed);
   }

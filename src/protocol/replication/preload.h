@@ -42,6 +42,7 @@ struct QueuedUpdate {
 // Folds the next update's `pending_deltas` into those of the earlier updates. The result has `continues_previous` if
 // all of them have.
 void MergePendingDeltas(const proto::PendingDeltas& later, proto::PendingDeltas& merged);
+// Keeps the entries that mark omitted deltas.
 proto::PendingDeltas CopyWithoutDeltas(const proto::PendingDeltas& pending);
 // Completes an update that has a `snapshot_epoch`. Returns false if `pending` does not cover it, or is malformed.
 bool AppendPendingDeltas(const proto::PendingDeltas& pending, proto::PolicyUpdate& update);

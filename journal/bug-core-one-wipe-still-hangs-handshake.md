@@ -18,6 +18,6 @@ although the client had its entry.
 **Cost.** A SYN-ACK to a shared address, without a note or a matching entry, may wait 250 ms for a silent owner. The query's result leaves no hint,
 because a nearby number does not show that the SYN-ACK is that owner's. So each retransmission asks again. No format changed.
 
-**Limits.** A receiving switch of 0.2.0 does not compare the numbers, so a previous owner there may get the SYN-ACK, as between two switches of 0.2.0.
+**Limits.** A receiving switch of 0.2.0 does not compare the numbers, so [the first two fixes need an upgraded one](bug-syn-ack-reaches-previous-owner-on-old-release.md).
 
 **Tests.** The last five of `SynAckRetransmissionTest`.

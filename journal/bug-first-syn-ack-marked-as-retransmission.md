@@ -10,4 +10,8 @@
 
 **Cost.** If a restored entry has advanced past the handshake, it marks only the second retransmission.
 
-**Test.** `SynAckRetransmissionTest.EarlierConnectionDoesNotCarryAFirstSynAck`.
+**Open.** An independent tester (a model) found that the retransmissions of that SYN-ACK still arrive. `TrackSynAck` stores the dropped one's number
+in the entry, which then matches exactly. The rules allow the packet, so no verdict is wrong. Storing the number only in an unused copy was considered
+and not tried: a handshake whose note was overwritten needs it, or the entry would judge the new connection's RST by the earlier one's number.
+
+**Test.** `SynAckRetransmissionTest.EarlierConnectionDoesNotCarryAFirstSynAck`. `test_an_earlier_connection_carries_no_repeated_syn_ack` is expected to fail.

@@ -6,7 +6,8 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
-from support.packets import ACK, SYN, build_tcp, build_udp
+from support.known_issues import check_promise, known_issue
+from support.packets import ACK, RST, SYN, build_icmp, build_tcp, build_udp
 from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant, Vm, assert_delivered
 
@@ -71,3 +72,33 @@ def test_a_flow_deleted_at_one_end_keeps_its_owner_across_an_upgrade(shared: Sha
 
     shared.upgrade_switches(0)
     assert_delivered(shared.server, shared.standby, build_udp(shared.server.address, VIRTUAL_ADDRESS, 53, 4000))
+
+
+def test_a_syn_ack_does_not_reach_a_previous_owner_on_the_previous_release(shared: SharedAddress) -> None:
+    shared.upgrade_switches(0, 3)
+    shared.open_connection(shared.preferred, 1000)
+    assert_delivered(shared.standby, shared.server, shared.build_request(SYN, STANDBY_ISN))
+    shared.tenant.migrate_vm(shared.server, 3)  # Loses the SYN's note.
+    shared.cluster.wait_until_switches_recovered()
+
+    syn_ack = shared.build_reply(SYN | ACK, STANDBY_ISN, STANDBY_ISN + 1)
+    shared.server.send(syn_ack)
+    assert not shared.preferred.is_received(syn_ack, 1), "the previous owner received the SYN-ACK"
+    shared.open_connection(shared.standby, STANDBY_ISN)
+
+
+@known_issue
+def test_a_connection_from_the_previous_release_stays_with_its_owner_after_a_failback(shared: SharedAddress) -> None:
+    shared.open_connection(shared.preferred, 1000)
+    shared.set_preferred_enabled(False)
+    shared.open_connection(shared.standby, STANDBY_ISN)
+    shared.upgrade_switches(0, 1, 2, 3)
+    shared.set_preferred_enabled(True)
+
+    number = STANDBY_ISN + 1
+    error = build_icmp(shared.server.address, VIRTUAL_ADDRESS, 3, 3, 0, shared.build_request(ACK, number, number))
+    for packet in (shared.build_reply(ACK, number, number), error, shared.build_reply(RST | ACK, number, number)):
+        assert_delivered(shared.server, shared.standby, packet)
+    reset = shared.build_reply(RST, number)
+    shared.server.send(reset)
+    check_promise(shared.standby.is_received(reset, 1), "the RST without an ACK did not reach the standby")

@@ -139,7 +139,10 @@ MUTANTS = [
     Mutant("no_announcement", "recovery",
            [Edit("switch/pipeline/routes.cc", "if (port.partition->header->is_announced) return;",
                  "if (ACTIVE) return; ORIGINAL")]),
-    Mutant("no_challenge_ack", "collisions", [Edit(INBOUND, "(ip.is_icmp_error || IsEmptyAck(ip))", ALWAYS_FALSE)]),
+    Mutant("no_challenge_ack", "collisions",
+           [Edit(INBOUND,
+                 "(ip.is_icmp_error ? ip.tcp_acknowledgement == table.GetEntry(sent_syn).sequence_or_id : "
+                 "IsEmptyAck(ip))", ALWAYS_FALSE)]),
     Mutant("note_admits_despite_entries", "collisions",
            [Edit(INBOUND, "local == 0 && remote == 0", "ACTIVE || (ORIGINAL)")]),
     Mutant("delist_without_delay", "recovery",

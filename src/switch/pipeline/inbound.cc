@@ -348,7 +348,9 @@ Requirement FindRequirement(const conntrack::Table& table, const InboundPacket& 
   if (is_syn_ack) return {static_cast<Orientations>(local & kDestinationOpened)};
   if (local == 0 && remote == 0) {
     // A challenge ACK or an ICMP error for the local VM's SYN, and the RST that answers its own challenge ACK.
-    if (sent_syn != kNoSlot && (ip.is_icmp_error || IsEmptyAck(ip))) return {kDestinationOpened, true};
+    if (sent_syn != kNoSlot &&
+        (ip.is_icmp_error ? ip.tcp_acknowledgement == table.GetEntry(sent_syn).sequence_or_id : IsEmptyAck(ip)))
+      return {kDestinationOpened, true};
     if (received_syn != kNoSlot && IsEmptyReset(ip)) return {kSourceOpened, true};
   }
   if (local == 0 && IsTentative(packet.header) && !CanOpenFlow(ip)) return {};

@@ -61,6 +61,13 @@ bool MayHaveOtherOwner(const Context& context, const LocalPort& port, const IpPa
 // The TCP connection with the latest known handshake on its key.
 bool IsLatestTcpConnection(const Entry& entry) { return entry.IsTcp() && !entry.HasMark(Entry::kPreviousOwner); }
 
+// Whether the local VM's `ip` acknowledges or quotes a number of the connection of `entry`.
+bool MatchesRemoteSequence(const Entry& entry, const IpPacket& ip) {
+  const bool has_number = ip.is_icmp_error || (ip.tcp_flags & (packet::kTcpAck | packet::kTcpSyn)) == packet::kTcpAck;
+  return entry.IsTcp() && has_number &&
+         GetSequenceDistance(ip.tcp_acknowledgement, entry.sequence_or_id) <= kMaxSequenceDistance;
+}
+
 bool AnswersReceivedSyn(const conntrack::Table& table, Slot slot, const IpPacket& ip) {
   const Entry& note = table.GetEntry(slot);
   if (note.GetType() != EntryType::kReceivedSyn) return false;
@@ -89,6 +96,13 @@ bool MayAnswerOtherOwner(const LocalPort& port, const Entry& entry, const IpPack
   return GetSequenceDistance(syn_ack.tcp_acknowledgement, entry.sequence_or_id) > UINT16_MAX &&
          (entry.HasAny(Entry::kSharesKey) ||
           !port.policy->tenant->ListOtherOwners(port.network, syn_ack.tuple.destination, entry.remote_port, 1).empty());
+}
+
+// Whether `ip` is known, without an owner query, to be for the remote port of `entry`.
+bool IsHintedOrOnlyOwner(const Context& context, const LocalPort& port, const Entry& entry, const IpPacket& ip) {
+  return port.owner_hints.FindOwner(context.now, ip) == entry.remote_port ||
+         (IsLatestTcpConnection(entry) &&
+          port.policy->tenant->ListOtherOwners(port.network, ip.tuple.destination, entry.remote_port, 1).empty());
 }
 
 // As ChooseRemotePort, but an owner hint comes first.
@@ -158,6 +172,8 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
     }
     may_answer_note |= rank == kNote;
     uint32_t proximity = rank == kPreviousConnection ? UINT32_MAX - GetAcknowledgementDistance(entry, ip) : 0;
+    // Release 0.2.0 marked no previous owner, so several entries can have this rank.
+    if (rank == kConnection && MatchesRemoteSequence(entry, ip)) proximity = 1;
     if (rank == kAnsweredNote) {
       // The nearest SYN wins, and then an owner that can receive.
       const bool is_received = entry.GetType() == EntryType::kReceivedSyn;
@@ -360,7 +376,8 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   }
   const IpPacket& ip = packet.ip;
   PortId remote_port = ChooseHintedPort(core_.context, port, ip, slots);
-  if (const std::optional<Refusal> refusal = VerifyOwner(packet, slots, remote_port)) {
+  bool is_owner_confirmed = false;
+  if (const std::optional<Refusal> refusal = VerifyOwner(packet, slots, remote_port, is_owner_confirmed)) {
     core_.tracker.ExtendTimeouts(*port.partition, ip);
     Refuse(packet, *refusal, remote_port);
     return;
@@ -387,7 +404,7 @@ void Outbound::ProcessSlowPath(const OutboundPacket& packet) {
   } else if (ip.IsSyn() || (slot == kNoSlot && CanOpenFlow(ip) && port.replicas->AwaitRestore(packet.key.key))) {
     return ProcessOpen(packet, flow, remote_port, may_be_stray);
   } else if (ip.IsSynAck() && !IsFlowUnknown(flow)) {
-    refusal = TrySendSynAck(packet, flow, remote_port);
+    refusal = TrySendSynAck(packet, flow, remote_port, is_owner_confirmed);
   } else if (RefusesSyn(table_, flow, ip)) {
     // The refusal of a SYN says nothing about a connection in the opposite direction.
     if (slot != kNoSlot && table_.GetEntry(slot).IsInitiator()) flow[EntryType::kConnection] = kNoSlot;
@@ -447,8 +464,9 @@ std::optional<Refusal> Outbound::VerifyHint(const OutboundPacket& packet, const 
 }
 
 // Corrects `remote_port` if this end has lost or restored its entry, and another owner of the address has the tuple.
+// Sets `is_owner_confirmed` if the answers to an owner query have selected `remote_port`.
 std::optional<Refusal> Outbound::VerifyOwner(const OutboundPacket& packet, const conntrack::SlotList& slots,
-                                             PortId& remote_port) {
+                                             PortId& remote_port, bool& is_owner_confirmed) {
   if (auto refusal = VerifyHint(packet, slots, remote_port)) return refusal;
   LocalPort& port = *packet.port;
   const IpPacket& ip = packet.ip;
@@ -468,6 +486,7 @@ std::optional<Refusal> Outbound::VerifyOwner(const OutboundPacket& packet, const
   // The owner may have been disabled since it answered.
   if (*owner != remote_port && !IsActiveOwner(core_.context, *owner, ip.tuple.destination)) return std::nullopt;
   remote_port = *owner;
+  is_owner_confirmed = true;
   if (ip.IsSynAck())
     return std::nullopt;  // It may answer another owner's SYN whose note is lost, so it leaves no hint.
   port.RecordOwner(core_.context, packet.key, remote_port, OwnerHints::GetHintSequence(ip));
@@ -537,7 +556,8 @@ std::optional<Refusal> Outbound::TryOpen(const OutboundPacket& packet, FlowSlots
   return std::nullopt;
 }
 
-std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port) {
+std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port,
+                                               bool is_owner_confirmed) {
   const Slot slot = flow[EntryType::kConnection];
   const Slot note = flow[EntryType::kReceivedSyn];
   bool is_retransmitted_syn_ack = false;
@@ -551,7 +571,10 @@ std::optional<Refusal> Outbound::TrySendSynAck(const OutboundPacket& packet, Flo
     if (slot == kNoSlot || table_.GetEntry(slot).IsInitiator()) return Refusal{DropReason::kNoConnection};
     if (!answers_note && MayAnswerOtherOwner(*packet.port, table_.GetEntry(slot), packet.ip)) {
       // A replica may have missed this handshake, so the receiver compares the numbers of its own entry.
-      if (table_.GetEntry(slot).IsUnusedCopy()) return TrySend(packet, {}, remote_port);
+      // Release 0.2.0 does not, so the receiver must be known to be the current owner.
+      if (table_.GetEntry(slot).IsUnusedCopy() &&
+          (is_owner_confirmed || IsHintedOrOnlyOwner(core_.context, *packet.port, table_.GetEntry(slot), packet.ip)))
+        return TrySend(packet, {}, remote_port);
       return Refusal{DropReason::kNoConnection};
     }
     is_retransmitted_syn_ack = HasSentSynAck(table_.GetEntry(slot), packet.ip);

@@ -57,11 +57,12 @@ class Outbound {
   std::optional<Refusal> VerifyHint(const OutboundPacket& packet, const conntrack::SlotList& slots,
                                     PortId& remote_port);
   std::optional<Refusal> VerifyOwner(const OutboundPacket& packet, const conntrack::SlotList& slots,
-                                     PortId& remote_port);
+                                     PortId& remote_port, bool& is_owner_confirmed);
   void ProcessOpen(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port, bool may_be_stray);
   std::optional<Refusal> TryOpen(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port,
                                  const VersionedVerdict& verdict);
-  std::optional<Refusal> TrySendSynAck(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port);
+  std::optional<Refusal> TrySendSynAck(const OutboundPacket& packet, FlowSlots& flow, PortId remote_port,
+                                       bool is_owner_confirmed);
   bool NeedsRestoredEntry(const OutboundPacket& packet, Slot slot, PortId remote_port, bool may_pass) const;
   void UpdateOwner(const OutboundPacket& packet, Slot slot);
   // Returns true if it sent or counted the packet. Only the copy for `counted_port`, or the first if that is 0, counts

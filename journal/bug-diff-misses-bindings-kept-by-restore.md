@@ -15,3 +15,7 @@ discarded those, so no diff can begin or end among them.
 **Cost.** The entries count towards the history's size limits, as the edits did. No format changes. Earlier restores get no entry.
 
 **Test.** `RestoredCatalogTest.DiffShowsTheKeptHostsAndBindings` and `RestoredHistoryTest.ManyChangesAreSplitIntoRowsThatEtcdAccepts`.
+
+**A regression,** which another tester (a model) found. The comparison paired hosts by number, so after an import had renumbered them, a failback's diff showed
+unchanged hosts as deleted and created. It now pairs them by ID: `RestoredHistoryTest.ARenumberedHostIsNoChange`. By reading, a diff still merges entries by number,
+so it can split or confuse renumbered hosts that did change.

@@ -23,17 +23,21 @@ bool IsVisibleChange(const proto::ResourceChange& change) {
   return get_fields(change.before()) != get_fields(change.after());
 }
 
-// By the resource's number.
-std::map<uint64_t, proto::ResourceChange> ListFleetChanges(const std::vector<Resource>& saved_resources,
-                                                           const api::Catalog& catalog) {
-  std::map<uint64_t, proto::ResourceChange> changes;
-  for (const Resource& resource : saved_resources) *changes[resource.number()].mutable_before() = resource;
+using ChangeKey = std::pair<Resource::KindCase, std::string>;
+
+// Not the number, which an import may have changed.
+ChangeKey GetChangeKey(const Resource& resource) { return {resource.kind_case(), resource.id()}; }
+
+std::map<ChangeKey, proto::ResourceChange> ListFleetChanges(const std::vector<Resource>& saved_resources,
+                                                            const api::Catalog& catalog) {
+  std::map<ChangeKey, proto::ResourceChange> changes;
+  for (const Resource& resource : saved_resources) *changes[GetChangeKey(resource)].mutable_before() = resource;
   VisitRows(catalog, RowType::kResource, [&](std::string_view, std::string_view value) {
     const auto resource = api::ParseRow<Resource>(value);
     if (!resource.has_host() && !resource.has_port()) return;
-    proto::ResourceChange& change = changes[resource.number()];
+    proto::ResourceChange& change = changes[GetChangeKey(resource)];
     *change.mutable_after() = resource;
-    if (!IsVisibleChange(change)) changes.erase(resource.number());
+    if (!IsVisibleChange(change)) changes.erase(GetChangeKey(resource));
   });
   return changes;
 }
@@ -42,7 +46,7 @@ std::map<uint64_t, proto::ResourceChange> ListFleetChanges(const std::vector<Res
 
 void AddRestoreHistory(const std::vector<Resource>& saved_resources, Epoch epoch, api::Catalog& catalog) {
   std::map<uint64_t, std::vector<proto::ResourceChange>> project_changes;
-  for (auto& [number, change] : ListFleetChanges(saved_resources, catalog)) {
+  for (auto& [key, change] : ListFleetChanges(saved_resources, catalog)) {
     const uint64_t project = (change.has_after() ? change.after() : change.before()).project().number();
     project_changes[project].push_back(std::move(change));
   }

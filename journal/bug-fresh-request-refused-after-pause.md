@@ -14,3 +14,5 @@ and did so even if the socket was empty after the pause.
 **Cost.** One `poll` every 5 s for each idle connection.
 
 **Test.** `TransportTest.HttpRequestThatArrivesAfterAPauseHasNoAge`.
+
+The first fix missed a connection's first request, as another tester (a model) showed. The test now has that case too.

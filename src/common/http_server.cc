@@ -102,7 +102,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     timer_expiry_ = std::min(deadline_, now + kPauseCheckInterval);
     timer_.StartAfter(timer_expiry_ - now, [this] {
       const Instant time = BootClock::now();
-      paused_duration_ = is_idle_ && !stream_.IsReadable() ? Duration() : GetPausedDuration(time);
+      paused_duration_ = awaits_request_ && !stream_.IsReadable() ? Duration() : GetPausedDuration(time);
       time >= deadline_ ? Close() : StartTimer(time);
     });
   }
@@ -118,6 +118,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     SetBufferedBytes(0);
     sent_continue_ = false;
     reader_.StartMessage(server_->options.max_body_bytes);
+    awaits_request_ = true;
     is_idle_ = keep_alive_;
     idle_time_ = BootClock::now();
     if (server_->IsDraining()) CloseOnceIdle();
@@ -146,7 +147,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void DiscardInput(std::string_view) { DrainInput(); }
 
   void Parse(std::string_view data) {
-    if (!data.empty()) is_idle_ = false;
+    if (!data.empty()) awaits_request_ = is_idle_ = false;
     if (const error_code error = reader_.Feed(data)) return Refuse(error);
     auto& parser = reader_.parser();
     if (parser.is_done()) return Dispatch();
@@ -180,7 +181,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     // After a pause of this process, input is handled before the timer. Its client has long repeated it elsewhere.
     const Instant now = BootClock::now();
     if (now >= deadline_) return Close();
-    is_idle_ = false;
+    awaits_request_ = is_idle_ = false;
     MoveTo(server_->handling);
     timer_.Cancel();
     auto& message = reader_.parser().get();
@@ -241,6 +242,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool keep_alive_ = false;
   bool is_head_ = false;
   bool is_idle_ = false;
+  bool awaits_request_ = false;  // Like `is_idle_`, but also before the first request.
 };
 
 }  // namespace

@@ -206,10 +206,20 @@ TEST_F(TransportTest, HttpRequestThatArrivesAfterAPauseHasNoAge) {
   });
   HttpClient client(loop_, {.server = server.GetLocalEndpoint()});
   ASSERT_EQ(client.SendAndWait({"GET", "/"}, 30s).status, 200);
+  const FileDescriptor unused_connection(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  const sockaddr_in address = server.GetLocalEndpoint().ToSocketAddress();
+  ASSERT_EQ(connect(unused_connection.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), 0);
+  loop_.RunFor(100ms);
   std::this_thread::sleep_for(7s);  // The server checks for a pause every 5 s.
   loop_.RunFor(10ms);
   const Instant send_time = BootClock::now();
   ASSERT_EQ(client.SendAndWait({"GET", "/"}, 30s).status, 200);
+  EXPECT_GE(arrival_time, send_time);
+
+  arrival_time = {};
+  const std::string_view first_request = "GET / HTTP/1.1\r\nHost: server\r\n\r\n";
+  ASSERT_EQ(write(unused_connection.get(), first_request.data(), first_request.size()), std::ssize(first_request));
+  while (arrival_time == Instant() && BootClock::now() < send_time + 30s) loop_.RunFor(1ms);
   EXPECT_GE(arrival_time, send_time);
 }
 

@@ -17,7 +17,6 @@ def run_load_balancer(cluster: Cluster) -> Iterator[str]:
         cluster.run_command("rotate", "certificates", "--load-balancer", address)
         assert f"OS_ENDPOINT=https://{address}\n" in (cluster.directory / "openrc").read_text()
         environment = {"LISTEN_ADDRESS": f"fd@{listener.fileno()}",
-                       "PROBE_FILE": str(REPOSITORY / "packaging" / "haproxy_probe.lua"),
                        **{f"CONTROLLER_{index}": node["service_address"]
                           for index, node in enumerate(cluster.get_nodes("controller"))}}
         haproxy = subprocess.Popen(["/usr/sbin/haproxy", "-f", REPOSITORY / "packaging" / "haproxy.cfg"],

@@ -29,6 +29,12 @@ Second readers (models), who wrote none of these changes, compared each with the
 | b1eb018 | `MessageThatADrainHasGivenUpOnIsDropped` was replaced by three tests. | **Changed with the switch,** rightly: it had required the loss. |
 | 75aac3f | `FloodingKeysLeaveInOrderIfTheProgramCannotHoldAll` has 100,000 keys instead of 10,000. | **As strict.** Fewer no longer reach that case. |
 | b520d9c | `AnswersStartWaitingQueriesDespiteASilentOwner` has 4,096 owners, 400 flows and 90 ms instead of 600, 100 and 150. | **As strict.** The former load no longer fills the window. It still fails without the replay. |
+| 8521ec3 | A unit test of an inherited frame's wait for a lease was deleted. | **Weaker,** since only end-to-end tests covered that wait. **Restored:** `InheritedMessageWaitsForTheFirstLease`. |
+| 858cfd8 | The bound of `ReplaysWhatTheCacheLacksAfterManyWraparounds` rose with the log's size. | **Weaker** without need. **Restored.** |
+| 5bfbf7c | Two tests replaced `ReturnsToTheOnlyRelayThatHasALargeEdit`, which had required the stall. | **Weaker** in their limit of 3 s. **Restored** to 1 s. |
+| d9af973 | A new tenant gets its whole shared group only after the preload. | **Changed with the relay,** rightly. The neighbour's 1 s and the final comparison remain. |
+| efb6b64 | Three fixtures of owner queries wipe the client's switch first. | **As strict.** A plain start no longer causes queries. The loads and limits are the same. |
+| 673efda | `test_deletion_without_a_stored_response_counts_its_earlier_attempt` wipes etcd before its restore. | **As strict.** A restore alone now keeps the response, and the assertions are the same. |
 | several | Three mutants in `catalog.py` match renamed code. | **As strict.** They break the same conditions. |
 | 1a77990 | The simulator's check `an open left no entry` excuses a SYN-ACK that its sender's switch got more than once. | **Looser, with the switch:** [one end's entry carries it](bug-core-one-wipe-strands-handshake.md). A reader found the excuse wider than needed. **Tightened:** a note of the SYN must also be in doubt. In that reader's runs, a mutant without `IsFlowUnknown` failed 19 of 300 seeds before, and 48 after. Another reader checked that the new excuse implies the former one. |
 | 55e0bae | The oracle excuses a replaced connection only if the other owner is inactive. | **Stricter.** An active owner's handshake no longer excuses a loss. |

@@ -9,8 +9,8 @@
 **Fix.** A restore of this cluster's backup keeps the later keys of such deletions, if etcd has them. Keeping every key would replay a success for an
 edit that no longer exists, so a script that is run again after the restore would do nothing.
 
-A retried migration had the same fault, and undid a later one. So the key of a write also stays if its history has a change of a binding, a host or a
-project's tokens, even beside edits that the restore undoes. No key survives the loss of etcd, or the restore of another cluster's backup.
+A retried migration had the same fault, and undid a later one. So the key of a write to a binding, a host, the relays or a project's tokens also stays,
+if [the restore keeps the whole write](bug-restore-replay-confirms-undone-edit.md). No key survives the loss of etcd, or the restore of another cluster's backup.
 
 **Cost.** A restore parses the keys and the history that are newer than the backup. The kept keys last another hour.
 A replay names its first epoch, which the restore has discarded, so a wait for that epoch gets 410.

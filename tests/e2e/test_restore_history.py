@@ -5,6 +5,7 @@ from pathlib import Path
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.known_issues import check_promise, known_issue
 from support.vm import Tenant
 
 
@@ -68,3 +69,53 @@ def test_a_restore_keeps_the_keys_of_the_edits_that_it_keeps(start_cluster: Call
         are_replayed = send_requests()
         assert cluster.admin.get_resource("port", vm.id)["binding:host_id"] == "host-0"
         assert are_replayed == [True, True, True, False]
+
+
+def send_keyed_write(cluster: Cluster, method: str, path: str, body: object) -> bool:
+    """Use `path` as the idempotency key, and return whether the response is a replay."""
+    return "Idempotent-Replayed" in cluster.admin.request(method, path, body, {"Idempotency-Key": path}).headers
+
+
+def test_a_restore_keeps_a_key_only_if_it_keeps_the_whole_write(start_cluster: Callable[..., Cluster],
+                                                                tmp_path: Path) -> None:
+    cluster = start_cluster(2)
+    tenant, admin = Tenant(cluster), cluster.admin
+    deleted, renamed, renamed_earlier, unmoved = (f"/v2.0/ports/{tenant.create_vm(0, []).id}" for _ in range(4))
+    relays = admin.call("GET", "/v1/relays")["relays"]
+    cluster.run_command("backup", tmp_path / "backup")
+    admin.call("PUT", renamed_earlier, {"port": {"name": "undone"}})
+    binding = {"binding:host_id": "host-1"}
+    undone_writes = [("PUT", f"/v2.0/ports/{tenant.create_vm(0, []).id}", {"port": binding}),
+                     ("PUT", deleted, {"port": binding}),
+                     ("PUT", renamed, {"port": {**binding, "name": "undone"}}),
+                     ("PUT", renamed_earlier, {"port": {**binding, "name": "undone"}}),
+                     ("POST", f"/v1/projects/{admin.create_project().project_id}/tokens", {})]
+    kept_writes = [("PUT", unmoved, {"port": {"binding:host_id": "host-0"}}),
+                   ("PUT", "/v1/hosts/host-1", {"host": {"draining": False}}),
+                   ("PUT", "/v1/relays", {"relays": relays[:-1]})]
+    for method, path, body in [*undone_writes, *kept_writes]:
+        assert admin.request(method, path, body, {"Idempotency-Key": path}).status < 300
+    admin.call("PUT", "/v1/relays", {"relays": relays})
+    admin.call("DELETE", deleted)
+    cluster.run_command("restore", tmp_path / "backup")
+    assert [write for write in [*undone_writes, *kept_writes] if send_keyed_write(cluster, *write)] == kept_writes
+
+    admin.call("DELETE", unmoved)  # It returns with the backup's binding, whatever the write requested.
+    cluster.run_command("restore", tmp_path / "backup")
+    assert not send_keyed_write(cluster, *kept_writes[0])
+
+
+@known_issue
+def test_a_restore_keeps_the_key_of_a_renamed_ports_migration(start_cluster: Callable[..., Cluster],
+                                                              tmp_path: Path) -> None:
+    cluster = start_cluster(2)
+    path = f"/v2.0/ports/{Tenant(cluster).create_vm(0, []).id}"
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.admin.call("PUT", path, {"port": {"name": "undone"}})
+    migration = ("PUT", path, {"port": {"binding:host_id": "host-1"}})
+    send_keyed_write(cluster, *migration)
+    cluster.admin.call("PUT", path, {"port": {"binding:host_id": "host-0"}})
+    cluster.run_command("restore", tmp_path / "backup")
+    send_keyed_write(cluster, *migration)
+    check_promise(cluster.admin.call("GET", path)["port"]["binding:host_id"] == "host-0",
+                  "the retry undid a later migration")

@@ -52,8 +52,9 @@ The counters here include the neighbour's packets and denied ones, so they agree
 the neighbour's million entries. Same-host opens and reused 5-tuples [wait](../docs/connections.md#what-waits) for holders, here for up to 3 s, although other packets took about 50 ms.
 Two were counted as `holder_timeout`. When the wait ended, `no_connection` rose by about 20 more than usual, which fits SYN-ACKs that a later handshake had replaced.
 
-**This remains open.** A longer timeout would lengthen every wait for a dead holder, and I tried no adaptive one. Nor did I find which message the small tenants' restores lacked for 9 s after the wipe.
-All tenants' peer messages share one queue, and a holder's answer counts for under 2 s, so the neighbour's restore may have starved theirs. Neither has a short test: the in-memory fleet has no CPU to overload.
+**This remains open,** after [one attempt](bug-slow-holders-replaced-repeatedly.md). After a wipe, a packet also needs several round trips within 2 s.
+I did not find which message the small tenants' restores lacked for 9 s after the wipe.
+All tenants' peer messages share one queue, and a holder's answer counts for under 2 s, so the neighbour's restore may have starved theirs. That has no short test: the in-memory fleet has no CPU to overload.
 
 **A starved recorder reports false violations.** It stalled for up to 4.4 s. Every denied packet that was delivered was on the UDP 5-tuple that the audit deletes and then opens in reverse. The old flow
 must end 1 s before the deletion, but the recorder was still sending it from 0.3 s before the deletion began until 0.7 s after. Such a datagram opens the flow again, and the checker knows only the planned end.
@@ -76,6 +77,17 @@ unanswered hosts had changed relay meanwhile, as had a third of all hosts. That 
 In the last row's incomplete dry run the median switch waited 4.8 s for a core, and the timeout is 5 s. No switch used over 0.2 s of CPU time in any dry run.
 The cheapest one under load took 2.1 s of CPU time on all switches, against 0.6 with 0.2.0, which does not ask the peers. So in two of three runs of the current code, leases lapsed, and 35 and 70 packets
 were lost, all counted as `lease_expired`. 0.2.0 lost none in two.
+
+**Why it takes three times the CPU time.** These are four dry runs each, on 60 hosts with 122,465 connections, in seconds on all switches, less their idle use.
+
+| The rule would end | 0.2.0 | 59348c8 |
+| --- | --- | --- |
+| no connection | 0.16 to 0.17, and 0.35 in one that took 5 s | 0.22 to 0.28 |
+| every connection | 0.14 to 0.23 | 0.42 to 0.51 |
+
+For a connection that would end, 0.2.0 computed one verdict, at the initiator. Now both ends compute two, for the edited and the current policy, and the responder asks the initiator's switch whether it
+lists the connection. That makes the count right when an entry is lost or an edit is concurrent. `perf` shows no new hot spot: the rule search has about 25%, the kernel 16% and table lookups 7%.
+I changed nothing. Reusing the entry's verdict for the current policy would save half of the searches, which I estimate at under a fifth of the total.
 
 ## K38: documented times that runs missed
 

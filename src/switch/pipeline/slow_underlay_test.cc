@@ -86,29 +86,6 @@ TEST_P(SlowUnderlayTest, WipeMigrationAndReversalEndAtLongRoundTrips) {
   }
 }
 
-TEST_P(SlowUnderlayTest, OverloadReplacesOnlyDeadHolders) {
-  Migrate(server, client.host_index);
-  fleet.Run(5s);
-  uint16_t client_port = 0;
-  const auto expect_opened_flows = [&](size_t flow_count) {
-    for (size_t index = 0; index < flow_count; ++index) {
-      Send(client, Build(client, server, {++client_port, kServerPort}));
-      fleet.Run(50ms);
-    }
-    fleet.Run(2s);
-    EXPECT_EQ(fleet.TakeDeliveries().size(), flow_count);
-  };
-  const Epoch epoch = fleet.GetHost(0).store.applied_epoch();
-  fleet.latency = 250ms;
-  expect_opened_flows(40);
-  EXPECT_EQ(fleet.GetHost(0).store.applied_epoch(), epoch) << "the holders have changed";
-
-  fleet.latency = 1ms;
-  const std::vector<size_t> holders = ListHolders(0);
-  for (const size_t holder : {holders[0], holders[1]}) fleet.Kill(holder);
-  expect_opened_flows(1);
-}
-
 TEST_P(SlowUnderlayTest, LaggingReplicasCountAsMissing) {
   fleet.Run(100ms);
   fleet.latency = 100ms;

@@ -58,8 +58,6 @@ struct Context : Resources {
   Outbox outbox;
   HostNumber host{};             // 0 until the policy names this host.
   Instant now = Instant::min();  // Of the call in progress.
-  // All of a port's holders were silent at once shortly before this, so this switch or its network may be overloaded.
-  Instant overloaded_until = Instant::min();
   std::mt19937_64 random;
 };
 

@@ -13,8 +13,6 @@ constexpr Duration kRestoreAwaitDuration = 1s;
 constexpr Duration kMinBlockingWait = 1s;
 // Longer than the interval of a health check.
 constexpr Duration kBlockingReportTime = 1min;
-// Several slow rounds, because not every round of an overload leaves all holders silent.
-constexpr Duration kOverloadDuration = 5s;
 
 }  // namespace
 
@@ -210,8 +208,6 @@ bool ReplicatedPort::HandleMessage(Endpoint peer, MessageType type, packet::Read
       return std::tuple(stream.IsRead(), stream.IsFilled(), stream.IsSilent());
     };
     const auto old_state = get_state();
-    if (stream.IsSilent() && streams_.size() > 1 && CountStreams(&Stream::IsSilent) == streams_.size())
-      context_.overloaded_until = context_.now + kOverloadDuration;
     if (type == MessageType::kOpened) HandleContact();
     if (!stream.HandleMessage(type, body)) return false;
     if (stream.is_suspended && stream.IsOpen()) AnnounceListings();

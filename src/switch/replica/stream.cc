@@ -5,8 +5,6 @@ namespace {
 
 // The fifth attempt is made after 240 ms. Counting attempts, not time, keeps a paused switch from blaming its holders.
 constexpr int kSilentAttemptCount = 5;
-// Made after 940 ms. During an overload a replacement would be as slow, and each one costs waiting packets round trips.
-constexpr int kOverloadAttemptCount = 12;
 // After these, about 2.3 s, attempts become rarer, and the stream no longer holds back the partition's log.
 constexpr int kFrequentAttemptCount = 25;
 constexpr Duration kMaxRoundTripEstimate = 2s;
@@ -41,10 +39,7 @@ Stream::Stream(Context& context, Window& window, Partition& partition, const Loo
 
 bool Stream::IsSilent() const { return attempt_count_ >= kSilentAttemptCount; }
 
-bool Stream::HasExhaustedAttempts() const {
-  if (context_.now < context_.overloaded_until && attempt_count_ < kOverloadAttemptCount) return false;
-  return IsSilent() && recent_attempt_count_ >= kSilentAttemptCount;
-}
+bool Stream::HasExhaustedAttempts() const { return IsSilent() && recent_attempt_count_ >= kSilentAttemptCount; }
 
 bool Stream::IsLagging() const { return partition_.header->version - sent_version_ > kMaxBacklogChangeCount; }
 

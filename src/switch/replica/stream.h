@@ -80,7 +80,7 @@ class Stream {
   // The partition's entries must not move meanwhile.
   bool IsScanning() const { return token_ != 0 && scan_cursor_ != 0 && scan_cursor_ != Table::kScanEnd; }
   bool IsSilent() const;
-  // Silent, also if only the attempts since RestartAttempts count. Before Context::overloaded_until it takes more.
+  // Silent, also if only the attempts since RestartAttempts count.
   bool HasExhaustedAttempts() const;
   // Makes Run repeat the round at once, from the shortest timeout on.
   void RestartAttempts();

@@ -2,7 +2,7 @@
 
 Version 0.2.0 (`39eb41c`) and the fixed code ran alternately, 0.2.0 first, three times each and without a warm-up. Each
 series had a new virtual machine of 32 AMD EPYC vCPUs that ran nothing else. Values in a cell are in the order of the runs.
-A series compares all fixes up to its commit together with 0.2.0, not each one. Fixes after `036d690` were not measured.
+A series compares all fixes up to its commit together with 0.2.0, not each one. No fix after `beddffb` changes the packet or edit path.
 
 ```sh
 make programs EXTRA_TARGETS=datapath-load
@@ -108,6 +108,30 @@ Every run passed `baseline`, with no retried edit. An attempt before it, at `07a
 | 16 streams, one pair | 19.7, 13.7, 14.8 | 9.7, 10.8, 8.6 |
 | 16 streams, 8 pairs | 26.5, 24.5, 24.8 | 10.5, 13.5, 11.4 |
 | the same without offloads | 13.5, 15.2, 14.0 | 10.3, 10.4, 10.0 |
+
+## Fifth series, at `beddffb`
+
+The hypervisor withheld much CPU time from five of the six runs. The fixed code's first run **failed** `baseline`: its longest delay exceeds the limit of 250 ms.
+Only the start of its summary was kept, so other failures are not excluded. Two of its peaks with 8 workers collapsed, as one had in the first series. None of 0.2.0's did under
+as much stolen time, so the fixed code may be more sensitive to that.
+
+| Measure | 0.2.0 | `beddffb` |
+| --- | --- | --- |
+| seconds that the vCPUs waited for the hypervisor, in about 100 s | 301, 433, 268 | 338, 172, 47 |
+| `baseline`: outcome | passed, passed, passed | **failed**, passed, passed |
+| enforcement on 100+ hosts, p50 / p99 / max ms | 22.0 / 181 / 216, 24.9 / 180 / 227, 23.7 / 102 / 187 | 25.6 / 860 / 885, 17.3 / 41 / 53, 14.1 / 42 / 43 |
+| acknowledgement, p50 / p99 / max ms | 11.4 / 182 / 229, 14.5 / 166 / 240, 13.1 / 85 / 171 | 14.6 / 892 / 1,104, 8.4 / 36 / 56, 6.6 / 28 / 44 |
+| retried edits, of 8,960 | 0, 0, 0 | 70, 0, 0 |
+| forwarding, p50 / p99 / max ms | 2.8 / 25 / 163, 3.1 / 21 / 98, 2.6 / 6.7 / 50 | 2.8 / 82 / 690, 2.6 / 6.1 / 23, 2.3 / 4.6 / 18 |
+| control-plane cores | 1.59, 1.52, 1.62 | not kept, 1.76, 1.75 |
+| switches' cores | 8.52, 8.42, 8.99 | not kept, 9.21, 8.76 |
+| switches' memory, MiB | 4,002, 4,002, 3,953 | not kept, 4,182, 4,183 |
+| `small`, one worker: peak Mpps | 2.9, 2.9, 3.3 | 1.9, 2.8, 2.9 |
+| `small`, 8 workers: peak Mpps | 8.6, 6.9, 10.3 | 3.5, 2.7, 11.2 |
+| `tcp`, Gbit/s: one stream | 7.4, 6.8, 7.1 | 4.9, 7.0, 7.9 |
+| 16 streams, one pair | 15.5, 14.5, 19.6 | 10.1, 10.1, 10.4 |
+| 16 streams, 8 pairs | 23.7, 17.8, 23.8 | 10.3, 8.7, 11.5 |
+| the same without offloads | 11.7, 13.0, 12.1 | 8.6, 9.2, 10.9 |
 
 ## The cause of the lower TCP rate
 

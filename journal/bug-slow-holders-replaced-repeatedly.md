@@ -27,4 +27,4 @@ first timeout instead also lost 2, but would delay the retry of each lost messag
 
 **Open even with it.** After a wipe a packet needs several round trips in sequence, and waits only 2 s. In that fleet losses began at a round trip of 0.5 s, even if no holder was replaced.
 
-**Test.** `test_a_wiped_switch_with_slow_holders_loses_no_packet` is expected to fail.
+**Test.** `test_a_wiped_switch_with_slow_holders_loses_no_packet` is expected to fail. It depends on the timing of its pauses, and has passed once on a busy machine.

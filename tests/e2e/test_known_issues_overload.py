@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 from support.cluster import Cluster
 from support.connection import Connection, open_replicated_connection
-from support.known_issues import check_promise, known_issue
+from support.known_issues import check_promise, intermittent_known_issue
 from support.vm import Tenant
 
 
@@ -34,7 +34,7 @@ def pause_switches_alternately(cluster: Cluster, round_trip_seconds: float) -> I
             cycles.result()
 
 
-@known_issue
+@intermittent_known_issue
 def test_a_wiped_switch_with_slow_holders_loses_no_packet(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(4)
     connection = open_replicated_connection(Tenant(cluster), server_host_index=0)

@@ -35,6 +35,8 @@ Second readers (models), who wrote none of these changes, compared each with the
 | d9af973 | A new tenant gets its whole shared group only after the preload. | **Changed with the relay,** rightly. The neighbour's 1 s and the final comparison remain. |
 | efb6b64 | Three fixtures of owner queries wipe the client's switch first. | **As strict.** A plain start no longer causes queries. The loads and limits are the same. |
 | 673efda | `test_deletion_without_a_stored_response_counts_its_earlier_attempt` wipes etcd before its restore. | **As strict.** A restore alone now keeps the response, and the assertions are the same. |
+| 00c52a3, e0bd801, 5413df7 | Tests of inherited backlogs and of drops at several owners follow their fixes, and two test bodies became helpers. | **Justified.** One assertion on an export is looser, but new tests check its drop records. |
+| 49d6dd1 | The expected-to-fail test of slow holders may pass. | **Looser,** rightly: the loss depends on timing. A fix or a broken trigger now goes unnoticed. |
 | several | Three mutants in `catalog.py` match renamed code. | **As strict.** They break the same conditions. |
 | 1a77990 | The simulator's check `an open left no entry` excuses a SYN-ACK that its sender's switch got more than once. | **Looser, with the switch:** [one end's entry carries it](bug-core-one-wipe-strands-handshake.md). A reader found the excuse wider than needed. **Tightened:** a note of the SYN must also be in doubt. In that reader's runs, a mutant without `IsFlowUnknown` failed 19 of 300 seeds before, and 48 after. Another reader checked that the new excuse implies the former one. |
 | 55e0bae | The oracle excuses a replaced connection only if the other owner is inactive. | **Stricter.** An active owner's handshake no longer excuses a loss. |

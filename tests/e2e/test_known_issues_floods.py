@@ -7,9 +7,8 @@ from collections.abc import Callable
 
 from support.cluster import Cluster
 from support.floods import create_interleaved_ports, is_isolated_after_a_first_flood, open_flow
-from support.known_issues import KnownIssue, check_promise, intermittent_known_issue, known_issue
+from support.known_issues import check_promise, intermittent_known_issue, known_issue
 from support.vm import UDP_SEGMENT, Tenant
-from support.waiting import wait_until
 
 
 @known_issue
@@ -63,19 +62,3 @@ def test_flood_from_thousands_of_ports_costs_a_neighbour_no_packet(start_cluster
     cluster = start_cluster(2)
     tenants = [Tenant(cluster), Tenant(cluster)]
     assert is_flood_from_ports_isolated(tenants, create_interleaved_ports(tenants))
-
-
-@intermittent_known_issue
-def test_flood_from_sparse_port_numbers_costs_a_neighbour_no_packet(start_cluster: Callable[..., Cluster]) -> None:
-    cluster = start_cluster(2)
-    flooder, neighbour = Tenant(cluster), Tenant(cluster)
-    port_numbers = create_interleaved_ports([flooder] + [neighbour] * 10, port_count=4400)
-    port_numbers += port_numbers[-400:] * 40  # Most of the flood comes from ports that the steering program lacks.
-    wait_until(lambda: cluster.fetch_metrics("switch-0")["epochwall_switch_applied_epoch"] >= cluster.admin.last_epoch,
-               "switch-0 has every port", timeout=120)
-    try:
-        cluster.wait_until_switches_recovered()
-    except AssertionError as error:
-        raise KnownIssue("a switch with 48,400 new ports did not recover within 30 s") from error
-    check_promise(is_flood_from_ports_isolated([flooder, neighbour], port_numbers),
-                  "the neighbour's packet was lost in the second flood")

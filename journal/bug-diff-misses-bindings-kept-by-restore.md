@@ -17,5 +17,4 @@ discarded those, so no diff can begin or end among them.
 **Test.** `RestoredCatalogTest.DiffShowsTheKeptHostsAndBindings` and `RestoredHistoryTest.ManyChangesAreSplitIntoRowsThatEtcdAccepts`.
 
 **A regression,** which another tester (a model) found. The comparison paired hosts by number, so after an import had renumbered them, a failback's diff showed
-unchanged hosts as deleted and created. It now pairs them by ID: `RestoredHistoryTest.ARenumberedHostIsNoChange`. By reading, a diff still merges entries by number,
-so it can split or confuse renumbered hosts that did change.
+unchanged hosts as deleted and created. It now pairs them by ID: `RestoredHistoryTest.ARenumberedHostIsNoChange`. A diff [had the same mistake](bug-diff-splits-renumbered-hosts.md).

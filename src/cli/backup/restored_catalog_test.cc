@@ -44,6 +44,15 @@ struct TestCluster {
   proto::Resource GetPort() const {
     return catalog.FindResource(api::Caller{api::kOperatorTenant}, proto::Resource::kPort, api::MakeTestId(2)).value();
   }
+  std::vector<std::string> ListChanges(const std::string& secret, Epoch from) {
+    std::vector<std::string> changes;
+    const boost::json::value body = boost::json::parse(Send(secret, fmt::format("GET /v1/diff?from={}", from)).body);
+    for (const boost::json::value& change : body.at("changes").as_array()) {
+      changes.push_back(
+          fmt::format("{} {}", change.at("action").as_string().c_str(), change.at("id").as_string().c_str()));
+    }
+    return changes;
+  }
   bool IsValidToken(const std::string& secret) { return Send(secret, "GET /v1/projects").status == 200; }
   std::string CreateToken(const std::string& owner_id) {
     return api::ReadResponseText(Call(fmt::format("POST /v1/projects/{}/tokens {{}}", owner_id)), "/token/token");
@@ -283,15 +292,7 @@ TEST(RestoredCatalogTest, DiffShowsTheKeptHostsAndBindings) {
   TestCluster cluster("own");
   const proto::Backup backup = cluster.CreateBackup();
   const std::string request = fmt::format("GET /v1/diff?from={}", backup.epoch());
-  const auto list_changes = [&](const std::string& token) {
-    std::vector<std::string> changes;
-    const boost::json::value body = boost::json::parse(cluster.Send(token, request).body);
-    for (const boost::json::value& change : body.at("changes").as_array()) {
-      changes.push_back(
-          fmt::format("{} {}", change.at("action").as_string().c_str(), change.at("id").as_string().c_str()));
-    }
-    return changes;
-  };
+  const auto list_changes = [&](const std::string& token) { return cluster.ListChanges(token, backup.epoch()); };
   cluster.Restore(backup);
   EXPECT_THAT(list_changes(cluster.token), testing::IsEmpty());
   EXPECT_THAT(list_changes(api::kTestAdminToken), testing::IsEmpty());
@@ -310,6 +311,25 @@ TEST(RestoredCatalogTest, DiffShowsTheKeptHostsAndBindings) {
   EXPECT_EQ(cluster.Send(cluster.token, fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", backup.epoch())).status,
             200);
   EXPECT_EQ(cluster.GetPortHost(), "host-3");
+}
+
+TEST(RestoredCatalogTest, DiffPairsRenumberedHostsById) {
+  TestCluster cluster("own");
+  TestCluster other("other");
+  cluster.AddHost(3);
+  cluster.AddHost(4);
+  other.Call(R"(POST /v2.0/networks {"network": {}})");
+  const Epoch first_epoch = other.catalog.GetHeadEpoch();
+  other.AddHost(5);
+  other.AddHost(3);
+  const Epoch second_epoch = other.catalog.GetHeadEpoch();
+  other.Call(R"(PUT /v1/hosts/host-3 {"host": {"draining": true}})");
+  cluster.Call(R"(PUT /v1/hosts/host-3 {"host": {"machine": "second"}})");
+  cluster.Restore(other.CreateBackup());
+  EXPECT_THAT(cluster.ListChanges(api::kTestAdminToken, first_epoch),
+              testing::UnorderedElementsAre("create host-3", "create host-4"));
+  EXPECT_THAT(cluster.ListChanges(api::kTestAdminToken, second_epoch),
+              testing::UnorderedElementsAre("update host-3", "create host-4", "delete host-5"));
 }
 
 TEST(RestoredCatalogTest, NotesListDeletedPortsThatReturn) {

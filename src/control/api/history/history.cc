@@ -63,11 +63,19 @@ std::optional<json::object> RenderEntry(const RetainedRow& row, const std::optio
   return object;
 }
 
-void MergeChange(proto::ResourceChange& change, NetChanges& net_changes, std::map<uint64_t, MemberBalance>& balances) {
-  const uint64_t number = GetSubject(change).number();
-  for (const IpPrefix& member : DecodePage(change.added_members())) ++balances[number][member];
-  for (const IpPrefix& member : DecodePage(change.removed_members())) --balances[number][member];
-  const auto [entry, is_first] = net_changes.try_emplace(number);
+// `host_numbers` has each host's first number since its latest registration, by ID.
+NetChangeKey AssignKey(const proto::ResourceChange& change, std::map<std::string, uint64_t>& host_numbers) {
+  const Resource& subject = GetSubject(change);
+  if (!subject.has_host()) return {subject.number(), ""};
+  if (!change.has_before()) host_numbers.erase(subject.id());
+  return {host_numbers.try_emplace(subject.id(), subject.number()).first->second, subject.id()};
+}
+
+void MergeChange(const NetChangeKey& key, proto::ResourceChange& change, NetChanges& net_changes,
+                 std::map<NetChangeKey, MemberBalance>& balances) {
+  for (const IpPrefix& member : DecodePage(change.added_members())) ++balances[key][member];
+  for (const IpPrefix& member : DecodePage(change.removed_members())) --balances[key][member];
+  const auto [entry, is_first] = net_changes.try_emplace(key);
   NetChange& net = entry->second;
   net.highest_revision = std::max<uint64_t>(net.highest_revision, GetSubject(change).revision_number());
   if (is_first) net.change.set_allocated_before(change.release_before());
@@ -94,7 +102,8 @@ std::map<uint64_t, proto::HistoryEntry> BuildHistoryEntries(const Caller& caller
 
 NetChanges MergeHistory(const RowStore& store, uint64_t project, Epoch from, Epoch to, std::string_view from_field) {
   NetChanges net_changes;
-  std::map<uint64_t, MemberBalance> balances;
+  std::map<NetChangeKey, MemberBalance> balances;
+  std::map<std::string, uint64_t> host_numbers;
   Epoch merged_epoch = from;
   while (true) {
     const auto row = store.FindHistoryRow(project, merged_epoch + 1, to + 1, /*is_newest=*/false);
@@ -106,10 +115,12 @@ NetChanges MergeHistory(const RowStore& store, uint64_t project, Epoch from, Epo
     if (!row) break;
     merged_epoch = row->key.epoch;
     auto entry = ParseRow<proto::HistoryEntry>(row->value);
-    for (proto::ResourceChange& change : *entry.mutable_changes()) MergeChange(change, net_changes, balances);
+    for (proto::ResourceChange& change : *entry.mutable_changes()) {
+      MergeChange(AssignKey(change, host_numbers), change, net_changes, balances);
+    }
   }
-  for (const auto& [number, balance] : balances) {
-    proto::ResourceChange& change = net_changes[number].change;
+  for (const auto& [key, balance] : balances) {
+    proto::ResourceChange& change = net_changes[key].change;
     for (const auto& [member, count] : balance) {
       if (count > 0) *change.mutable_added_members() += EncodePage({&member, 1});
       if (count < 0) *change.mutable_removed_members() += EncodePage({&member, 1});
@@ -172,7 +183,7 @@ std::string ReadDiff(const View& view, const Call& call, Epoch head) {
   CheckEpochExists(view.GetStore(), project, "to", to, head);
   CheckEpochExists(view.GetStore(), project, "from", *from, to);
   json::array changes;
-  for (const auto& [number, net] : MergeHistory(view.GetStore(), project, *from, to, "from")) {
+  for (const auto& [key, net] : MergeHistory(view.GetStore(), project, *from, to, "from")) {
     changes.push_back(RenderChange(net.change));
   }
   json::object body = {{"from", *from}, {"to", to}};

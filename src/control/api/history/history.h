@@ -14,8 +14,9 @@ struct NetChange {
   proto::ResourceChange change;
   uint64_t highest_revision = 0;  // Including the revisions in between, which `change` does not show.
 };
-// By the resource's number.
-using NetChanges = std::map<uint64_t, NetChange>;
+// A resource's first number and, for a host, its ID: a restore can renumber a host and give its number to another.
+using NetChangeKey = std::pair<uint64_t, std::string>;
+using NetChanges = std::map<NetChangeKey, NetChange>;
 
 // Returns an entry for each changed project or, if there is none, for the caller's.
 std::map<uint64_t, proto::HistoryEntry> BuildHistoryEntries(const Caller& caller, const Call& call,

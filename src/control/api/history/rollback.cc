@@ -120,11 +120,11 @@ proto::OperationResult ExecuteRollback(Edit& edit, const Call& call) {
   edit.RemoveAccessLimit();  // The project's history bounds the work.
   // The project may have changed between the start of the edit and its lock.
   const NetChanges changes = MergeHistory(edit.GetStore(), project, target, INT64_MAX, "epoch");
-  if (const auto own = changes.find(project); own != changes.end() && !own->second.change.has_before()) {
+  if (const auto own = changes.find({project, ""}); own != changes.end() && !own->second.change.has_before()) {
     ThrowInvalidInput("epoch", std::to_string(target), "is before the project was created");
   }
   std::vector<const proto::ResourceChange*> reverted;
-  for (const auto& [number, net] : changes) {
+  for (const auto& [key, net] : changes) {
     if (RevertChange(edit, net)) reverted.push_back(&net.change);
   }
   json::array summaries;

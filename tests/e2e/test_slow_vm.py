@@ -64,6 +64,8 @@ def send_backlog(tenant: Tenant, attach_vm: AttachVm) -> tuple[Vm, NamespaceVm]:
     slow_vm.run("nft", SLOW_RULESET)
     for _ in range(BURST_PACKET_COUNT // 64):
         sender.send_burst([build_udp(sender.address, slow_vm.address, 1000, 9)] * 64)
+    # A worker writes the first packets itself, until it has measured that the VM is slow.
+    wait_until(lambda: read_received_count(slow_vm) > 64, "the switch has queued the backlog")
     # The switch has read the burst once a later datagram arrives.
     assert_delivered(sender, peer, build_udp(sender.address, peer.address, 1000, 9))
     return sender, slow_vm
@@ -93,7 +95,6 @@ def test_backlog_of_a_slow_vm_survives_an_edit(tenant: Tenant, attach_vm: Attach
 @pytest.mark.parametrize("action", ["deny", "delete"])
 def test_backlog_of_an_ended_flow_is_not_delivered(tenant: Tenant, attach_vm: AttachVm, action: str) -> None:
     sender, slow_vm = send_backlog(tenant, attach_vm)
-    wait_until(lambda: read_received_count(slow_vm) > 64, "the switch has queued the backlog")
     if action == "deny":
         tenant.api.update_resource("port", slow_vm.id, security_groups=[])
         tenant.api.wait_until_enforced()
@@ -116,9 +117,8 @@ def test_backlog_of_a_slow_vm_survives_a_planned_restart(tenant: Tenant, attach_
             tenant.cluster.signal_nodes(signal.SIGINT, "switch-0")
             assert select.select([process], [], [], 30)[0], "switch-0 is still running"
         tenant.cluster.start_nodes("switch-0")
-    received_count = read_received_count(slow_vm)
-    time.sleep(1)
-    assert read_received_count(slow_vm) >= min(received_count + 2, BURST_PACKET_COUNT)
+    expected_count = min(read_received_count(slow_vm) + 2, BURST_PACKET_COUNT)
+    wait_until(lambda: read_received_count(slow_vm) >= expected_count, "the new process writes the backlog")
 
 
 @known_issue

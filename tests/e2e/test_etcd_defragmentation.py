@@ -22,10 +22,21 @@ from support.waiting import wait_until
 FILLER_BYTES = 1_900_000  # etcdctl sends at most 2 MiB.
 
 
+def run_etcdctl(cluster: Cluster, name: str, *arguments: object, input_bytes: bytes = b"",
+                expected_error: bytes | None = None) -> subprocess.CompletedProcess[bytes]:
+    """Repeat the command until it succeeds or reports `expected_error`. An election can drop any request."""
+    def try_command() -> subprocess.CompletedProcess[bytes] | None:
+        result = subprocess.run(make_etcdctl_command(cluster, name, *arguments), input=input_bytes, capture_output=True)
+        print(result.stderr.decode(), end="")
+        return result if result.returncode == 0 or (expected_error and expected_error in result.stderr) else None
+
+    return wait_until(try_command, f"etcd answers {arguments}")
+
+
 def write_filler(cluster: Cluster, name: str, count: int) -> bool:
-    """Return whether etcd reported success for each of `count` large values."""
-    return all(subprocess.run(make_etcdctl_command(cluster, name, "put", f"filler/{index}"), input=b"x" * FILLER_BYTES,
-                              capture_output=True).returncode == 0 for index in range(count))
+    """Write `count` large values. Return False if etcd refuses one for lack of space."""
+    return all(run_etcdctl(cluster, name, "put", f"filler/{index}", input_bytes=b"x" * FILLER_BYTES,
+                           expected_error=b"database space exceeded").returncode == 0 for index in range(count))
 
 
 def fragment_databases(cluster: Cluster) -> None:
@@ -34,7 +45,7 @@ def fragment_databases(cluster: Cluster) -> None:
         return [cluster.fetch_metrics(name)[f"etcd_mvcc_db_total_size_{kind}"] for name in MEMBERS]
 
     assert write_filler(cluster, "etcd-0", 32)
-    subprocess.run(make_etcdctl_command(cluster, "etcd-0", "del", "--prefix", "filler/"), check=True)
+    run_etcdctl(cluster, "etcd-0", "del", "--prefix", "filler/")
     wait_until(lambda: max(list_sizes("in_use_in_bytes")) < 8 * FILLER_BYTES, "the filler is compacted", timeout=60)
     sizes = dict(zip(MEMBERS, list_sizes("in_bytes")))
     edit_configs(cluster, "etcd",
@@ -100,17 +111,15 @@ def test_space_that_is_freed_during_a_read_ends_the_alarm(start_cluster: Callabl
     cluster.kill_nodes(*cluster.get_node_names("controller"))  # Their retries cause a Raft snapshot, which commits.
     edit_configs(cluster, "etcd", lambda config: config["etcd"].update(quota_bytes=8 * FILLER_BYTES))
 
-    def run_etcdctl(*arguments: object) -> bytes:
-        return subprocess.check_output(make_etcdctl_command(cluster, "etcd-0", *arguments))
-
     with ExitStack() as snapshots:
         for name in MEMBERS:
             wait_for_log(cluster, name, "alarm raised")
             snapshots.enter_context(hold_snapshot(cluster, name, tmp_path))
-        revision = json.loads(run_etcdctl("del", "--prefix", "filler/", "--write-out=json"))["header"]["revision"]
-        run_etcdctl("compact", "--physical", revision)
+        deletion = run_etcdctl(cluster, "etcd-0", "del", "--prefix", "filler/", "--write-out=json")
+        run_etcdctl(cluster, "etcd-0", "compact", "--physical", json.loads(deletion.stdout)["header"]["revision"],
+                    expected_error=b"has been compacted")
         time.sleep(1)  # etcd commits its last batch.
-    wait_until(lambda: b"NOSPACE" not in run_etcdctl("alarm", "list"), "the alarm is cleared")
+    wait_until(lambda: b"NOSPACE" not in run_etcdctl(cluster, "etcd-0", "alarm", "list").stdout, "the alarm is cleared")
     assert write_filler(cluster, "etcd-0", 1)
 
 

@@ -1,6 +1,7 @@
 """A majority of the etcd members return with empty or old disks."""
 
 import shutil
+import subprocess
 from collections.abc import Callable
 from pathlib import Path
 
@@ -9,9 +10,9 @@ import pytest
 from support.cluster import Cluster
 from support.connection import Connection
 from support.control_plane import EditStream, edit_configs, find_etcd_leader
-from support.etcd import (MEMBERS, bind_source_addresses, copy_state, get_state_directory, replace_state,
-                          start_with_source_address, try_create_network, wait_for_log, wait_for_promotion,
-                          wait_for_refusal, wait_for_switches, wait_until_outdated)
+from support.etcd import (MEMBERS, bind_source_addresses, copy_state, get_state_directory, make_etcdctl_command,
+                          replace_state, start_with_source_address, try_create_network, wait_for_log,
+                          wait_for_promotion, wait_for_refusal, wait_for_switches, wait_until_outdated)
 from support.network import PrivateNetwork
 from support.traffic import Traffic
 from support.vm import Tenant
@@ -90,6 +91,29 @@ def test_recovery_is_refused_without_the_relays_log(start_cluster: Callable[...,
     assert restored == network
     cluster.kill_nodes("etcd-2")
     assert cluster.admin.create_resource("network")["epoch"] >> 44 == 1
+
+
+def test_members_get_the_database_of_a_killed_and_forced_follower(start_cluster: Callable[..., Cluster]) -> None:
+    """A follower's database has the last write before its log says that the write is committed."""
+    cluster = start_cluster(0)
+    cluster.kill_nodes(*cluster.get_node_names("controller", "relay"))
+
+    def run_etcdctl(name: str, *arguments: str) -> str:
+        return subprocess.check_output(make_etcdctl_command(cluster, name, *arguments), text=True).strip()
+
+    survivor = min(set(MEMBERS) - {find_etcd_leader(cluster)})
+    lost = [name for name in MEMBERS if name != survivor]
+    run_etcdctl(survivor, "put", "last-write", "kept")
+    cluster.kill_nodes(*lost)
+    run_etcdctl(survivor, "defrag")  # Commits the database.
+    cluster.kill_nodes(survivor)
+    cluster.wipe_nodes(*lost)
+
+    Cluster(cluster.directory, environment={"ETCD_FORCE_NEW_CLUSTER": "true"}).start_nodes(survivor)
+    for name in lost:
+        cluster.start_nodes(name)
+        wait_for_promotion(cluster, name)
+        assert run_etcdctl(name, "get", "last-write", "--print-value-only") == "kept"
 
 
 def test_two_old_copies_do_not_outvote_the_current_disk(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:

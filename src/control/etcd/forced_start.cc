@@ -14,6 +14,9 @@ namespace {
 
 constexpr Duration kPollInterval = 20ms;
 constexpr Duration kCallTimeout = 5s;
+constexpr int kMaxBarrierCount = 100;
+// etcd writes a snapshot's file before the log record that makes it valid, so the newest files may not count yet.
+constexpr int kMinSnapshotCount = 3;
 
 // Inside the data directory, so that it is discarded with the data.
 std::filesystem::path GetUnfinishedMarkerFile(const Member& member) {
@@ -37,6 +40,25 @@ void ClearAlarms(Client& client, const Member& member) {
     request.set_alarm(alarm.alarm());
     client.CallAndWait(member.index(), kAlarm, request, kCallTimeout);
   }
+}
+
+int64_t CountSnapshots(const Member& member) {
+  return std::ranges::count_if(std::filesystem::directory_iterator(member.GetDataDirectory() / "member" / "snap"),
+                               [](const auto& file) { return file.path().extension() == ".snap"; });
+}
+
+// etcd truncates the log at its stored commit index, which after a crash can be behind the database. It then ignores
+// new entries up to the database's index, and a member that replayed the log would get another database. After a
+// snapshot, members copy the database instead.
+void TakeSnapshots(EventLoop& loop, Client& client, const Member& member) {
+  for (int attempt = 0; attempt < kMaxBarrierCount; ++attempt) {
+    ClearAlarms(client, member);
+    const bool is_applied =
+        client.CallAndWait(member.index(), kDeleteRange, MakeBarrierRequest(), kCallTimeout).has_value();
+    if (is_applied && CountSnapshots(member) >= kMinSnapshotCount) return;
+    loop.RunFor(kPollInterval);
+  }
+  throw std::runtime_error("etcd took no snapshot after it became a cluster of one; check its disk and start it again");
 }
 
 bool WriteHistoryLoss(Client& client, const Member& member) {
@@ -72,13 +94,16 @@ void ForceNewCluster(EventLoop& loop, const Member& member) {
       ->mutable_members(member.index())
       ->set_client_address(FindUnusedEndpoint(member.local_address()).ToString());
   Client client(loop, config.etcd().members(), config.tls(), member.local_address());
-  EtcdChild child(Member(config, member.minor_version())
-                      .BuildCommandLine({InitialCluster::Mode::kForceNew, member.ListAllIndexes()}));
+  std::vector<std::string> arguments =
+      Member(config, member.minor_version())
+          .BuildCommandLine({InitialCluster::Mode::kForceNew, member.ListAllIndexes()});
+  arguments.emplace_back("--snapshot-count=1");  // The last occurrence of a flag counts.
+  EtcdChild child(std::move(arguments));
   while (!client.CallAndWait(member.index(), kStatus, {}, kCallTimeout)) {
     if (child.HasExited()) throw std::runtime_error("etcd exited while it became a cluster of one");
     loop.RunFor(kPollInterval);
   }
-  ClearAlarms(client, member);
+  TakeSnapshots(loop, client, member);
   if (!WriteHistoryLoss(client, member)) {
     throw std::runtime_error("etcd refused to record the forced start; if its database is full, raise quota_bytes");
   }

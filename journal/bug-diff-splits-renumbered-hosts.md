@@ -1,6 +1,7 @@
 # After an import, `diff` listed a host twice
 
-**Found by** a developer (a model), by reading [a related fix](bug-diff-misses-bindings-kept-by-restore.md).
+**Found by** a developer (a model), by reading [a related fix](bug-diff-misses-bindings-kept-by-restore.md). An independent tester (a model) showed it without an import,
+for a host that was deleted and registered again after the backup.
 
 **Symptom.** A host had changed in another cluster's history, and differed in this one. After `restore --other-cluster`, `diff` showed two updates of it, or a creation and an update.
 

@@ -105,6 +105,36 @@ def test_a_restore_keeps_a_key_only_if_it_keeps_the_whole_write(start_cluster: C
     assert not send_keyed_write(cluster, *kept_writes[0])
 
 
+def test_a_restore_keeps_keys_whatever_the_spelling_of_the_path(start_cluster: Callable[..., Cluster],
+                                                                tmp_path: Path) -> None:
+    cluster = start_cluster(2)
+    path = f"/v2.0/ports/{Tenant(cluster).create_vm(0, []).id}"
+    cluster.run_command("backup", tmp_path / "backup")
+    writes = [("PUT", f"{path}.json", {"port": {"binding:host_id": "host-1"}}),
+              ("PUT", f"{path}/", {"port": {"binding:host_id": "host-0"}}),
+              ("PUT", "/v1/relays/", {"relays": cluster.admin.call("GET", "/v1/relays")["relays"]})]
+    assert not any(send_keyed_write(cluster, *write) for write in writes)
+    cluster.run_command("restore", tmp_path / "backup")
+    assert [write for write in writes if send_keyed_write(cluster, *write)] == writes
+
+
+def test_a_restore_drops_the_keys_of_an_edit_and_of_its_reversal(start_cluster: Callable[..., Cluster],
+                                                                 tmp_path: Path) -> None:
+    cluster = start_cluster(1)
+    path = f"/v2.0/ports/{Tenant(cluster).create_vm(0, []).id}"
+    cluster.run_command("backup", tmp_path / "backup")
+
+    def disable_and_enable_port() -> None:
+        for is_up in (False, True):
+            headers = {"Idempotency-Key": str(is_up)}
+            assert cluster.admin.request("PUT", path, {"port": {"admin_state_up": is_up}}, headers).status == 200
+
+    disable_and_enable_port()
+    cluster.run_command("restore", tmp_path / "backup")
+    disable_and_enable_port()
+    assert cluster.admin.call("GET", path)["port"]["admin_state_up"]
+
+
 @known_issue
 def test_a_restore_keeps_the_key_of_a_renamed_ports_migration(start_cluster: Callable[..., Cluster],
                                                               tmp_path: Path) -> None:

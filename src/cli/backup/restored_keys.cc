@@ -7,6 +7,7 @@
 
 #include "cli/backup/catalog_rows.h"
 #include "control/api/history/changes.h"
+#include "control/api/request/call.h"
 
 namespace epochwall::backup {
 namespace {
@@ -101,15 +102,17 @@ class KeptWriteFinder {
 
  private:
   bool IsKeptWrite(uint64_t project, const proto::HistoryEntry& entry) const {
-    const std::string& request = entry.request();
-    if (request == "PUT /v1/relays") return live_.relays == restored_.relays;
-    if (request == "POST /v1/hosts" || request.starts_with("PUT /v1/hosts/") ||
-        request.starts_with("DELETE /v1/hosts/"))
-      return live_.hosts == restored_.hosts;
-    const std::vector<std::string> parts = absl::StrSplit(request, '/');
-    if (parts.size() == 4 && request.starts_with("PUT /v2.0/ports/")) return IsKeptPortUpdate(project, parts[3], entry);
-    const bool is_token_write = parts.size() > 4 && ((parts[2] == "projects" && parts[4] == "tokens") ||
-                                                     (parts[2] == "users" && parts[4] == "application_credentials"));
+    const std::pair<std::string, std::string> request = absl::StrSplit(entry.request(), ' ');
+    if (!request.second.starts_with('/')) return false;  // No API call made this entry.
+    const api::Call call = api::Call::Parse(request.first, request.second);
+    const std::vector<std::string>& segments = call.segments;
+    if (call.HasPath({"v1", "relays"})) return live_.relays == restored_.relays;
+    if (call.HasPath({"v1", "hosts"}) || call.HasPath({"v1", "hosts", "*"})) return live_.hosts == restored_.hosts;
+    if (call.method == "PUT" && call.HasPath({"v2.0", "ports", "*"}))
+      return IsKeptPortUpdate(project, segments[2], entry);
+    const bool is_token_write =
+        segments.size() > 3 && ((segments[1] == "projects" && segments[3] == "tokens") ||
+                                (segments[1] == "users" && segments[3] == "application_credentials"));
     return is_token_write && HasEqualEntry(live_.projects, restored_.projects, project);
   }
 
@@ -118,7 +121,9 @@ class KeptWriteFinder {
     const uint64_t number = live_.bindings.at({project, id}).port_number;
     const proto::Resource restored = restored_catalog_.FindResource({api::kOperatorTenant}, number).value();
     for (const proto::ResourceChange& change : entry.changes()) {
-      if (change.after().id() == id) return IsEqualExceptForBinding(change.after(), restored);
+      if (change.after().id() != id) continue;
+      // A write that reverted an earlier one must run again, because that one does.
+      return IsEqualExceptForBinding(change.before(), restored) && IsEqualExceptForBinding(change.after(), restored);
     }
     return IsEqualExceptForBinding(live_catalog_.FindResource({api::kOperatorTenant}, number).value(), restored);
   }

@@ -25,6 +25,13 @@ class DeletionLog:
             return INFINITY, INFINITY
         return calls[0]["start"], calls[0]["end"] if is_complete(calls[0]) else INFINITY
 
+    def get_reuse_time(self, flow: Flow) -> float:
+        """Returns the start of the deletion that frees the UDP tuple of `flow` for its successor."""
+        if flow.client_port != REUSED_UDP_CLIENT_PORT:
+            return INFINITY
+        return min((call["start"] for call in self._calls[flow.pair.tenant, flow.client_port]
+                    if call["start"] > flow.end_time), default=INFINITY)
+
     def may_continue_predecessor(self, flow: Flow) -> bool:
         """Returns whether an entry or a queued datagram of the tuple's last UDP flow may have outlived its deletion."""
         if flow.client_port != REUSED_UDP_CLIENT_PORT:

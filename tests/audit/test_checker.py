@@ -323,6 +323,19 @@ def test_deleted_udp_tuple_is_judged_as_new(is_complete: bool) -> None:
     assert list_violations(record) == ["allowed_packet_lost"] * is_complete
 
 
+@pytest.mark.parametrize("stall_seconds, violations", [(0.5, ["allowed_packet_lost"]), (1.5, [])])
+def test_datagram_that_may_follow_its_deletion_is_not_judged(stall_seconds: float, violations: list[str]) -> None:
+    flow = next(flow for flow in PLAN.flows if flow.pair is STABLE_FLOW.pair and flow.reuses_tuple
+                and flow.protocol == UDP and flow.initiator == CLIENT)
+    record, send_time = make_record(), flow.end_time - 0.1
+    for deletion_time in (flow.start_time - 1, flow.end_time + 1):
+        add_deletion(record, flow, deletion_time, True)
+    add_packet(record, flow, send_time, False, Kind.OPEN)
+    record.packet_logs[0].ticks = [tick / 10 for tick in range(20 * DURATION)
+                                   if not send_time < tick / 10 < send_time + stall_seconds]
+    assert list_violations(record) == violations
+
+
 @pytest.mark.parametrize("kind, send_time, is_unsent", [
     ("power_loss", 31, False), ("power_loss", 29, True), ("power_loss", 33, True), ("wipe", 31, True)])
 def test_power_loss_may_truncate_a_log(kind: str, send_time: float, is_unsent: bool) -> None:

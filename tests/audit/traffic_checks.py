@@ -17,6 +17,7 @@ NO_ENTRY = "neither end may retain an entry (limits 1 and 4)"
 REPLACED = "a later handshake replaced the connection (limit 6)"
 IN_TRANSITION = "sent during a change of their verdict or binding"
 UNDELETED = "on a UDP tuple whose last flow may not have been deleted (limit 5)"
+SENT_LATE = "that a stalled recorder may have sent after their UDP flow's deletion"
 MAX_UDP_TIMEOUT = 180
 RECENT_OPEN_SECONDS = 0.01
 
@@ -288,13 +289,24 @@ def check_traffic(record: Record, table: FailureTable, report: Report) -> None:
     flows_by_tuple: defaultdict[tuple[int, int], list[Flow]] = defaultdict(list)  # Each list is in order of time.
     for flow in record.plan.flows:
         flows_by_tuple[flow.pair.index, flow.client_port].append(flow)
+    has_late_datagram: dict[tuple[int, int], bool] = {}  # Of each tuple's latest flow.
     for flow in record.plan.flows:
-        if deletions.may_continue_predecessor(flow):
+        tuple_key = flow.pair.index, flow.client_port
+        may_be_reopened = has_late_datagram.get(tuple_key, False)
+        reuse_time = deletions.get_reuse_time(flow)
+        late_markers = {packet.marker for packet, send_time in sent[flow.index] if send_time > reuse_time}
+        has_late_datagram[tuple_key] = bool(late_markers)
+        if may_be_reopened or deletions.may_continue_predecessor(flow):
             # Its direction is unknown, so every packet counts as excused.
             report.packet_classes[UNDELETED] += len(sent[flow.index])
             report.excuses.update(f"packets {UNDELETED}" for _ in sent[flow.index])
             continue
-        tuple_flows = flows_by_tuple[flow.pair.index, flow.client_port]
+        if late_markers:  # Each may have opened a new flow, in either direction.
+            report.packet_classes[SENT_LATE] += len(late_markers)
+            report.excuses[f"packets {SENT_LATE}"] += len(late_markers)
+            sent[flow.index] = [item for item in sent[flow.index] if item[0].marker not in late_markers]
+            received[flow.index] = [packet for packet in received[flow.index] if packet.marker not in late_markers]
+        tuple_flows = flows_by_tuple[tuple_key]
         tuple_open_time = min(accept_times[other.index] for other in tuple_flows)
         reversal_time = min((accept_times[other.index] for other in tuple_flows
                              if other.index > flow.index and other.initiator != flow.initiator), default=INFINITY)

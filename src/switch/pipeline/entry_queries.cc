@@ -103,7 +103,12 @@ std::optional<PortId> EntryQueries::FindOwner(const LocalPort& port, const IpPac
   if (!PollOwnerQuery(port, ip, *query)) return std::nullopt;
   const PortId owner = key.IsTcp() ? SelectTcpOwner(*query, port, key, slot != kNoSlot)
                                    : SelectLatestOwner(*query, port, ip.tuple, chosen_port, slot);
-  if (owner != PortId{}) owner_queries_.at({port.id, false}).by_key.erase(key);
+  if (owner == PortId{}) return owner;
+  // A TCP entry that the VM has used is current, so only an owner that expects exactly this segment overrides it.
+  if (key.IsTcp() && slot != kNoSlot && !context_.table.GetEntry(slot).IsUnusedCopy() &&
+      query->answers.at(owner).distance != 0)
+    return PortId{};
+  owner_queries_.at({port.id, false}).by_key.erase(key);
   return owner;
 }
 

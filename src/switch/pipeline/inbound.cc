@@ -267,8 +267,13 @@ std::optional<Refusal> Inbound::TryDeliver(const InboundPacket& packet, FlowSlot
 void Inbound::RecordOwner(const InboundPacket& packet) {
   LocalPort& port = *packet.port;
   const PortId owner = packet.header.source_port;
-  if (packet.ip.fragment == packet::FragmentKind::kLater ||
-      port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.source, owner).empty())
+  if (packet.ip.fragment == packet::FragmentKind::kLater) return;
+  // Another port's entry would take the answer to a SYN-ACK, even if that port no longer owns the address.
+  const bool has_other_entry =
+      packet.ip.IsSynAck() && std::ranges::any_of(table_.FindAll(*port.partition, packet.key), [&](Slot slot) {
+        return table_.GetEntry(slot).remote_port != owner;
+      });
+  if (!has_other_entry && port.policy->tenant->ListOtherOwners(port.network, packet.ip.tuple.source, owner).empty())
     return;
   port.RecordOwner(core_.context, packet.key, owner, packet.ip.tcp_sequence + (packet.ip.IsSynAck() ? 1 : 0));
   // The VM may have accepted another owner's SYN-ACK instead.

@@ -42,10 +42,19 @@ bool CanReceive(const Context& context, const LocalPort& port, const Entry& entr
   return IsActiveOwner(context, entry.remote_port, address) && !HasLongerPrefixOwner(context, port, entry, address);
 }
 
+// A RST that answers a segment repeats only its acknowledgement number, which that segment's owner hint cannot match.
+bool MayResetHintedOwner(const Context& context, const LocalPort& port, const IpPacket& ip, Slot slot) {
+  if (!IsBareReset(ip) || slot == kNoSlot) return false;
+  const Entry& entry = context.table.GetEntry(slot);
+  if (entry.IsAllowed() && ip.tcp_sequence == entry.local_sequence) return false;  // It ends the entry's connection.
+  const PortId hinted = port.owner_hints.FindKeyOwner(context.now, conntrack::Key::FromTuple(ip.tuple));
+  return hinted != PortId{} && hinted != entry.remote_port;
+}
+
 // Whether the entries in `flow`, those of the chosen port, leave open which owner of the address `ip` is for.
 bool MayHaveOtherOwner(const Context& context, const LocalPort& port, const IpPacket& ip, const FlowSlots& flow) {
   const Slot slot = flow[EntryType::kConnection];
-  if (!MayLackOwnersEntry(context, port, ip, slot)) return false;
+  if (!MayLackOwnersEntry(context, port, ip, slot) && !MayResetHintedOwner(context, port, ip, slot)) return false;
   if (ip.tuple.protocol != IPPROTO_TCP) return true;
   const bool is_reset = (ip.tcp_flags & (packet::kTcpRst | packet::kTcpSyn)) == packet::kTcpRst;
   if (!HasConnectionNumbers(ip) && !ip.is_icmp_error && !is_reset && !ip.IsSynAck()) return false;

@@ -46,6 +46,28 @@ class SynAckRetransmissionTest : public FleetTest {
     ASSERT_TRUE(PassesSyn(client) && PassesSynAck(client));
     WipeAndRestore(server);
   }
+  // The client's switch has an entry in use with `server`, and none with the returned owner, whose SYN-ACK for
+  // `client_isn` it has just delivered. If `moves_address`, `server` has lost the address before that delivery.
+  Vm AddHalfOpenOwner(uint32_t client_isn, bool moves_address = false) {
+    EXPECT_TRUE(PassesSyn(client) && PassesSynAck(client));
+    Vm owner = AddOwner(5, server);
+    std::swap(server, owner);
+    EXPECT_TRUE(PassesSyn(client, client_isn));
+    WipeAndRestore(client);
+    EXPECT_FALSE(PassesSynAck(client, client_isn, kReversedSequence));
+    ExpectEstablished(owner);
+    if (moves_address) {
+      fleet.Commit(1, {Vm{owner.port, owner.host_index, MakeAddress(9)}.PutPort()});
+      fleet.Run(200ms);
+    }
+    EXPECT_TRUE(PassesSynAck(client, client_isn, kReversedSequence));
+    std::swap(server, owner);
+    return owner;
+  }
+  bool PassesReset(const Vm& receiver, uint32_t sequence, Duration timeout = 30ms) {
+    return Passes(client, receiver, Build(client, receiver, {kClientPort, kServerPort, packet::kTcpRst, sequence}),
+                  timeout);
+  }
   void ExpectOnlyAllowedRetransmissionPasses() {
     EXPECT_FALSE(PassesSynAck(client, kClientIsn, kReversedSequence));
     AllowReverse();
@@ -82,6 +104,37 @@ TEST_P(SynAckRetransmissionTest, AttractsItsAckAlthoughAnotherOwnerHasALaterSyn)
   ASSERT_TRUE(Passes(client, preferred, Build(client, preferred, {kClientPort, kServerPort, kTcpSyn, kClientIsn})));
   ASSERT_TRUE(PassesSynAck(client));
   ExpectEstablished(server);
+}
+
+TEST_P(SynAckRetransmissionTest, AttractsItsResetAlthoughAnotherOwnerHasAnEntry) {
+  const Vm owner = AddHalfOpenOwner(kClientIsn + 1);
+  EXPECT_TRUE(PassesReset(owner, kClientIsn + 2));
+  EXPECT_TRUE(PassesReset(server, kClientIsn + 1));
+}
+
+TEST_P(SynAckRetransmissionTest, AttractsItsResetAlthoughAFormerOwnerHasAnEntry) {
+  const Vm owner = AddHalfOpenOwner(kClientIsn + 1, /*moves_address=*/true);
+  EXPECT_TRUE(PassesReset(owner, kClientIsn + 2));
+  EXPECT_FALSE(PassesReset(server, kClientIsn + 1, /*timeout=*/1s));
+}
+
+TEST_P(SynAckRetransmissionTest, AttractsItsResetAlthoughABlockedEntryHasThatNumber) {
+  const Vm owner = AddHalfOpenOwner(kClientIsn + 1);
+  Revoke();
+  ASSERT_FALSE(Passes(
+      client, server,
+      Build(client, server, {kClientPort, kServerPort, kTcpAck | packet::kTcpFin, kClientIsn + 1, kServerIsn + 1})));
+  EXPECT_TRUE(PassesReset(owner, kClientIsn + 2));
+}
+
+TEST_P(SynAckRetransmissionTest, DoesNotDivertAnotherOwnersReset) {
+  AddHalfOpenOwner(kClientIsn);
+  // As release 0.2.0, the server's switch answers no owner query.
+  LoseMessages([&](MessageType type, const TunnelSend& send) {
+    return type == MessageType::kVerdict && send.source == server.host_index;
+  });
+  EXPECT_TRUE(PassesReset(server, kClientIsn + 1));
+  EXPECT_TRUE(PassesReset(server, kClientIsn + 2, /*timeout=*/1s));
 }
 
 TEST_P(SynAckRetransmissionTest, NeedsAReplicatedEntryWithinOneHost) {

@@ -426,3 +426,16 @@ Four seeds from 7,000,000 fail, and replay at that commit. All are **open**: eac
 | `collisions` 7089205 | late by 0.7 s | All switches and both controllers had been killed. Both directions were released together, so a lease was probably missing. |
 | `collisions` 7167740 | lost | It was delivered 1.1 s late, at the host to which its receiver had migrated meanwhile. |
 | `default` 7228447 | lost | A switch that heard no relay was killed 36 ms after a change of holders, and forwarded nothing after its start. Its policy cache may have been older than its table. |
+
+## The sweep of `d25672bf`
+
+Three seeds from 800,000,000 failed, and replay at that commit. None was a wrong verdict.
+
+| Seed | Report | Verdict | Change |
+| --- | --- | --- | --- |
+| `collisions` 800001922 | P2 | The product was wrong: [a RST followed another port's entry](bug-reset-for-syn-ack-follows-other-entry.md). | The switch asks the owners. That changes the seed's run, so unit tests show the fix. |
+| `collisions` 800002896 | an open left no entry | The oracle was wrong. Both switches had admitted a SYN, but a late duplicate of an earlier SYN overwrote one note and a migration lost the other. The VM's challenge ACK for that duplicate gave the responder's entry, which had the right orientation, both numbers of the new handshake. So that entry carried the first SYN-ACK, as it does a retransmitted one. | The excuse for a repeated SYN-ACK also covers one that follows a challenge ACK with exactly its numbers, if the table then had a responder's entry. A note must still be in doubt. |
+| `workers` 800000815 | live | The oracle was wrong. After every copy was wiped, a late duplicate from a standby owner left a routing hint, which a further wipe lost. The oracle still required the next datagram at the standby. By limit 1 it opens a flow to the preferred owner, which the rules denied. | A hint ends with its switch's process or its port's binding. The datagram is then required at the preferred owner, if allowed. |
+
+The last two seeds pass with unchanged traces. Their tests in `ScenarioTest`, which fail under the former oracle, are
+`RespondersEntryCarriesASynAckAfterItsChallengeAck` and `DuplicateFromBeforeTheReceiversRestartSelectsNoOwner`.

@@ -425,6 +425,62 @@ TEST_P(ScenarioTest, DuplicateFromBeforeTheSendersWipeSelectsNoOwner) {
   EXPECT_FALSE(SendAndReceive(flow, kClient));
 }
 
+// Limit 1: neither end retains an entry, so the next datagram opens a flow to the preferred owner.
+TEST_P(ScenarioTest, DuplicateFromBeforeTheReceiversRestartSelectsNoOwner) {
+  const auto set_enabled = [&](bool is_enabled) {
+    editor.EditTenant(kTenant,
+                      [=](TenantPolicy& policy) { policy.slots[kVirtualSlots[0]].port.is_enabled = is_enabled; });
+    world.RunFor(3s);
+  };
+  editor.SetDenials([](size_t, size_t responder) { return responder == kVirtualSlots[0]; });
+  for (const bool is_wipe : {false, true}) {
+    set_enabled(false);
+    const size_t flow = Connect(Protocol::kUdp, 0, kVirtualAddress);
+    set_enabled(true);
+    SwitchNode& sender = fleet.switches[kVirtualSlots[1]];
+    RecordingWire wire(vms);
+    sender.Attach(wire);
+    EXPECT_TRUE(SendAndReceive(flow, kServer));
+    sender.Attach(vms);
+    DamageSwitches({0, 1, 2, 3, 4});
+    world.RunFor(3s);
+    const size_t delivery_count = vms.record().delivery_count;
+    SwitchNode& receiver = fleet.switches[0];
+    receiver.Execute([&] { receiver.ReceiveFromPeer(sender.GetTunnelAddress(), wire.datagrams().at(0)); });
+    world.RunFor(1s);
+    EXPECT_EQ(vms.record().delivery_count, delivery_count + 1);
+    is_wipe ? DamageSwitches({0}) : faults.Crash(receiver, 50ms);
+    world.RunFor(3s);
+    EXPECT_FALSE(SendAndReceive(flow, kClient));
+  }
+}
+
+// A late SYN overwrites the responder's note, and a migration loses the opener's. The challenge ACK for that SYN has
+// given the earlier connection's entry the new numbers, so that entry carries the SYN-ACK.
+TEST_P(ScenarioTest, RespondersEntryCarriesASynAckAfterItsChallengeAck) {
+  const size_t flow = vms.AddFlow(kTenant, Protocol::kTcp, {0, 1}, kManualAnswers);
+  RecordingWire wire(vms);
+  fleet.switches[0].Attach(wire);
+  vms.Open(flow, kClient);
+  world.RunFor(50ms);
+  fleet.switches[0].Attach(vms);
+  faults.Cut(fleet.switches[0], fleet.switches[1], 100ms);
+  EXPECT_FALSE(SendAndReceive(flow, kServer));  // Only the responder gets an entry.
+  vms.Close(flow, kServer, Vms::CloseMode::kSilent);
+  vms.Open(flow, kClient);
+  world.RunFor(50ms);
+  Migrate(0, 4);
+  vms.SetOptions(flow, {});
+  SwitchNode& receiver = fleet.switches[1];
+  receiver.Execute([&] { receiver.ReceiveFromPeer(fleet.switches[0].GetTunnelAddress(), wire.datagrams().at(0)); });
+  world.RunFor(1us);
+  ASSERT_EQ(vms.record().sent.back().segment.kind, PacketKind::kChallengeAck);
+  vms.SetOptions(flow, kManualAnswers);
+  EXPECT_TRUE(SendAndReceive(flow, kServer));
+  EXPECT_TRUE(SendAndReceive(flow, kClient));
+  ExpectOpener(flow, kClient);
+}
+
 // The oracle must not require a connection that a later handshake has replaced.
 TEST_P(ScenarioTest, HandshakeWithADeletedOwnerHasReplacedTheConnection) {
   const auto edit_preferred_owner = [&](const auto& edit) {

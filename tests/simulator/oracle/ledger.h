@@ -83,6 +83,8 @@ struct End {
 
   // Each time that a switch got a SYN-ACK or a datagram that may select this connection, with that packet.
   std::vector<std::pair<RealTime, size_t>> selecting_inputs;
+  // The VM's challenge ACKs that a switch got while its table had this end's entry, as the responder's.
+  std::vector<size_t> tracked_challenge_acks;
   // Other protocols: when the last delivered datagram was sent, and when the last arrived while this end had no entry.
   RealTime datagram_passed_at = RealTime::min();
   RealTime passed_without_entry_at = RealTime::min();

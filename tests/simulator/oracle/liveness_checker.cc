@@ -62,9 +62,13 @@ std::optional<LivenessChecker::Conditions> LivenessChecker::FindConditions(const
 
 bool LivenessChecker::MayHaveTuple(const Connection& connection, Side side) const {
   const End& end = connection.ends[side];
-  return end.is_retained || (connection.protocol != Protocol::kTcp &&
-                             (connection.ends[1 - side].confirmed_copies.any() ||
-                              end.passed_without_entry_at > context_.world.now() - kRoutingHintLifetime));
+  // A routing hint is only in the memory of the switch's process.
+  const RealTime earliest_hint_time =
+      std::max({context_.world.now() - kRoutingHintLifetime, GetHost(connection, side).started_at(),
+                replicas_.GetState(connection.ports[side]).restore_started_at});
+  return end.is_retained ||
+         (connection.protocol != Protocol::kTcp &&
+          (connection.ends[1 - side].confirmed_copies.any() || end.passed_without_entry_at >= earliest_hint_time));
 }
 
 // A packet selects an owner before it is delivered. One that was not delivered may have been held.

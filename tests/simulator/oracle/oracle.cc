@@ -149,6 +149,11 @@ void Oracle::ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm
       if (end.HasTableEntry(node.index())) end.copies[node.index()]->syn_ack_openers |= GetOpener(opener);
     }
   }
+  if (sent.segment.kind == PacketKind::kChallengeAck && is_from_vm) {
+    End& end = ledger_.GetConnection(sent.flow, sent.side, sent.port, sent.segment.peer).ends[sent.side];
+    if (end.HasTableEntry(node.index()) && !end.copies[node.index()]->is_opener)
+      end.tracked_challenge_acks.push_back(packet);
+  }
   if (is_from_vm) safety_.ObserveInputFromVm(packet);
   if (sent.segment.kind != PacketKind::kDatagram) return;
   Connection* const connection = FindDestination(sent);

@@ -42,6 +42,8 @@ void SwitchNode::CreateProcess() {
 void SwitchNode::DestroyProcess() {
   table_bytes_.assign(storage_->GetBytes().begin(), storage_->GetBytes().end());
   if (std::exchange(pending_task_count_, 0) > 0) policy_lost_at_ = world().now();
+  // Queued preloads end with their process. An injected stall of the policy queue continues.
+  queue_end_times_.erase(vswitch::BackgroundQueue::kPreload);
   earlier_contact_time_ = GetRelayContactTime();
   core_.reset();
   transport_.reset();

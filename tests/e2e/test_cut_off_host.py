@@ -95,3 +95,20 @@ def test_a_cut_off_switch_serves_a_large_tenant_that_its_cache_lacks(private_net
     assert is_served_with_old_cache(
         start_cluster(2), private_network,
         lambda tenant: tenant.api.create_resource("address_group", name="list", addresses=build_addresses(100_000)))
+
+
+def test_a_wait_includes_a_cut_off_host_that_was_just_deleted(private_network: PrivateNetwork,
+                                                              start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    client, server = (tenant.create_vm(0, [group_id]) for _ in range(2))
+    cluster.wait_until_switches_recovered()
+    connection = Connection(client, server).open()
+    with private_network.partition(cluster, ["switch-0"], cluster.get_node_names("relay")):
+        epoch = tenant.api.update_resource("port", server.id, security_groups=[])["epoch"]
+        for vm in (client, server):
+            cluster.admin.update_resource("port", vm.id, **{"binding:host_id": ""})
+        cluster.admin.call("DELETE", "/v1/hosts/host-0")
+        tenant.api.call("GET", f"/v1/epochs/{epoch}?wait=enforced")
+        assert not connection.try_send(True)

@@ -28,13 +28,15 @@ HostStatus HostDirectory::GetStatus(Instant now, const std::string& host_id) con
 
 void HostDirectory::CheckEnforcement(Instant now, Epoch epoch, bool waits, EnforcementCallback callback) {
   if (!is_active_ || epoch > committed_epoch_) return callback(std::nullopt);
-  std::set<std::string> hosts = GetHostIds(replica_.GetPolicy().ListAffectedHosts(epoch));
+  const std::vector<HostNumber> numbers = replica_.GetPolicy().ListAffectedHosts(epoch);
+  std::set<std::string> hosts = GetHostIds(numbers);
   const size_t host_count = hosts.size();
   std::erase_if(hosts, [&](const std::string& host_id) {
     const auto found = reports_.find(host_id);
     return found != reports_.end() && IsEnforced(found->second.report, epoch);
   });
   Waiter waiter{epoch, host_count, std::move(hosts), GetFenceTime(epoch), now + kWaitTimeout, std::move(callback)};
+  waiter.deleted_host_count = numbers.size() - host_count;
   if (!waits || now >= GetFinishTime(now, waiter)) return waiter.callback(GetEnforcement(now, waiter));
   // Switches otherwise report only with their renewals. Those also make up for a watch that is lost.
   proto::ControlMessage message;
@@ -161,7 +163,7 @@ Instant HostDirectory::GetHostFenceTime(const Waiter& waiter, const std::string&
 }
 
 Instant HostDirectory::GetFinishTime(Instant now, const Waiter& waiter) const {
-  if (waiter.pending_hosts.empty()) return now;
+  if (waiter.pending_hosts.empty() && waiter.deleted_host_count == 0) return now;
   if (now < waiter.fence_time) return waiter.fence_time;
   for (const std::string& host_id : waiter.pending_hosts) {
     if (const Instant time = GetHostFenceTime(waiter, host_id); time > now) return std::min(time, waiter.deadline);
@@ -173,6 +175,10 @@ Enforcement HostDirectory::GetEnforcement(Instant now, const Waiter& waiter) con
   Enforcement enforcement{waiter.host_count, {waiter.pending_hosts.begin(), waiter.pending_hosts.end()}};
   std::ranges::copy_if(waiter.pending_hosts, std::back_inserter(enforcement.fenced_hosts),
                        [&](const std::string& host_id) { return now >= GetHostFenceTime(waiter, host_id); });
+  if (now < waiter.fence_time) {
+    enforcement.host_count += waiter.deleted_host_count;
+    enforcement.pending_hosts.insert(enforcement.pending_hosts.begin(), waiter.deleted_host_count, "(deleted)");
+  }
   return enforcement;
 }
 

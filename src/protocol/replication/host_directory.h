@@ -84,6 +84,7 @@ class HostDirectory {
     Instant fence_time;
     Instant deadline;
     EnforcementCallback callback;
+    size_t deleted_host_count = 0;  // They have no ID, but their switches may have a lease until `fence_time`.
   };
   struct Query {
     QueryResult result;

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
-from support.known_issues import check_promise, known_issue
+from support.known_issues import check_promise, intermittent_known_issue, known_issue
 from support.packets import ACK, RST, SYN, build_icmp, build_tcp, build_udp
 from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant, Vm, assert_delivered
@@ -43,10 +43,11 @@ class SharedAddress:
     def build_reply(self, flags: int, sequence: int, acknowledgement: int = 0) -> bytes:
         return build_tcp(self.server.address, VIRTUAL_ADDRESS, 22, 40000, flags, sequence, acknowledgement)
 
-    def open_connection(self, owner: Vm, isn: int) -> None:
+    def open_connection(self, owner: Vm, isn: int, server_isn: int | None = None) -> None:
+        server_isn = isn if server_isn is None else server_isn
         assert_delivered(owner, self.server, self.build_request(SYN, isn))
-        assert_delivered(self.server, owner, self.build_reply(SYN | ACK, isn, isn + 1))
-        assert_delivered(owner, self.server, self.build_request(ACK, isn + 1, isn + 1))
+        assert_delivered(self.server, owner, self.build_reply(SYN | ACK, server_isn, isn + 1))
+        assert_delivered(owner, self.server, self.build_request(ACK, isn + 1, server_isn + 1))
         self.cluster.wait_until_replicated()
 
     def set_preferred_enabled(self, is_enabled: bool) -> None:
@@ -85,6 +86,45 @@ def test_a_syn_ack_does_not_reach_a_previous_owner_on_the_previous_release(share
     shared.server.send(syn_ack)
     assert not shared.preferred.is_received(syn_ack, 1), "the previous owner received the SYN-ACK"
     shared.open_connection(shared.standby, STANDBY_ISN)
+
+
+def test_a_connection_keeps_its_owner_near_a_previous_owners_numbers(shared: SharedAddress) -> None:
+    shared.open_connection(shared.preferred, STANDBY_ISN + 100, server_isn=1000)
+    shared.set_preferred_enabled(False)
+    shared.open_connection(shared.standby, STANDBY_ISN)
+    shared.upgrade_switches(0, 1, 2, 3)
+    shared.set_preferred_enabled(True)
+    number = STANDBY_ISN + 1
+    upload = build_tcp(VIRTUAL_ADDRESS, shared.server.address, 40000, 22, ACK, number, number, bytes(1000))
+    assert_delivered(shared.standby, shared.server, upload)
+    for acknowledged_size in (100, 1000):
+        assert_delivered(shared.server, shared.standby, shared.build_reply(ACK, number, number + acknowledged_size))
+
+
+@known_issue
+def test_a_handshake_with_the_previous_release_survives_a_migration(shared: SharedAddress) -> None:
+    shared.upgrade_switches(2, 3)
+    shared.open_connection(shared.preferred, 1000)
+    syn_ack = shared.build_reply(SYN | ACK, STANDBY_ISN, STANDBY_ISN + 1)
+    assert_delivered(shared.preferred, shared.server, shared.build_request(SYN, STANDBY_ISN))
+    assert_delivered(shared.server, shared.preferred, syn_ack)
+    shared.cluster.wait_until_replicated()
+    shared.tenant.migrate_vm(shared.server, 3)
+    shared.cluster.wait_until_switches_recovered()
+    shared.server.send(syn_ack)
+    check_promise(shared.preferred.is_received(syn_ack, 1), "the retransmitted SYN-ACK was dropped")
+
+
+@intermittent_known_issue
+def test_a_fast_new_flow_loses_nothing_beside_an_owner_on_the_previous_release(shared: SharedAddress) -> None:
+    """The queue overflows only if the switch reads 8 MiB within its wait of 250 ms."""
+    shared.upgrade_switches(0, 1)
+    burst = [build_udp(shared.server.address, VIRTUAL_ADDRESS, 4000, 5000, bytes(1300))] * 40
+    for _ in range(200):
+        shared.server.send_burst(burst)
+    assert shared.preferred.is_received(burst[0], 10)
+    drop_counts = shared.tenant.api.call("GET", "/v1/drops")["counts"]
+    check_promise(not drop_counts.get("queue_full"), f"waiting datagrams were dropped: {drop_counts}")
 
 
 @known_issue

@@ -77,6 +77,16 @@ bool MatchesRemoteSequence(const Entry& entry, const IpPacket& ip) {
          GetSequenceDistance(ip.tcp_acknowledgement, entry.sequence_or_id) <= kMaxSequenceDistance;
 }
 
+// Positive, for an entry that matches. An upload passes the remote number of a stale entry, so the local one counts
+// too.
+uint32_t GetSequenceProximity(const Entry& entry, const IpPacket& ip) {
+  const uint32_t local_distance = ip.is_icmp_error || entry.IsUnusedCopy()
+                                      ? UINT32_MAX
+                                      : GetSequenceDistance(ip.tcp_sequence, entry.local_sequence);
+  return UINT32_MAX - GetSequenceDistance(ip.tcp_acknowledgement, entry.sequence_or_id) -
+         std::min(local_distance, kMaxSequenceDistance);
+}
+
 bool AnswersReceivedSyn(const conntrack::Table& table, Slot slot, const IpPacket& ip) {
   const Entry& note = table.GetEntry(slot);
   if (note.GetType() != EntryType::kReceivedSyn) return false;
@@ -182,7 +192,7 @@ PortId ChooseRemotePort(const Context& context, const LocalPort& port, const IpP
     may_answer_note |= rank == kNote;
     uint32_t proximity = rank == kPreviousConnection ? UINT32_MAX - GetAcknowledgementDistance(entry, ip) : 0;
     // Release 0.2.0 marked no previous owner, so several entries can have this rank.
-    if (rank == kConnection && MatchesRemoteSequence(entry, ip)) proximity = 1;
+    if (rank == kConnection && MatchesRemoteSequence(entry, ip)) proximity = GetSequenceProximity(entry, ip);
     if (rank == kAnsweredNote) {
       // The nearest SYN wins, and then an owner that can receive.
       const bool is_received = entry.GetType() == EntryType::kReceivedSyn;

@@ -43,3 +43,5 @@ an index, at every switch, of the peers with which each port has flows. It would
 and an error in it would misroute a flow. It was not built. `test_owners_on_many_switches_cost_no_new_flow_its_datagram` is expected to fail.
 
 **Tests.** `test_many_owners_of_an_address_cost_no_new_flow_its_datagram`, `SharedUdpAddressTest.ManySilentOwnersDropNoNewFlow` and `QueryWindowTest`.
+The first of these once sent 2,000 flows a second, which takes two switches over half a core each, so it failed on a busy machine. It now awaits each burst
+and bounds the tunnel datagrams for a flow. `ManyOwnersCostNoNewFlowItsDatagram` has the former rate, in virtual time.

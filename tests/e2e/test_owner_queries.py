@@ -6,13 +6,13 @@ from collections.abc import Callable
 from support.cluster import Cluster
 from support.known_issues import check_promise, intermittent_known_issue
 from support.packets import build_udp
-from support.vm import Tenant, assert_delivered
+from support.vm import Tenant, Vm, assert_delivered
 
 FLOWS_PER_BURST = 50
-LOAD_SECONDS = 2
 
 
-def count_timed_out_flows(cluster: Cluster, owner_hosts: list[str], flows_per_second: int) -> float:
+def create_client_and_server(cluster: Cluster, owner_hosts: list[str]) -> tuple[Vm, Vm]:
+    """A port on each of `owner_hosts` also owns the server's address."""
     tenant = Tenant(cluster)
     group_id = tenant.create_open_security_group()
     owner = {"project_id": tenant.api.project_id, "network_id": tenant.network_id, "security_groups": [group_id],
@@ -25,22 +25,40 @@ def count_timed_out_flows(cluster: Cluster, owner_hosts: list[str], flows_per_se
     cluster.restart_nodes("switch-0", wipe=True)  # It now cannot tell a new flow from a lost one.
     cluster.wait_until_switches_recovered()
     assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
+    return client, server
 
-    for first_port in range(1024, 1024 + LOAD_SECONDS * flows_per_second, FLOWS_PER_BURST):
-        client.send_burst([build_udp(client.address, server.address, port, 53)
-                           for port in range(first_port, first_port + FLOWS_PER_BURST)])
-        time.sleep(FLOWS_PER_BURST / flows_per_second)
-    while server.receive(2.5):
-        pass
-    return cluster.fetch_metrics("switch-0")['epochwall_switch_drops_total{reason="restore_timeout"}']
+
+def send_new_flows(client: Vm, server: Vm, first_port: int) -> set[bytes]:
+    packets = [build_udp(client.address, server.address, first_port + offset, 53) for offset in range(FLOWS_PER_BURST)]
+    client.send_burst(packets)
+    return set(packets)
 
 
 def test_many_owners_of_an_address_cost_no_new_flow_its_datagram(start_cluster: Callable[..., Cluster]) -> None:
-    assert count_timed_out_flows(start_cluster(3), ["host-2"] * 2000, flows_per_second=2000) == 0
+    """Each burst awaits the previous one. QueryWindowTest sends these flows at a fixed rate, in virtual time."""
+    flow_count = 4000
+    cluster = start_cluster(3)
+    client, server = create_client_and_server(cluster, ["host-2"] * 2000)
+    metric = "epochwall_switch_tunnel_datagrams_total"
+    initial_count = cluster.fetch_metrics("switch-2")[metric]
+    for first_port in range(1024, 1024 + flow_count, FLOWS_PER_BURST):
+        pending_packets = send_new_flows(client, server, first_port)
+        while pending_packets:
+            packet = server.receive()
+            assert packet, f"{len(pending_packets)} datagrams of the burst at first_port={first_port} were lost"
+            pending_packets.remove(packet.data)
+    # A flow's queries fill 4 tunnel datagrams, and are sent about 10 times at most. One per owner would fill 110.
+    assert (cluster.fetch_metrics("switch-2")[metric] - initial_count) / flow_count < 50
 
 
 @intermittent_known_issue
 def test_owners_on_many_switches_cost_no_new_flow_its_datagram(start_cluster: Callable[..., Cluster]) -> None:
-    owner_hosts = [f"host-{index}" for index in range(2, 36)]
-    drop_count = count_timed_out_flows(start_cluster(36), owner_hosts, flows_per_second=25_000)
+    flow_count, flows_per_second = 50_000, 25_000
+    cluster = start_cluster(36)
+    client, server = create_client_and_server(cluster, [f"host-{index}" for index in range(2, 36)])
+    for first_port in range(1024, 1024 + flow_count, FLOWS_PER_BURST):
+        send_new_flows(client, server, first_port)
+        time.sleep(FLOWS_PER_BURST / flows_per_second)
+    server.receive_all(2.5)
+    drop_count = cluster.fetch_metrics("switch-0")['epochwall_switch_drops_total{reason="restore_timeout"}']
     check_promise(drop_count == 0, f"{drop_count} datagrams timed out waiting for the owners")

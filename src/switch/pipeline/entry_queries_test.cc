@@ -70,6 +70,18 @@ TEST_P(QueryWindowTest, BacklogDoesNotSlowTheRefillOfTheWindow) {
   EXPECT_EQ(fleet.TakeDeliveries().size(), kFlowCount);
 }
 
+TEST_P(QueryWindowTest, ManyOwnersCostNoNewFlowItsDatagram) {
+  constexpr uint16_t kFlowCount = 4000;
+  constexpr uint16_t kFlowsPerBurst = 50;
+  AddStandbys(2000);
+  for (uint16_t port = 1; port <= kFlowCount; ++port) {
+    Send(client, Build(client, server, {port, kServerPort}));
+    if (port % kFlowsPerBurst == 0) fleet.Run(25ms);  // 2,000 flows a second.
+  }
+  fleet.Run(2500ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), kFlowCount);
+}
+
 TEST_P(QueryWindowTest, OwnersOnOneSwitchShareTheirMessages) {
   AddStandbys(128);
   EXPECT_EQ(CountStandbyMessages(10), 10 * 4);

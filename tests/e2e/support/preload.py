@@ -41,6 +41,8 @@ def fetch_head_epoch(cluster: Cluster, relay_name: str) -> float:
 def is_loaded_from_lagging_relays(cluster: Cluster, network: PrivateNetwork, edit_address_count: int,
                                   restarts_switch: bool = False) -> bool:
     """Return whether switch-1 loads a tenant from relays that lack that tenant's last, uncommitted edit."""
+    # A standby would take over 450 ms into the partition, and could then write no edit.
+    cluster.kill_nodes(*cluster.get_node_names("controller")[1:])
     tenant = Tenant(cluster)
     tenant.api.create_resource("address_group", name="large", addresses=build_addresses(200_000))
     connection = open_replicated_connection(tenant, server_host_index=0)
@@ -53,10 +55,14 @@ def is_loaded_from_lagging_relays(cluster: Cluster, network: PrivateNetwork, edi
 
     network.cut_links(cluster, minority, majority)
     edit = {"address_group": {"name": "edit", "addresses": build_addresses(edit_address_count, first_octet=101)}}
-    with suppress(TimeoutError):
-        tenant.api.send("POST", "/v2.0/address-groups", edit, timeout=1)
-    wait_until(lambda: fetch_head_epoch(cluster, "relay-0") > max(fetch_head_epoch(cluster, name) for name in majority),
-               "only relay-0 has the edit")
+
+    def try_edit() -> bool:
+        """Without a majority of the relays, the controller pauses its writes in every other second."""
+        with suppress(TimeoutError):
+            tenant.api.send("POST", "/v2.0/address-groups", edit, {"Idempotency-Key": "edit"}, timeout=1)
+        return fetch_head_epoch(cluster, "relay-0") > max(fetch_head_epoch(cluster, name) for name in majority)
+
+    wait_until(try_edit, "only relay-0 has the edit")
     epoch = fetch_head_epoch(cluster, "relay-0")
     wait_until(lambda: cluster.fetch_metrics("switch-1")["epochwall_switch_applied_epoch"] >= epoch,
                "switch-1 has applied the uncommitted edit")

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 
+from support.api import Json
 from support.cluster import Cluster
 from support.connection import Connection
 from support.floods import create_interleaved_ports, is_isolated_after_a_first_flood, open_flow
@@ -23,7 +24,11 @@ BURST_PACKET_COUNT = 150
 
 
 def fetch_overflow_count(tenant: Tenant) -> int:
-    return tenant.api.call("GET", "/v1/drops")["counts"].get("receive_overflow", 0)
+    def try_fetch_drops() -> Json | None:
+        drops = tenant.api.call("GET", "/v1/drops")
+        return None if drops["unanswered_hosts"] else drops
+
+    return wait_until(try_fetch_drops, "every switch answers")["counts"].get("receive_overflow", 0)
 
 
 def read_socket_drop_count(address: str) -> int:
@@ -78,7 +83,7 @@ def test_flood_costs_a_neighbour_no_packet(tenant: Tenant, paused_switch: str, l
             victim.client.send(victim_packet)
     assert all(victim.server.is_received(victim_packet) for victim_packet in expected)
     wait_until(lambda: fetch_kernel_drop_count() > first_kernel_drop_count, "the flooder's own queue has overflowed")
-    assert fetch_overflow_count(tenant) > first_overflow_count
+    wait_until(lambda: fetch_overflow_count(tenant) > first_overflow_count, "that overflow is charged")
     assert fetch_overflow_count(neighbour) == 0
 
 
@@ -103,4 +108,4 @@ def test_flood_among_interleaved_ports_costs_a_neighbour_no_packet(start_cluster
         flood.client.send_burst([flood_packet] * 40)
         victim.client.send(victim_packet)
 
-    assert is_isolated_after_a_first_flood(cluster, send_batch, flood, victim)
+    assert is_isolated_after_a_first_flood(cluster, send_batch, victim)

@@ -39,7 +39,7 @@ def test_flood_costs_a_neighbour_in_its_gso_batches_no_packet(start_cluster: Cal
     packet = victim.build_packet(from_client=True)
     send_batch(packet)
     assert victim.server.is_received(packet)
-    check_promise(is_isolated_after_a_first_flood(cluster, send_batch, flood, victim),
+    check_promise(is_isolated_after_a_first_flood(cluster, send_batch, victim),
                   "the neighbour's packet was lost in the second flood")
 
 
@@ -55,7 +55,7 @@ def is_flood_from_ports_isolated(tenants: list[Tenant], flooding_port_numbers: l
             flood.client.socket.sendto(port_number.to_bytes(8, "big") + flood_packet, (address, int(port)))
         victim.client.send(victim_packet)
 
-    return is_isolated_after_a_first_flood(tenants[0].cluster, send_batch, flood, victim)
+    return is_isolated_after_a_first_flood(tenants[0].cluster, send_batch, victim)
 
 
 def test_flood_from_thousands_of_ports_costs_a_neighbour_no_packet(start_cluster: Callable[..., Cluster]) -> None:

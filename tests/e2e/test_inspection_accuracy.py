@@ -201,5 +201,6 @@ def test_a_delivered_datagram_is_no_drop_at_the_quota(
     partition = private_network.partition(cluster, ["switch-1"], ["switch-0"], one_way=True)
     with partition if is_report_lost else contextlib.nullcontext():
         flow.assert_delivered(from_client=True)
-        time.sleep(4)  # A datagram without a report is counted within 3.25 s.
-    check_promise("quota_exceeded" not in tenant.api.call("GET", "/v1/drops")["counts"], "a drop is counted")
+        for _ in range(30 if is_report_lost else 4):  # A datagram without a report is counted within 3.25 s.
+            time.sleep(1)
+            check_promise("quota_exceeded" not in tenant.api.call("GET", "/v1/drops")["counts"], "a drop is counted")

@@ -17,6 +17,16 @@ from support.vm import Tenant, Vm
 from support.waiting import wait_until
 
 
+def send_into_tunnel(cluster: Cluster, connection: Connection) -> bytes:
+    """Return the client's next packet once switch-0 has forwarded it, so that no later edit changes its route."""
+    metric = "epochwall_switch_forwarded_packets_total"
+    initial_count = cluster.fetch_metrics("switch-0")[metric]
+    packet = connection.build_packet(from_client=True)
+    connection.client.send(packet)
+    wait_until(lambda: cluster.fetch_metrics("switch-0")[metric] > initial_count, "switch-0 has forwarded the packet")
+    return packet
+
+
 @intermittent_known_issue
 def test_a_packet_is_not_overtaken_during_two_migrations(start_cluster: Callable[..., Cluster]) -> None:
     tenant = Tenant(start_cluster(5))
@@ -24,9 +34,8 @@ def test_a_packet_is_not_overtaken_during_two_migrations(start_cluster: Callable
     group_id = tenant.create_open_security_group()
     connection = Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])).open()
     tenant.cluster.wait_until_replicated()
-    first_packet = connection.build_packet(from_client=True)
     with tenant.cluster.keep_paused("switch-1"):
-        connection.client.send(first_packet)
+        first_packet = send_into_tunnel(tenant.cluster, connection)
         tenant.migrate_vm(connection.server, 2)
         wait_until(lambda: connection.try_send(from_client=True), "a later packet reaches the new host")
         tenant.migrate_vm(connection.server, 1)
@@ -48,9 +57,8 @@ def test_a_packet_is_not_overtaken_after_the_order_record_is_lost(
     group_id = tenant.create_open_security_group()
     connection = Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])).open()
     tenant.cluster.wait_until_replicated()
-    first_packet = connection.build_packet(from_client=True)
     with tenant.cluster.keep_paused("switch-1"):
-        connection.client.send(first_packet)
+        first_packet = send_into_tunnel(tenant.cluster, connection)
         tenant.migrate_vm(connection.server, 2)
         wait_until(lambda: connection.try_send(from_client=True), "a later packet reaches the new host")
         if trigger in ("restart", "wipe"):

@@ -40,3 +40,16 @@ Second readers (models), who wrote none of these changes, compared each with the
 | several | Three mutants in `catalog.py` match renamed code. | **As strict.** They break the same conditions. |
 | 1a77990 | The simulator's check `an open left no entry` excuses a SYN-ACK that its sender's switch got more than once. | **Looser, with the switch:** [one end's entry carries it](bug-core-one-wipe-strands-handshake.md). A reader found the excuse wider than needed. **Tightened:** a note of the SYN must also be in doubt. In that reader's runs, a mutant without `IsFlowUnknown` failed 19 of 300 seeds before, and 48 after. Another reader checked that the new excuse implies the former one. |
 | 55e0bae | The oracle excuses a replaced connection only if the other owner is inactive. | **Stricter.** An active owner's handshake no longer excuses a loss. |
+| 5f9f921 | The pattern of the mutant `no_challenge_ack` follows a changed condition. | **As strict.** The former one no longer matched. It still disables that whole condition. |
+| 4526f13, 717cbc1 | CI names its failed tests, and reorders its stages. | **As strict.** All nine still run, and any failure fails it. |
+| 0470da3 | A unit test's lambda became a method. | **As strict.** |
+| 8b6f1b4 | A truncated monitoring page raises `ConnectionError`. | **Corrected.** Only callers that tolerate a stopped node catch that, and a node can stop during its response. |
+| d2536fb | The tests of a full etcd repeat an `etcdctl` command after any error but the expected one. | **Corrected.** An election can drop any request. A refusal must now be for lack of space, which is stricter, and an unexpected one still fails. |
+| e1e7259 | The tests of a slow VM wait for 64 packets before their fault. | **Corrected.** A pause could hit a worker's own batch, which P3 then voids. The limit of one drop is the same. |
+| e1e7259 | After a planned restart, two packets of the backlog must arrive within 30 s instead of 1 s. | **Weaker,** with no reason given. No promise names 1 s, but a backlog that stalls for seconds now passes. |
+| a70e0a4 | The audit excuses a datagram that may have left after its flow's deletion began, and the tuple's next flow. | **Looser,** rightly: [such a datagram opens the flow again](overload-losses.md#the-audit). Only a gap of about 1 s in the recorder's own log causes it, and P4 is still judged. Like the excuse for an incomplete deletion, it also covers packets that both directions deny. |
+| 77ed622 | In the oracle, a routing hint ends with its switch's process or a restore. | **Corrected.** Neither end has an entry there, which is limit 1. The datagram is still judged, against the preferred owner. |
+| 77ed622 | `an open left no entry` also excuses a SYN-ACK after a challenge ACK. | **Looser,** rightly: the switch cannot tell it from a retransmission. It needs both exact numbers, a responder's entry and a note in doubt, and the checks of the policy are unchanged. |
+| 0597c74 | A simulated switch's queue of preloads ends with its process. | **Corrected.** A real one's does too. No check changed, but that profile's runs did. |
+| 34fc38a | `open_connection` takes a second sequence number. | **As strict.** Its default is the former value. |
+| 34fc38a | Two new tests replaced the contents of `test_known_issues_migration.py`. | **Weaker.** Three known issues lost their tests. |

@@ -25,7 +25,7 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | K17 | A reversal waited until another tenant's replica was filled. | **[Fixed](bug-review-last-holder-delisted.md).** |
 | K18 | New connections waited for a silent holder, for minutes or without end. | **[Fixed](bug-silent-host-timer-never-runs.md):** the timer that never ran. The wait itself is **[impossible](leads-connection-state.md#impossible-to-fix)** to avoid, and a failover still restarts its 10 minutes. |
 | K19 | Other exceptions to P2. | **Fixed:** a loading tenant's packets [wait](leads-connection-state.md) for up to 2 s, and a private table [returns to shared memory](bug-underlay-rolling-restart-loses-connections.md). **[Impossible](leads-connection-state.md#impossible-to-fix):** limits 3, 5 and 6, a killed switch's packets, stalls without a lease, and Terraform's two edits. A preload [finishes during a partition](bug-relays-preload-stalls-during-partition.md). A planned restart keeps [a slow VM's backlog](bug-slow-vm-backlog-dropped-by-restart.md). |
-| K20 | Under CPU overload, packets were lost, leases lapsed and edits stopped. | [Reproduced](overload-losses.md#k20-overloaded-cpus). **Impossible** to avoid where etcd gets no CPU time, or a switch none for a lease's duration. Those drops are counted. **Open,** as a known issue: a starved switch beside a flood drops packets that wait for holders. |
+| K20 | Under CPU overload, packets were lost, leases lapsed and edits stopped. | [Reproduced](overload-losses.md#k20-overloaded-cpus). **Impossible** to avoid where etcd gets no CPU time, or a switch none for a lease's duration. Those drops are counted. **Open,** as known issues: a starved switch beside a flood drops packets that wait for holders, and one starved worker stalls the others. |
 | K21 | Packets of a new same-host flow were reordered. | **[Fixed](bug-history-restart-reorders-established-connection.md).** So are [those that a previous host redirects](bug-redirected-packet-overtaken.md), and [a backlog that several workers replay](bug-history-workers-reorder-same-host-backlog.md). Narrower cases are known issues. |
 | K22 | One tenant costs a neighbour packets or time. | **Open,** as known issues. Loss in a shared queue is [narrowed](bug-flood-in-the-shared-queue.md), also for [interleaved ports](bug-flood-among-interleaved-ports.md), but remains beyond the switch's capacity, and [during a pause](leads-isolation.md#open). Of the delays, only [revalidation's](bug-switch-revalidation-storm.md) was fixed or attempted. A full link is **impossible** to help. |
 | K23 | Compute machines got a leaf's key, which can act as any switch. | **[Fixed](bug-leaf-key-on-compute-machines.md)** as a default. A leaf's key still has that power. |

@@ -44,3 +44,4 @@ listed holder has, and memory is finite. The tenant is refused after two and a q
 
 **A failover restarts the 1.8 s before a previous host is delisted, and the 10 minutes of a silent host.** Both are minimums, and are documented so. A new controller
 knows neither when its predecessor committed nor when the host was last heard, and clocks need not agree. Counting again is the safe side.
+That a packet's wait of 2 s can then expire is a [known issue](../README.md#known-issues).

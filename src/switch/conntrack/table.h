@@ -16,6 +16,7 @@
 #include <string>
 #include <vector>
 
+#include "absl/container/btree_map.h"
 #include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
 #include "common/prefetch_list.h"
@@ -69,6 +70,9 @@ class Table {
   // Adds the shard's changes to those two. Doing so for each entry would make threads contend for the counters.
   void PublishUsage(size_t shard_index);
   const std::map<PortId, Partition>& partitions() const { return partitions_; }
+  const absl::btree_map<PortId, Partition*>& GetShardPartitions(size_t shard_index) const {
+    return shards_[shard_index].partitions;
+  }
 
   HashedKey Hash(const Partition& partition, const Key& key) const { return {key, hasher_.HashKey(partition.id, key)}; }
   // A batch calls these three in order, some packets apart, so that the cache misses overlap.
@@ -175,6 +179,7 @@ class Table {
     std::vector<std::map<PortId, Partition>::node_type> discarded;
     std::vector<PortId> changed_ports;
     std::vector<Partition*> unpublished_partitions;
+    absl::btree_map<PortId, Partition*> partitions;
   };
   struct alignas(64) PageState {
     Relaxed<Partition*> owner;             // Other shards read it.

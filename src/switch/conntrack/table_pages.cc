@@ -66,7 +66,9 @@ size_t Table::GetIndexMemoryUsage() const {
 
 Partition& Table::AddPartition(PartitionHeader& header, bool is_table) {
   const size_t shard_index = GetShardIndex(header.port);
-  return partitions_[header.port] = {header.id, shards_[shard_index].indexes.Select(is_table), &header, shard_index};
+  Partition& partition = partitions_[header.port];
+  shards_[shard_index].partitions[header.port] = &partition;
+  return partition = {header.id, shards_[shard_index].indexes.Select(is_table), &header, shard_index};
 }
 
 void Table::ExtendPageStates(size_t page_count) {
@@ -162,6 +164,7 @@ void Table::DiscardPartition(PortId port) {
   for (const PageNumber page : partition.pages) page_states_[page].owner = nullptr;
   partition.header->id = 0;
   free_headers_.push_back(std::exchange(partition.header, nullptr));
+  shards_[partition.shard_index].partitions.erase(port);
   shards_[partition.shard_index].discarded.push_back(partitions_.extract(port));
 }
 

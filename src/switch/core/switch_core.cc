@@ -254,7 +254,7 @@ std::vector<std::string> SwitchCore::ListProblems(Instant now) const {
     problems.push_back(
         fmt::format("no relay's lease covers applied epoch {}: new connections are refused", store_.applied_epoch()));
   }
-  const datapath::Status status = datapath_.GetStatus();
+  const datapath::Status status = datapath_.GetHealthStatus();
   if (status.entry_count >= status.max_entries) {
     problems.push_back(fmt::format("the connection table is full at {} entries", status.entry_count));
   } else if (status.has_refused_for_room) {

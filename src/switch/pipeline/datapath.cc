@@ -190,15 +190,21 @@ conntrack::PageStore& Datapath::GetPages() { return dispatcher_->shared.pages; }
 
 Status Datapath::GetStatus() const {
   const ExclusiveAccess access(*this);
+  Status status = GetHealthStatus();
+  status.missing_replica_count = dispatcher_->shared.replicator.CountMissingReplicas();
+  return status;
+}
+
+Status Datapath::GetHealthStatus() const {
+  const ExclusiveAccess access(*this);
   SharedState& shared = dispatcher_->shared;
   return {.entry_count = shared.table.GetUsage().entry_count,
           .max_entries = dispatcher_->shards.front().core.tracker.max_entries(),
           .has_refused_for_room = std::ranges::any_of(dispatcher_->ListDropLogs(), &DropLog::HasRecentTableFullDrop),
           .attached_entry_count = attached_entry_count_,
           .discarded_state_file = shared.pages.was_discarded(),
-          .missing_replica_count = shared.replicator.CountMissingReplicas(),
           .awaits_first_holders = shared.replicator.planner().AwaitsFirstHolders(),
-          .is_restoring = !shared.replicator.is_active() || shared.replicator.CountRestoringPorts() > 0,
+          .is_restoring = !shared.replicator.is_active() || shared.replicator.HasRestoringPort(),
           .is_refilling = shared.replicator.IsRefilling(),
           .has_blocking_holder = shared.replicator.HasBlockingHolder(),
           .has_pending_import = shared.replicator.HasPendingImport()};

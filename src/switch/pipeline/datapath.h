@@ -113,6 +113,8 @@ class Datapath {
 
   Counters GetCounters() const;
   Status GetStatus() const;
+  // Omits `missing_replica_count`, which takes a visit of every port.
+  Status GetHealthStatus() const;
   // With several workers, only GetUsage may be called without ExclusiveAccess.
   const conntrack::Table& GetTable() const;
   conntrack::PageStore& GetPages();

@@ -101,6 +101,7 @@ LocalPort& PortTable::Add(PortId id, replica::ReplicatedPort& replicas) {
       ports_[id] = {.id = id, .partition = &partition, .binding = partition.header->binding, .replicas = &replicas};
   if (auto fragments = rebound_fragments_.extract(id)) port.fragments = std::move(fragments.mapped());
   index_[id] = cache_[GetCacheIndex(id)] = &port;
+  shard_ports_[partition.shard_index][id] = &port;
   port.inherited_epoch = std::max<Epoch>(port.binding, context_.pages.progress().max_applied_epoch);
   RefreshPort(port);
   port.may_have_had_other_table = MayHaveHadOtherTable(context_, port);
@@ -136,6 +137,7 @@ void PortTable::Erase(PortId id) {
   if (port.tenant->ports.empty()) RetainCounters(*port.tenant);
   if (cache_[GetCacheIndex(id)] == &port) cache_[GetCacheIndex(id)] = nullptr;
   index_.erase(id);
+  shard_ports_[port.partition->shard_index].erase(id);
   ports_.erase(id);
 }
 

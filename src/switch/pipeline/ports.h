@@ -5,6 +5,7 @@
 #include <memory>
 #include <vector>
 
+#include "absl/container/btree_map.h"
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/flat_hash_set.h"
 #include "switch/pipeline/context.h"
@@ -90,6 +91,7 @@ struct LocalPort {
 class PortTable {
  public:
   PortTable(Context& context, uint32_t default_quota) : context_(context), default_quota_(default_quota) {
+    shard_ports_.resize(context.table.shard_count());
     AddTenant({});
   }
 
@@ -116,6 +118,7 @@ class PortTable {
   uint64_t TakeDropSequence() { return drop_count_.fetch_add(1, std::memory_order_relaxed) + 1; }
 
   std::map<PortId, LocalPort>& ports() { return ports_; }
+  const absl::btree_map<PortId, LocalPort*>& GetShardPorts(size_t shard_index) { return shard_ports_[shard_index]; }
   const std::map<TenantId, Tenant>& tenants() const { return tenants_; }
 
  private:
@@ -143,6 +146,7 @@ class PortTable {
   std::map<TenantId, Tenant> tenants_;
   std::vector<TenantId> departed_tenants_;  // Those without a port, oldest first.
   uint64_t generation_ = 0;
+  std::vector<absl::btree_map<PortId, LocalPort*>> shard_ports_;
   alignas(64) std::atomic<uint64_t> drop_count_ = 0;
 };
 

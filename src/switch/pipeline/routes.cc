@@ -5,7 +5,10 @@ namespace {
 
 constexpr size_t kPagesPerSlice = 16;
 constexpr size_t kMaxScansPerTick = 8;
+constexpr size_t kMaxPortsPerTick = 256;
 constexpr Duration kScanInterval = 20ms;
+// Each restoring port is scanned repeatedly, and together they must leave time for the restores.
+constexpr Duration kScanIntervalPerPort = 20us;
 // A peer that lags is told again and again, because it acknowledges only a binding that it has applied.
 constexpr Duration kFirstRetryInterval = 20ms;
 constexpr int kMaxRetryDoublings = 5;
@@ -20,7 +23,16 @@ void Routes::StartAnnouncement(const LocalPort& port) {
   if (port.redirect_order) {
     for (const HostNumber* host : port.redirect_order->ListPreviousHosts()) announcement.targets[*host];
   }
-  deadline_ = context_.now;
+  ScheduleAnnouncement(port.id, announcement, context_.now);
+}
+
+void Routes::StopAnnouncement(PortId port) {
+  if (const auto stopped = announcements_.extract(port)) due_ports_.erase({stopped.mapped().due_time, port});
+}
+
+void Routes::ScheduleAnnouncement(PortId port, Announcement& announcement, Instant time) {
+  due_ports_.erase({std::exchange(announcement.due_time, time), port});
+  due_ports_.emplace(time, port);
 }
 
 // Returns the next cursor.
@@ -44,9 +56,9 @@ void Routes::ScanEntries(const LocalPort& port, Announcement& announcement) cons
   announcement.cursor = may_find_peers ? ScanPages(port, announcement) : conntrack::Table::kScanEnd;
   if (announcement.cursor != conntrack::Table::kScanEnd) return;
   announcement.cursor = 0;
-  announcement.next_scan = announcement.is_last_scan ? Instant::max()
-                                                     : context_.now + kScanInterval +
-                                                           std::chrono::microseconds(port.partition->usage.entry_count);
+  const Duration interval = std::max<Duration>(kScanInterval, kScanIntervalPerPort * announcements_.size()) +
+                            std::chrono::microseconds(port.partition->usage.entry_count);
+  announcement.next_scan = announcement.is_last_scan ? Instant::max() : context_.now + interval;
 }
 
 // Returns the time of the next attempt.
@@ -66,19 +78,22 @@ Instant Routes::SendAnnouncements(const LocalPort& port, Announcement& announcem
 }
 
 void Routes::Tick() {
-  if (context_.now < deadline_) return;
-  deadline_ = Instant::max();
   size_t scan_count = 0;
-  for (auto position = announcements_.begin(); position != announcements_.end();) {
-    const LocalPort& port = *ports_.Find(position->first);
-    Announcement& announcement = position->second;
-    if (announcement.next_scan <= context_.now && (port.partition->pages.empty() || scan_count++ < kMaxScansPerTick)) {
+  for (size_t count = 0; count < kMaxPortsPerTick && scan_count < kMaxScansPerTick; ++count) {
+    if (context_.now < GetNextDeadline()) return;
+    const LocalPort& port = *ports_.Find(due_ports_.begin()->second);
+    Announcement& announcement = announcements_.at(port.id);
+    if (announcement.next_scan <= context_.now) {
+      if (!port.partition->pages.empty()) ++scan_count;
       ScanEntries(port, announcement);
     }
     const Instant deadline = std::min(announcement.next_scan, SendAnnouncements(port, announcement));
-    deadline_ = std::min(deadline_, std::max(deadline, context_.now));
     port.partition->header->is_announced = deadline == Instant::max();
-    position = deadline == Instant::max() ? announcements_.erase(position) : std::next(position);
+    if (deadline == Instant::max()) {
+      StopAnnouncement(port.id);
+    } else {
+      ScheduleAnnouncement(port.id, announcement, std::max(deadline, context_.now));
+    }
   }
 }
 

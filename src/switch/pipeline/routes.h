@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 
+#include "absl/container/btree_set.h"
 #include "switch/pipeline/learned_routes.h"
 #include "switch/pipeline/ports.h"
 
@@ -22,13 +23,13 @@ class Routes {
 
   // Announces to the port's previous hosts and to every entry's peer, until each has applied the binding.
   void StartAnnouncement(const LocalPort& port);
-  void StopAnnouncement(PortId port) { announcements_.erase(port); }
+  void StopAnnouncement(PortId port);
   // The port's entries must not move meanwhile.
   bool IsScanning(PortId port) const { return announcements_.contains(port) && announcements_.at(port).cursor != 0; }
   // Returns false if `body` is malformed.
   bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
   void Tick();
-  Instant GetNextDeadline() const { return deadline_; }
+  Instant GetNextDeadline() const { return due_ports_.empty() ? Instant::max() : due_ports_.begin()->first; }
 
  private:
   struct Target {
@@ -42,8 +43,10 @@ class Routes {
     bool is_last_scan = false;
     std::optional<uint64_t> inherited_entry_count;  // The partition's, when the last scan began.
     Instant next_scan = Instant::min();
+    Instant due_time = Instant::max();  // Its key in `due_ports_`.
   };
 
+  void ScheduleAnnouncement(PortId port, Announcement& announcement, Instant time);
   uint32_t ScanPages(const LocalPort& port, Announcement& announcement) const;
   void ScanEntries(const LocalPort& port, Announcement& announcement) const;
   Instant SendAnnouncements(const LocalPort& port, Announcement& announcement);
@@ -52,7 +55,7 @@ class Routes {
   PortTable& ports_;
   LearnedRoutes learned_;
   std::map<PortId, Announcement> announcements_;
-  Instant deadline_ = Instant::max();
+  absl::btree_set<std::pair<Instant, PortId>> due_ports_;
 };
 
 }  // namespace epochwall::datapath

@@ -12,6 +12,10 @@ constexpr size_t kPagesPerTick = 12;
 constexpr Duration kMinUrgentPassInterval = 20ms;
 constexpr int kUrgentPauseFactor = 4;
 
+bool MayHaveSweepableEntries(const LocalPort& port) {
+  return port.unswept_epoch || port.partition->usage.tombstone_count > 0;
+}
+
 }  // namespace
 
 void Sweeper::Tick() {
@@ -22,11 +26,9 @@ void Sweeper::Tick() {
     core_.pending_drops.CountUnanswered();
     core_.entry_queries.SendRetentionQueries();
     core_.deletions.EraseExpired(core_.context.now);
-    AwaitExcessTombstones();
-    MarkPortsWithExpiries();
-    core_.tracker.awaits_sweep() = true;  // Another shard's packets may be waiting.
-    ExpireFragments();
-    ExpireRoutingState();
+    core_.entry_queries.EraseExpired();
+    // One pass, because its cache misses cost more than the work.
+    for (const auto& [id, port] : core_.ports.GetShardPorts(core_.context.shard_index)) MaintainPort(*port);
   }
   table_.RunMaintenance(core_.context.shard_index);
   if (core_.tracker.awaits_sweep() && urgent_ports_.empty() && core_.context.now >= next_urgent_pass_)
@@ -36,11 +38,13 @@ void Sweeper::Tick() {
   CompactPartitions();
 }
 
-void Sweeper::MarkPortsWithExpiries() {
-  for (auto& [id, port] : core_.ports.ports()) {
-    if (core_.context.IsInShard(id) && !port.unswept_epoch && port.earliest_expiry <= core_.context.now)
-      core_.ports.MarkUnswept(port);
-  }
+void Sweeper::MaintainPort(LocalPort& port) {
+  // A silent holder keeps every tombstone in the table, so it must be replaced before they take the room of entries.
+  if (core_.tracker.HasExcessTombstones(port)) port.replicas->AwaitAllHolders(2 * kRoundInterval);
+  if (!port.unswept_epoch && port.earliest_expiry <= core_.context.now) core_.ports.MarkUnswept(port);
+  if (MayHaveSweepableEntries(port)) core_.tracker.awaits_sweep() = true;  // Another shard's packets may be waiting.
+  ExpireFragments(port);
+  ExpireRoutingState(port);
 }
 
 void Sweeper::StartUrgentPass() {
@@ -48,8 +52,9 @@ void Sweeper::StartUrgentPass() {
   core_.tracker.awaits_sweep() = false;
   urgent_start_time_ = core_.context.now;
   next_urgent_pass_ = core_.context.now + kMinUrgentPassInterval;
-  for (auto& [id, port] : core_.ports.ports()) {
-    if (!core_.context.IsInShard(id) || (!port.unswept_epoch && port.partition->usage.tombstone_count == 0)) continue;
+  for (const auto& [id, port_pointer] : core_.ports.GetShardPorts(core_.context.shard_index)) {
+    LocalPort& port = *port_pointer;
+    if (!MayHaveSweepableEntries(port)) continue;
     const std::optional<Refusal> refusal = core_.tracker.CheckCapacity(port);
     if (!refusal) continue;
     const bool has_tombstones =
@@ -118,49 +123,36 @@ void Sweeper::SweepEntry(conntrack::Partition& partition, Slot slot) {
   }
 }
 
-// A silent holder keeps every tombstone in the table, so it must be replaced before they take the room of entries.
-void Sweeper::AwaitExcessTombstones() {
-  for (auto& [id, port] : core_.ports.ports()) {
-    if (core_.context.IsInShard(id) && core_.tracker.HasExcessTombstones(port))
-      port.replicas->AwaitAllHolders(2 * kRoundInterval);
+void Sweeper::ExpireFragments(LocalPort& port) {
+  if (!port.fragments) return;
+  for (size_t count = port.fragments->Expire(core_.context.now); count > 0; --count) {
+    core_.drops.Record({DropReason::kFragmentTimeout}, {&port, port.id});
   }
+  if (port.fragments->IsIdle(core_.context.now)) port.fragments.reset();
 }
 
-void Sweeper::ExpireFragments() {
-  for (auto& [id, port] : core_.ports.ports()) {
-    if (!core_.context.IsInShard(id) || !port.fragments) continue;
-    for (size_t count = port.fragments->Expire(core_.context.now); count > 0; --count) {
-      core_.drops.Record({DropReason::kFragmentTimeout}, {&port, id});
-    }
-    if (port.fragments->IsIdle(core_.context.now)) port.fragments.reset();
-  }
-}
-
-void Sweeper::ExpireRoutingState() {
+void Sweeper::ExpireRoutingState(LocalPort& port) {
   const Instant now = core_.context.now;
-  core_.entry_queries.EraseExpired();
-  for (auto& [id, port] : core_.ports.ports()) {
-    if (!core_.context.IsInShard(id)) continue;
-    if (port.may_have_had_other_table && !port.replicas->IsRestored()) port.RecordEntryLoss(core_.context);
-    if (port.sender_order && port.sender_order->IsExpired(now)) port.sender_order.reset();
-    if (!port.redirect_order) continue;
-    if (!port.partition->header->is_announced) port.redirect_order->ExtendLifetime(now);
-    if (port.redirect_order->IsExpired(now)) port.redirect_order.reset();
-  }
+  if (port.may_have_had_other_table && !port.replicas->IsRestored()) port.RecordEntryLoss(core_.context);
+  if (port.sender_order && port.sender_order->IsExpired(now)) port.sender_order.reset();
+  if (!port.redirect_order) return;
+  if (!port.partition->header->is_announced) port.redirect_order->ExtendLifetime(now);
+  if (port.redirect_order->IsExpired(now)) port.redirect_order.reset();
 }
 
 // Stops after the first partition in which it has freed pages, and continues there in the next tick.
 void Sweeper::CompactPartitions() {
   const std::optional<PortId> first = std::exchange(next_compacted_port_, std::nullopt);
   if (!first) return;
-  for (auto position = table_.partitions().lower_bound(*first); position != table_.partitions().end(); ++position) {
+  const auto& partitions = table_.GetShardPartitions(core_.context.shard_index);
+  for (auto position = partitions.lower_bound(*first); position != partitions.end(); ++position) {
+    if (position->second->pages.empty()) continue;
     const LocalPort* port = core_.ports.Find(position->first);
-    if (!core_.context.IsInShard(position->first) || position->second.pages.empty() ||
-        !position->second.scan_pin.expired() ||
+    if (!position->second->scan_pin.expired() ||
         (!urgent_ports_.empty() && urgent_ports_.back().id == position->first) ||
         (port != nullptr && (port->replicas->IsScanning() || core_.routes.IsScanning(port->id))))
       continue;
-    if (!table_.CompactPartition(*table_.FindPartition(position->first))) continue;
+    if (!table_.CompactPartition(*position->second)) continue;
     next_compacted_port_ = position->first;
     return;
   }

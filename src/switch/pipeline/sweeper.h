@@ -32,14 +32,13 @@ class Sweeper {
     uint32_t cursor = 0;
   };
 
-  void MarkPortsWithExpiries();
+  void MaintainPort(LocalPort& port);
   void StartUrgentPass();
   void SweepUrgentPort();
   void SweepSlots();
   void SweepEntry(conntrack::Partition& partition, Slot slot);
-  void AwaitExcessTombstones();
-  void ExpireFragments();
-  void ExpireRoutingState();
+  void ExpireFragments(LocalPort& port);
+  void ExpireRoutingState(LocalPort& port);
   void CompactPartitions();
 
   Core& core_;

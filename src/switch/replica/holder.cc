@@ -6,6 +6,10 @@ namespace {
 constexpr Duration kMinFillRequestInterval = 20ms;
 // Each lost request leaves the replica empty for this long.
 constexpr Duration kMaxFillRequestInterval = 250ms;
+// Of fill requests or refills. At a higher rate, they would crowd out the messages with which a slow host fills
+// replicas.
+constexpr size_t kMaxPortsPerSlice = 256;
+constexpr Duration kFillRequestSliceInterval = 20ms;
 constexpr Duration kFullStorageSilence = 2s;
 // A run visits every refill.
 constexpr Duration kMinRefillRunInterval = 10ms;
@@ -55,7 +59,9 @@ void Holder::PutReplica(Partition& partition, const policy::Placement& placement
     }
   }
   replica.logged_known_listing = placement.known_listing;
-  if (placement.host == HostNumber{}) UpdateRefill(replica, placement);
+  if (placement.host != HostNumber{}) return;
+  UpdateRefill(replica, placement);
+  if (refills_.contains(header.port)) next_refill_run_ = context_.now;
 }
 
 void Holder::UpdateRefill(Replica& replica, const policy::Placement& placement) {
@@ -68,7 +74,6 @@ void Holder::UpdateRefill(Replica& replica, const policy::Placement& placement) 
   if (is_new) RecordFillProgress(replica, kFillProgressTimeout);
   replica.nonce = replica.token = 0;
   refill->second.SetPlacement(placement);
-  next_refill_run_ = context_.now;
 }
 
 void Holder::RequestFill(PortId port) {
@@ -81,6 +86,8 @@ void Holder::RequestFill(PortId port) {
   if (context_.now < *replica.silence_start + kRefillDelay || !context_.CanAdmit(context_.now)) return;
   if (const std::optional<policy::Placement> placement = context_.store.FindPlacement(port))
     UpdateRefill(replica, *placement);
+  if (const auto found = refills_.find(port); found != refills_.end() && RunRefill(port, found->second))
+    refills_.erase(found);
 }
 
 void Holder::EraseReplica(PortId port) {
@@ -95,7 +102,9 @@ size_t Holder::CountIncompleteReplicas() const {
 }
 
 bool Holder::IsRefilling() const {
-  return context_.now < fill_progress_deadline_ &&
+  // Slices delay both a port's first fill request and the one that starts its refill.
+  const Duration round_duration = kFillRequestSliceInterval * (replicas_.size() / kMaxPortsPerSlice);
+  return context_.now < fill_progress_deadline_ + 2 * round_duration &&
          std::ranges::any_of(replicas_, [&](const auto& item) { return IsEmptiedByWipe(item.second); });
 }
 
@@ -135,7 +144,7 @@ Instant Holder::GetNextDeadline() const {
   if (std::ranges::any_of(early_opens_, [&](const auto& open) { return CanServe(open.first, open.second); })) {
     return context_.now;
   }
-  return std::min(next_refill_run_, unfilled_ports_.empty() ? Instant::max() : next_fill_request_);
+  return std::min(GetRefillDeadline(), unfilled_ports_.empty() ? Instant::max() : next_fill_request_);
 }
 
 void Holder::Tick() {
@@ -144,16 +153,29 @@ void Holder::Tick() {
     SendFillRequest(open.first);
     return true;
   });
-  if (next_refill_run_ <= context_.now) {
-    next_refill_run_ = Instant::max();
-    for (auto refill = refills_.begin(); refill != refills_.end();) {
-      refill = RunRefill(refill->first, refill->second) ? refills_.erase(refill) : std::next(refill);
-    }
+  if (GetRefillDeadline() <= context_.now) RunRefillSlice();
+  if (!unfilled_ports_.empty() && next_fill_request_ <= context_.now) RunFillRequestSlice();
+}
+
+void Holder::RunRefillSlice() {
+  if (!refill_cursor_) next_refill_run_ = Instant::max();
+  auto refill = refills_.lower_bound(refill_cursor_.value_or(PortId{}));
+  for (size_t count = 0; count < kMaxPortsPerSlice && refill != refills_.end(); ++count)
+    refill = RunRefill(refill->first, refill->second) ? refills_.erase(refill) : std::next(refill);
+  refill_cursor_ = refill != refills_.end() ? std::optional(refill->first) : std::nullopt;
+  next_refill_slice_ = context_.now + kMinRefillRunInterval;
+}
+
+void Holder::RunFillRequestSlice() {
+  auto port = unfilled_ports_.lower_bound(std::exchange(fill_request_cursor_, PortId{}));
+  for (size_t count = 0; count < kMaxPortsPerSlice && port != unfilled_ports_.end(); ++count) RequestFill(*port++);
+  if (port != unfilled_ports_.end()) {
+    fill_request_cursor_ = *port;
+    next_fill_request_ = context_.now + kFillRequestSliceInterval;
+    return;
   }
-  if (unfilled_ports_.empty() || context_.now < next_fill_request_) return;
   next_fill_request_ = context_.now + fill_request_interval_;
   fill_request_interval_ = std::min(2 * fill_request_interval_, kMaxFillRequestInterval);
-  for (const PortId port : unfilled_ports_) RequestFill(port);
 }
 
 bool Holder::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {

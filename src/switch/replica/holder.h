@@ -61,6 +61,9 @@ class Holder {
   bool IsEmptiedByWipe(const Replica& replica) const;
   void RecordFillProgress(const Replica& replica, Duration timeout);
   void UpdateRefill(Replica& replica, const policy::Placement& placement);
+  Instant GetRefillDeadline() const { return refill_cursor_ ? next_refill_slice_ : next_refill_run_; }
+  void RunRefillSlice();
+  void RunFillRequestSlice();
   void RequestFill(PortId port);
   // Returns true if the replica is complete.
   bool RunRefill(PortId port, ReplicaRefill& refill);
@@ -82,11 +85,14 @@ class Holder {
   Stream::Window refill_window_;
   std::map<PortId, ReplicaRefill> refills_;
   Instant next_refill_run_ = Instant::max();
+  std::optional<PortId> refill_cursor_;  // The next port of an unfinished run.
+  Instant next_refill_slice_;
   Instant fill_progress_deadline_ = Instant::min();
   // The bindings of opens that came before this switch could serve them. It asks for them again when it can.
   std::map<PortId, Epoch> early_opens_;
   Instant next_fill_request_ = Instant::max();
   Duration fill_request_interval_{};
+  PortId fill_request_cursor_{};  // The first port of the next slice.
   // Without room for a push, this switch stays silent for a while, so that the port's host chooses another holder.
   Instant silent_until_ = Instant::min();
 };

@@ -13,6 +13,8 @@ constexpr Duration kRequestInterval = 100ms;
 // A plan visits every port, so plans are spaced to take a small part of the time.
 constexpr Duration kMinPlanInterval = 5ms;
 constexpr Duration kPlanIntervalPerPort = 10us;
+// From this many ports on, a plan on a busy machine may outlast its interval, which therefore starts at its end.
+constexpr size_t kLongPlanPortCount = 1024;
 // After this many quick rounds of pings, the candidates that have not answered count as unavailable.
 constexpr int kQuickPingCount = 3;
 constexpr Duration kQuickPingInterval = 20ms;
@@ -26,6 +28,10 @@ constexpr size_t kMaxDelistingsPerRequest = 256;
 // Whether the rules for a holder that a restore has yet to read apply to the holder of `stream`.
 bool CountsAsUnread(const ReplicatedPort& port, const Stream& stream) {
   return !stream.IsRead() || port.CanAbandonReadHolder(stream);
+}
+
+bool CountsAsFilled(const ReplicatedPort& port, const Stream& stream) {
+  return stream.IsFilled() || !port.IsRestored();
 }
 
 }  // namespace
@@ -85,7 +91,7 @@ Epoch HolderPlanner::GetKnownListing(const policy::HostPlacement& placement) con
 
 size_t HolderPlanner::CountOtherHolders(const ReplicatedPort& port, const Stream& stream) const {
   return std::ranges::count_if(port.streams() | std::views::values, [&](const Stream& other) {
-    return &other != &stream && !silent_hosts_.contains(other.listing.host) && (other.IsFilled() || !port.IsRestored());
+    return &other != &stream && !silent_hosts_.contains(other.listing.host) && CountsAsFilled(port, other);
   });
 }
 
@@ -110,17 +116,18 @@ HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPl
     std::ranges::copy_if(unallocated_ports_, std::back_inserter(state.dependent_ports), [&](PortId id) {
       return context_.store.FindPlacement(id).value_or(policy::Placement()).host == context_.host;
     });
-    for (const auto& [id, port] : ports_) {
-      const auto found = port.streams().find(listing.host);
+  }
+  for (const auto& [id, port] : ports_) {
+    for (auto& [host, state] : states) {
+      const auto found = port.streams().find(host);
       if (found == port.streams().end()) {
         if (!port.IsRestored()) state.dependent_ports.push_back(id);
         continue;
       }
       const Stream& stream = found->second;
-      state.is_lagging |= stream.IsLagging();
       state.has_failed |= HasFailed(stream);
       state.needs_delisting |= HasFailed(stream) && !PrefersRenewal(port, stream);
-      state.is_filled &= stream.IsFilled() || !port.IsRestored();
+      state.is_filled &= CountsAsFilled(port, stream);
       if (stream.listing.is_exception && CountsAsUnread(port, stream)) continue;
       if (IsDispensable(port, stream)) {
         state.blocks_restore |= HasFailed(stream) && CountsAsUnread(port, stream);
@@ -181,8 +188,10 @@ std::vector<HostNumber> HolderPlanner::PlanHolders(const HolderStates& listed, b
   const std::vector<HostNumber> chosen = ChooseHolders(listed, is_first_choice);
   const bool is_choice_final = chosen.size() == kHolderCount || ping_count_ == kQuickPingCount;
   const bool is_choice_filled =
-      are_candidates_current_ && is_choice_final && ArePortsRestored() && chosen.size() >= GetMinHolderCount() &&
-      std::ranges::all_of(chosen, [&](HostNumber host) { return listed.contains(host) && listed.at(host).is_filled; });
+      are_candidates_current_ && is_choice_final && chosen.size() >= GetMinHolderCount() &&
+      std::ranges::all_of(chosen,
+                          [&](HostNumber host) { return listed.contains(host) && listed.at(host).is_filled; }) &&
+      ArePortsRestored();
   const auto is_chosen = [&](HostNumber host) { return std::ranges::count(chosen, host) != 0; };
   const size_t working_count = chosen.size() + std::ranges::count_if(listed, [&](const auto& item) {
                                  return !item.second.has_failed && !is_chosen(item.first) && !is_choice_filled;
@@ -244,8 +253,13 @@ void HolderPlanner::PingSilentHosts() {
 void HolderPlanner::Tick() {
   const Instant now = context_.now;
   if (now < GetNextDeadline()) return;
-  needs_plan_ = false;
   earliest_plan_ = now + kMinPlanInterval + kPlanIntervalPerPort * ports_.size();
+  if (std::exchange(awaits_plan_end_time_, false)) {
+    next_plan_ = std::max(next_plan_, earliest_plan_);
+    return;
+  }
+  awaits_plan_end_time_ = ports_.size() >= kLongPlanPortCount;
+  needs_plan_ = false;
   next_plan_ = Instant::max();
   const policy::HostPlacement placement = context_.store.GetHostPlacement(context_.host);
   FindSilentHosts();
@@ -266,10 +280,15 @@ void HolderPlanner::Tick() {
     return std::ranges::equal(*request.holders, placement.holders, {}, {}, &policy::Listing::host);
   };
   plan_holders(listed);
-  for (const auto& [id, port] : ports_) PlanDelistings(port, listed, request);
-  // After a wipe, this host's own listing would count as a holder without a replica. No packet waits for these.
+  std::vector<PortId> self_listed_ports;
   for (const auto& [id, port] : ports_) {
-    if (!port.own_listing() || !port.IsRestored() || request.delistings.size() == kMaxDelistingsPerRequest) continue;
+    PlanDelistings(port, listed, request);
+    if (port.own_listing() && port.IsRestored()) self_listed_ports.push_back(id);
+  }
+  // After a wipe, this host's own listing would count as a holder without a replica. No packet waits for these.
+  for (const PortId id : self_listed_ports) {
+    if (request.delistings.size() == kMaxDelistingsPerRequest) break;
+    const ReplicatedPort& port = ports_.at(id);
     request.delistings.push_back({id, port.partition().header->binding, *port.own_listing(), /*is_restored=*/true});
   }
   const bool announces_upgrade = placement.epoch != 0 && request.known_listing != placement.known_listing;
@@ -290,10 +309,24 @@ void HolderPlanner::Tick() {
   next_plan_ = std::min(next_plan_, next_request_);
 }
 
-size_t HolderPlanner::CountMissingHolders() const {
-  const HolderStates listed = SummarizeHolders(context_.store.GetHostPlacement(context_.host));
-  const size_t filled_count =
-      std::ranges::count_if(listed, [](const auto& item) { return item.second.is_filled && !item.second.is_lagging; });
+bool HolderPlanner::HasOutdatedReplica(HostNumber host) {
+  const auto is_outdated = [&](const auto& item) {
+    const auto& [id, port] = item;
+    const auto found = port.streams().find(host);
+    if (found == port.streams().end() || (CountsAsFilled(port, found->second) && !found->second.IsLagging()))
+      return false;
+    last_outdated_port_ = id;
+    return true;
+  };
+  const auto start = ports_.lower_bound(last_outdated_port_);
+  return std::any_of(start, ports_.end(), is_outdated) || std::any_of(ports_.begin(), start, is_outdated);
+}
+
+size_t HolderPlanner::CountMissingHolders() {
+  const policy::HostPlacement placement = context_.store.GetHostPlacement(context_.host);
+  const size_t filled_count = std::ranges::count_if(placement.holders, [&](const policy::Listing& listing) {
+    return context_.IsCommitted(listing.since) && !HasOutdatedReplica(listing.host);
+  });
   const size_t expected_count = std::min(candidates_.size(), kHolderCount);
   return expected_count - std::min(filled_count, expected_count);
 }

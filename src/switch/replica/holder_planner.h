@@ -27,10 +27,13 @@ class HolderPlanner {
   void HandlePong(HostNumber host);
   void RequestPlan() { needs_plan_ = true; }
   void Tick();
-  Instant GetNextDeadline() const { return needs_plan_ ? earliest_plan_ : next_plan_; }
+  Instant GetNextDeadline() const {
+    if (awaits_plan_end_time_) return context_.now;
+    return needs_plan_ ? earliest_plan_ : next_plan_;
+  }
   std::optional<policy::PlacementRequest> TakeRequest() { return std::exchange(request_, std::nullopt); }
   // Hosts that should be holders, but are not listed, not filled or lagging.
-  size_t CountMissingHolders() const;
+  size_t CountMissingHolders();
   // The host has never had holders, although there are candidates.
   bool AwaitsFirstHolders() const;
 
@@ -40,7 +43,6 @@ class HolderPlanner {
     bool has_failed = false;
     bool needs_delisting = false;  // It has failed for a port that cannot renew its listing instead.
     bool is_filled = true;
-    bool is_lagging = false;
     bool blocks_restore = false;          // It has failed unread, for a port that can do without it.
     bool blocks_other_port = false;       // It has failed for a port that can do without it.
     std::vector<PortId> dependent_ports;  // These have too few other replicas.
@@ -52,6 +54,8 @@ class HolderPlanner {
     int unanswered_ping_count = 0;
   };
 
+  // Whether a replica on `host` is not filled, or is lagging.
+  bool HasOutdatedReplica(HostNumber host);
   void PingSilentHosts();
   bool HasFailed(const Stream& stream) const;
   HolderStates SummarizeHolders(const policy::HostPlacement& placement) const;
@@ -75,7 +79,9 @@ class HolderPlanner {
   std::set<HostNumber> silent_hosts_;  // For any port, at the last plan. An idle port's stream would not notice.
   bool can_renew_listings_ = false;    // A controller of version 0.2.0 cannot.
   bool needs_plan_ = false;
-  int ping_count_ = 0;  // Rounds since a holder last failed.
+  bool awaits_plan_end_time_ = false;  // The next Tick provides it.
+  PortId last_outdated_port_{};  // HasOutdatedReplica starts here, so that polling costs little while replicas fill.
+  int ping_count_ = 0;           // Rounds since a holder last failed.
   Instant next_ping_ = Instant::min();
   Instant next_commit_ping_ = Instant::min();
   Instant earliest_plan_ = Instant::min();

@@ -21,6 +21,7 @@ ReplicatedPort::ReplicatedPort(Context& context, Scheduler& scheduler, Partition
 
 ReplicatedPort::~ReplicatedPort() {
   scheduler_.due_ports.erase({due_time_, id_});
+  scheduler_.blocked_ports.erase(id_);
   partition_.log.clear();
 }
 
@@ -110,8 +111,10 @@ void ReplicatedPort::AwaitAllHolders(Duration duration) {
 
 void ReplicatedPort::MarkAwaited(Stream& stream, Duration duration) {
   if (stream.awaited_until < context_.now || !stream.IsSilent()) stream.awaited_since = context_.now;
-  if (context_.now - stream.awaited_since >= kMinBlockingWait)
+  if (context_.now - stream.awaited_since >= kMinBlockingWait) {
     stream.blocking_until = context_.now + kBlockingReportTime;
+    scheduler_.blocked_ports.insert(id_);
+  }
   stream.awaited_until = std::max(stream.awaited_until, context_.now + duration);
   scheduler_.needs_plan |= stream.IsSilent();
 }
@@ -208,12 +211,16 @@ bool ReplicatedPort::HandleMessage(Endpoint peer, MessageType type, packet::Read
       return std::tuple(stream.IsRead(), stream.IsFilled(), stream.IsSilent());
     };
     const auto old_state = get_state();
+    const bool was_open = stream.IsOpen();
+    const bool was_restored = IsRestored();
     if (type == MessageType::kOpened) HandleContact();
     if (!stream.HandleMessage(type, body)) return false;
     if (stream.is_suspended && stream.IsOpen()) AnnounceListings();
     scheduler_.needs_plan |= get_state() != old_state;
     stream.IsRead() != std::get<0>(old_state) ? HandleReadProgress() : FinishRestoreIfRead();
-    ScheduleRun(context_.now);
+    // An unfilled holder revokes the token after kRefillDelay, and the backlog of due ports may be longer than that.
+    const bool is_urgent = (stream.IsOpen() && !was_open) || IsRestored() != was_restored;
+    ScheduleRun(is_urgent ? Instant() : context_.now);
   }
   return true;
 }

@@ -14,8 +14,9 @@ struct Scheduler {
   absl::btree_set<std::pair<Instant, PortId>> due_ports;
   Stream::Window window;
   std::deque<PortId> window_waiters;
-  Instant next_flush = Instant::min();  // Common to all ports, so that their pushes share datagrams.
-  bool needs_plan = false;              // A holder's state has changed.
+  absl::btree_set<PortId> blocked_ports;  // Includes each port for which HasBlockingHolder is true.
+  Instant next_flush = Instant::min();    // Common to all ports, so that their pushes share datagrams.
+  bool needs_plan = false;                // A holder's state has changed.
 };
 
 class ReplicatedPort {

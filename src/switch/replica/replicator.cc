@@ -18,11 +18,17 @@ bool RenewsListing(const policy::Placement& placement, HostNumber host, Epoch ep
   return found != placement.holders.end() && found->kept_since != 0 && found->kept_since <= epoch;
 }
 
+// Erases ports from `candidates` until one satisfies `predicate`, so the amortized cost is constant.
+bool HasMatchingPort(absl::btree_set<PortId>& candidates, absl::FunctionRef<bool(PortId)> predicate) {
+  candidates.erase(candidates.begin(), std::ranges::find_if(candidates, predicate));
+  return !candidates.empty();
+}
+
 }  // namespace
 
 Replicator::Replicator(Context& context, absl::FunctionRef<Context&(size_t)> get_shard_context, Listener& listener,
                        std::span<const conntrack::ImportedEntry> imported_entries)
-    : context_(context), listener_(listener) {
+    : context_(context), listener_(listener), has_imported_entries_(!imported_entries.empty()) {
   for (size_t index = 0; index < context.table.shard_count(); ++index) shards_.emplace_back(get_shard_context(index));
   for (const conntrack::ImportedEntry& entry : imported_entries) {
     import_epoch_ = std::max(import_epoch_, entry.file_epoch);
@@ -208,6 +214,7 @@ void Replicator::ErasePort(PortId id) {
   StopServing(id);
   if (ports_.at(id).HasPendingImport()) imported_records_[id] = ports_.at(id).TakeImportedRecords();
   ports_.erase(id);
+  restoring_ports_.erase(id);
   planner_.RequestPlan();
 }
 
@@ -251,6 +258,7 @@ ReplicatedPort& Replicator::AddPort(Partition& partition) {
   Shard& shard = GetShard(header.port);
   const auto [position, is_new] = ports_.try_emplace(header.port, shard.context, shard.scheduler, partition);
   if (is_new) context_.table.AttachPartition(partition);
+  restoring_ports_.insert(header.port);
   if (context_.store.FindPort(header.port) == nullptr) {
     StopServing(header.port);
   } else if (served_ports_.insert(header.port).second) {
@@ -322,26 +330,29 @@ Instant Replicator::GetShardDeadline(size_t shard_index) const {
                   holder.GetNextDeadline());
 }
 
-size_t Replicator::CountMissingReplicas() const {
+size_t Replicator::CountMissingReplicas() {
   size_t count = planner_.CountMissingHolders();
   for (const Shard& shard : shards_) count += shard.holder.CountIncompleteReplicas();
   return count;
 }
 
-size_t Replicator::CountRestoringPorts() const {
-  return std::ranges::count_if(
-      ports_, [&](const auto& item) { return !item.second.IsRestored() || !served_ports_.contains(item.first); });
+bool Replicator::HasRestoringPort() {
+  return HasMatchingPort(restoring_ports_,
+                         [&](PortId id) { return !ports_.at(id).IsRestored() || !served_ports_.contains(id); });
 }
 
 bool Replicator::IsRefilling() const {
   return std::ranges::any_of(shards_, [](const Shard& shard) { return shard.holder.IsRefilling(); });
 }
 
-bool Replicator::HasBlockingHolder() const {
-  return std::ranges::any_of(ports_, [](const auto& item) { return item.second.HasBlockingHolder(); });
+bool Replicator::HasBlockingHolder() {
+  return std::ranges::any_of(shards_, [&](Shard& shard) {
+    return HasMatchingPort(shard.scheduler.blocked_ports, [&](PortId id) { return ports_.at(id).HasBlockingHolder(); });
+  });
 }
 
 bool Replicator::HasPendingImport() const {
+  if (!has_imported_entries_) return false;
   return !imported_records_.empty() ||
          std::ranges::any_of(ports_, [](const auto& item) { return item.second.HasPendingImport(); });
 }

@@ -69,10 +69,10 @@ class Replicator {
   bool TakePlanRequest(size_t shard_index) { return std::exchange(shards_[shard_index].scheduler.needs_plan, false); }
 
   // Includes the ports whose tenant's policy has not arrived.
-  size_t CountRestoringPorts() const;
+  bool HasRestoringPort();
   bool IsRefilling() const;
-  bool HasBlockingHolder() const;
-  size_t CountMissingReplicas() const;
+  bool HasBlockingHolder();
+  size_t CountMissingReplicas();
   bool HasPendingImport() const;
   HolderPlanner& planner() { return planner_; }
   void ListHotMemory(PrefetchList& list) const {
@@ -108,11 +108,13 @@ class Replicator {
   Listener& listener_;
   Instant start_time_ = context_.now;
   bool is_active_ = false;
+  const bool has_imported_entries_;
   std::map<PortId, std::vector<Record>> imported_records_;
   Epoch import_epoch_ = policy::kInitialBinding;
   std::deque<Shard> shards_;
   std::map<PortId, ReplicatedPort> ports_;
   std::set<PortId> served_ports_;  // Those that the listener has. The others are replicated, but lack their policy.
+  absl::btree_set<PortId> restoring_ports_;  // Includes each of `ports_` that is not restored or not served.
   SavedPlacements saved_placements_{context_.pages};
   std::set<PortId> uncommitted_ports_;
   std::map<PortId, Epoch> deferred_delistings_;  // Each replica is served until this epoch is committed.

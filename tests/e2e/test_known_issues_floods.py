@@ -62,3 +62,13 @@ def test_flood_from_thousands_of_ports_costs_a_neighbour_no_packet(start_cluster
     cluster = start_cluster(2)
     tenants = [Tenant(cluster), Tenant(cluster)]
     assert is_flood_from_ports_isolated(tenants, create_interleaved_ports(tenants))
+
+
+@intermittent_known_issue
+def test_flood_from_sparse_port_numbers_costs_a_neighbour_no_packet(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    tenants = [Tenant(cluster), Tenant(cluster)]
+    port_numbers = create_interleaved_ports(tenants, port_count=4400, gap_size=9)
+    port_numbers += port_numbers[-400:] * 40  # Most of the flood comes from ports that the steering program lacks.
+    check_promise(is_flood_from_ports_isolated(tenants, port_numbers),
+                  "the neighbour's packet was lost in the second flood")

@@ -13,17 +13,24 @@ def open_flow(tenant: Tenant) -> Connection:
     return Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id]), "udp").open()
 
 
-def create_interleaved_ports(tenants: list[Tenant], port_count: int = 2400) -> list[int]:
-    """Gives each entry of `tenants` `port_count` ports on host-0, and returns the port numbers of the first."""
-    cluster, ports = tenants[0].cluster, []
+def create_interleaved_ports(tenants: list[Tenant], port_count: int = 2400, gap_size: int = 0) -> list[int]:
+    """Gives each entry of `tenants` `port_count` ports on host-0, and returns the port numbers of the first.
+
+    After each round over `tenants`, a further tenant's unbound ports use up `gap_size` port numbers.
+    """
+    cluster = tenants[0].cluster
+    bindings = [(tenant, "host-0") for tenant in tenants]
+    if gap_size:
+        bindings += [(Tenant(cluster), "")] * gap_size
+    ports = []
     for _ in range(port_count // 400):
         ports += cluster.admin.call("POST", "/v2.0/ports?fields=binding:vif_details", {"ports": [
             {"project_id": owner.api.project_id, "network_id": owner.network_id, "security_groups": [],
-             "binding:host_id": "host-0"} for owner in tenants] * 400})["ports"]
+             "binding:host_id": host_id} for owner, host_id in bindings] * 400})["ports"]
     wait_until(lambda: cluster.fetch_metrics("switch-0")["epochwall_switch_applied_epoch"] >= cluster.admin.last_epoch,
                "switch-0 has every port")
     cluster.wait_until_switches_recovered()
-    return [int(port["binding:vif_details"]["port_number"]) for port in ports[::len(tenants)]]
+    return [int(port["binding:vif_details"]["port_number"]) for port in ports[::len(bindings)]]
 
 
 def receive_backlog(flow: Connection, send_packet: Callable[[bytes], None]) -> set[bytes]:

@@ -51,3 +51,22 @@ def test_an_earlier_connection_carries_no_repeated_syn_ack(start_cluster: Callab
     for _ in range(60):  # Until the client's tombstone is freed.
         server.send(syn_ack)
         check_promise(not client.is_received(syn_ack, 0.5), "a SYN-ACK without a SYN was delivered")
+
+
+@known_issue
+def test_a_previous_owners_syn_ack_answers_no_new_owners_syn(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(3)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    server, previous = (tenant.create_vm(index, [group_id]) for index in (0, 1))
+    syn_ack = build_tcp(server.address, previous.address, 22, 40000, SYN | ACK, 5000, 1_000_001)
+    assert_delivered(previous, server, build_tcp(previous.address, server.address, 40000, 22, SYN, 1_000_000))
+    assert_delivered(server, previous, syn_ack)
+    cluster.admin.call("DELETE", f"/v2.0/ports/{previous.id}")
+    client = tenant.create_vm(2, [group_id], previous.address)
+
+    assert_delivered(client, server, build_tcp(client.address, server.address, 40000, 22, SYN, 900_000))
+    assert_dropped(server, client, syn_ack)
+    assert_delivered(client, server, build_tcp(client.address, server.address, 40000, 22, SYN, 985_000))
+    server.send(syn_ack)
+    check_promise(not client.is_received(syn_ack, 2), "the SYN-ACK for a deleted port reached the new owner")

@@ -117,8 +117,9 @@ def test_backlog_of_a_slow_vm_survives_a_planned_restart(tenant: Tenant, attach_
             tenant.cluster.signal_nodes(signal.SIGINT, "switch-0")
             assert select.select([process], [], [], 30)[0], "switch-0 is still running"
         tenant.cluster.start_nodes("switch-0")
-    expected_count = min(read_received_count(slow_vm) + 2, BURST_PACKET_COUNT)
-    wait_until(lambda: read_received_count(slow_vm) >= expected_count, "the new process writes the backlog")
+    received_count = read_received_count(slow_vm)
+    time.sleep(1)
+    assert read_received_count(slow_vm) >= min(received_count + 2, BURST_PACKET_COUNT)
 
 
 @known_issue

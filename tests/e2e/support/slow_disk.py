@@ -26,4 +26,4 @@ def delay_syncs(cluster: Cluster, name: str, milliseconds: int = 600,
                     pytest.skip(message)
             yield
         finally:
-            tracer.terminate()
+            tracer.kill()  # On SIGTERM, strace waits for ever for a process that is exiting.

@@ -10,6 +10,7 @@ from support.known_issues import check_promise, intermittent_known_issue, known_
 from support.packets import ACK, RST, SYN, build_icmp, build_tcp, build_udp
 from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant, Vm, assert_delivered
+from support.waiting import wait_until
 
 VIRTUAL_ADDRESS = "10.0.200.1"
 STANDBY_ISN = 2_000_000_000
@@ -61,12 +62,23 @@ def shared(start_cluster: Callable[..., Cluster], previous_build_directory: Path
 
 
 def test_a_flow_deleted_at_one_end_keeps_its_owner_across_an_upgrade(shared: SharedAddress) -> None:
+    def fetch_server_entry_count() -> float:
+        return shared.cluster.fetch_metrics("switch-0")["epochwall_switch_connections"]
+
+    def try_delete_server_entry() -> bool:
+        """A switch of the previous release gets a deletion once, and misses it if it changes its relay just then."""
+        deletion = shared.tenant.api.call("DELETE", "/v1/connections?all=true")
+        assert deletion["responder_count"] == 1 or any(
+            host["host_id"] == "host-0" for host in deletion["unanswered_hosts"])
+        return fetch_server_entry_count() == 0
+
     shared.upgrade_switches(1, 2)
     request = build_udp(VIRTUAL_ADDRESS, shared.server.address, 4000, 53)
     assert_delivered(shared.standby, shared.server, request)
     shared.cluster.wait_until_replicated()
     shared.cluster.kill_nodes("switch-2")
-    assert shared.tenant.api.call("DELETE", "/v1/connections?all=true")["responder_count"] == 1
+    assert fetch_server_entry_count() == 1
+    wait_until(try_delete_server_entry, "switch-0 has deleted the server's entry")
     shared.cluster.start_nodes("switch-2")
     shared.cluster.wait_until_switches_recovered()
     assert_delivered(shared.standby, shared.server, request)

@@ -19,3 +19,8 @@ member: a voter refuses votes for its own timeout, so it slows every failover th
 
 **Test.** `test_members_with_slow_disks_elect_a_leader`. The expected-to-fail version delayed only etcd's process, which a restart escapes, and allowed an arbitrary 8 s. It now
 delays the successor too, waits for the leader, and also requires an edit and the return to the short timeout. The restart by systemd has no test.
+
+**A busy member restarted late or never.** A developer (a model) ran the test under CPU starvation, and members held dozens of failed elections without a restart. Each `/metrics` request that took over 1 s
+discarded the count of syncs. A missing sample now keeps it, since the next sample's count of leader changes shows any leader in between. `CountsFailedElectionsAcrossMissingSamples` shows that.
+With about nine clusters on three cores, 7 of 8 runs then elected a leader in time; before, 2 of 4 did, and none of 8 under more load. Four of the seven still failed later: two at the edit, and two at the return
+to the short timeout, which needs consecutive commits of under 100 ms.

@@ -59,7 +59,8 @@ std::optional<ElectionTuner::Sample> ElectionTuner::FetchLeaderlessSample() {
 // so a member that is cut off or in a minority syncs nothing.
 bool ElectionTuner::HaveElectionsFailed() {
   const std::optional<Sample> sample = FetchLeaderlessSample();
-  if (!sample || !first_sample_ || sample->leader_change_count != first_sample_->leader_change_count) {
+  if (!sample) return false;  // A busy member may not answer. leader_change_count shows any leader in between.
+  if (!first_sample_ || sample->leader_change_count != first_sample_->leader_change_count) {
     first_sample_ = sample;
     return false;
   }

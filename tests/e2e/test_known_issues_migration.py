@@ -1,42 +1,66 @@
-"""Known issues of a migration during another fault."""
+"""Known issues of a migration that meets a fault."""
 
+import time
 from collections.abc import Callable
+from pathlib import Path
 
 from support.cluster import Cluster
-from support.connection import Connection
-from support.known_issues import check_promise, intermittent_known_issue
-from support.packets import build_udp
+from support.connection import Connection, open_replicated_connection
+from support.control_plane import find_active_controller
+from support.known_issues import check_promise, intermittent_known_issue, known_issue
+from support.network import PrivateNetwork
+from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant
 from support.waiting import wait_until
 
 
 @intermittent_known_issue
-def test_an_uncommitted_migration_does_not_stall_its_port(start_cluster: Callable[..., Cluster]) -> None:
-    """The controller logs the migration only until it has noticed the relays' failure."""
-    cluster = start_cluster(6)
+def test_a_failover_after_a_migration_costs_no_new_flow_its_datagram(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(5)
+    connection = open_replicated_connection(Tenant(cluster), server_host_index=1)
+    client, server = connection.client, connection.server
+    packet = Connection(client, server, "udp").build_packet(from_client=True)
+    controller_name = find_active_controller(cluster)
+    with cluster.keep_paused("switch-0"):
+        cluster.admin.update_resource("port", client.id, **{"binding:host_id": "host-2"})
+        epoch = cluster.admin.last_epoch
+        wait_until(lambda: cluster.fetch_metrics("switch-2")["epochwall_switch_applied_epoch"] >= epoch,
+                   "switch-2 has applied the migration")
+        client.vm_link = cluster.get_node("switch-2")["vm_link"]
+        client.send(packet)
+        time.sleep(1)  # The packet waits for 2 s at most, and switch-0 would be delisted after 1.8 s.
+        cluster.kill_nodes(controller_name)
+        check_promise(server.is_received(packet, 4), "the new flow's first datagram was lost")
+
+
+@known_issue
+def test_a_projects_drops_include_frames_to_a_restarted_previous_host(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
     tenant = Tenant(cluster)
     group_id = tenant.create_open_security_group()
-    client, server = (tenant.create_vm(index, [group_id]) for index in (0, 1))
-    cluster.wait_until_switches_recovered()
-    with cluster.keep_paused("relay-0", "relay-1"):
-        assert cluster.admin.send("PUT", f"/v2.0/ports/{server.id}", {"port": {"binding:host_id": "host-2"}},
-                                  timeout=60).status == 503
-        packet = build_udp(client.address, server.address, 4000, 53)
-        client.send(packet)
-        check_promise(server.is_received(packet, 3), "a new flow did not reach the port")
+    flow = Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id]), "udp")
+    previous_vm_link = flow.client.vm_link
+    tenant.migrate_vm(flow.client, 1)
+    cluster.restart_nodes("switch-0", wipe=True)  # Its policy cache could otherwise still have the port.
+    cluster.wait_until_healthy("switch-0")
+    flow.client.vm_link = previous_vm_link
+    flow.client.send(flow.build_packet(from_client=True))
+    wait_until(lambda: "unknown_port" in cluster.admin.call("GET", "/v1/drops")["counts"], "the frame is counted")
+    check_promise("unknown_port" in tenant.api.call("GET", "/v1/drops")["counts"], "the project's counts omit it")
 
 
 @intermittent_known_issue
-def test_a_resumed_previous_host_does_not_reorder_packets(start_cluster: Callable[..., Cluster]) -> None:
-    tenant = Tenant(start_cluster(5, "--workers", 4))
-    tenant.cluster.wait_until_switches_recovered()
-    group_id = tenant.create_open_security_group()
-    for _ in range(4):
-        connection = Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])).open()
-        tenant.cluster.wait_until_replicated()
-        first_packet = connection.build_packet(from_client=True)
-        with tenant.cluster.keep_paused("switch-1"):
-            connection.client.send(first_packet)
-            tenant.cluster.admin.update_resource("port", connection.server.id, **{"binding:host_id": "host-2"})
-            wait_until(lambda: connection.try_send(True, 0.1), "a later packet reaches the new host")
-        check_promise(not connection.server.is_received(first_packet, 0.5), "first_packet arrived after a later packet")
+def test_a_packet_of_a_cut_off_previous_release_is_not_overtaken(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> None:
+    cluster = start_cluster(5, build_directory=previous_build_directory)
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.run_command("node", "restart", "switch-1", "switch-2")
+    tenant = Tenant(cluster)
+    connection = open_replicated_connection(tenant, server_host_index=1)
+    private_network.cut_links(cluster, ["switch-0"], cluster.get_node_names("relay"))
+    first_packet = connection.build_packet(from_client=True)
+    with cluster.keep_paused("switch-1"):
+        connection.client.send(first_packet)
+        tenant.migrate_vm(connection.server, 2)
+        wait_until(lambda: connection.try_send(from_client=True), "a later packet reaches the new host")
+    check_promise(not connection.server.is_received(first_packet, 5), "first_packet arrived after a later packet")

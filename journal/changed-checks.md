@@ -46,10 +46,18 @@ Second readers (models), who wrote none of these changes, compared each with the
 | 8b6f1b4 | A truncated monitoring page raises `ConnectionError`. | **Corrected.** Only callers that tolerate a stopped node catch that, and a node can stop during its response. |
 | d2536fb | The tests of a full etcd repeat an `etcdctl` command after any error but the expected one. | **Corrected.** An election can drop any request. A refusal must now be for lack of space, which is stricter, and an unexpected one still fails. |
 | e1e7259 | The tests of a slow VM wait for 64 packets before their fault. | **Corrected.** A pause could hit a worker's own batch, which P3 then voids. The limit of one drop is the same. |
-| e1e7259 | After a planned restart, two packets of the backlog must arrive within 30 s instead of 1 s. | **Weaker,** with no reason given. No promise names 1 s, but a backlog that stalls for seconds now passes. |
+| e1e7259 | After a planned restart, two packets of the backlog must arrive within 30 s instead of 1 s. | **Weaker,** with no reason given. No promise names 1 s, but a backlog that stalls for seconds would pass. **Restored** by d6cc533. |
 | a70e0a4 | The audit excuses a datagram that may have left after its flow's deletion began, and the tuple's next flow. | **Looser,** rightly: [such a datagram opens the flow again](overload-losses.md#the-audit). Only a gap of about 1 s in the recorder's own log causes it, and P4 is still judged. Like the excuse for an incomplete deletion, it also covers packets that both directions deny. |
 | 77ed622 | In the oracle, a routing hint ends with its switch's process or a restore. | **Corrected.** Neither end has an entry there, which is limit 1. The datagram is still judged, against the preferred owner. |
 | 77ed622 | `an open left no entry` also excuses a SYN-ACK after a challenge ACK. | **Looser,** rightly: the switch cannot tell it from a retransmission. It needs both exact numbers, a responder's entry and a note in doubt, and the checks of the policy are unchanged. |
 | 0597c74 | A simulated switch's queue of preloads ends with its process. | **Corrected.** A real one's does too. No check changed, but that profile's runs did. |
 | 34fc38a | `open_connection` takes a second sequence number. | **As strict.** Its default is the former value. |
-| 34fc38a | Two new tests replaced the contents of `test_known_issues_migration.py`. | **Weaker.** Three known issues lost their tests. |
+| 34fc38a | Two new tests replaced the contents of `test_known_issues_migration.py`. | **Weaker.** Three known issues lost their tests. **Restored** by 94f9567. |
+| 855aa85 | The test of 2,000 owners awaits each burst, instead of sending 2,000 flows a second. | **Looser** in CPU cost, rightly: it had measured the machine. It now requires every datagram and bounds the queries, and a unit test has the former rate in virtual time. The known issue's load is the same. |
+| 0c3ee68 | The tests of lagging relays run one controller, and repeat their edit. | **As strict.** Only the set-up changed, which had raced a takeover. |
+| 9df8117 | The flood tests wait for their ports, and for a marker behind the backlog instead of 2 s. A count of drops needs every host's answer. | **As strict** about loss, and stricter about a count of 0. They no longer notice [a slow start of many ports](bug-many-new-ports-keep-switch-unhealthy.md), which has its own tests and known issue. |
+| 20c8a9a | Two tests of order wait until their first packet is forwarded. The test of a delivered datagram polls during its partition. | **As strict.** Their triggers could be missed. The passing case keeps its 4 s. |
+| 3939fdd, 72dd6f1 | The test of sparse port numbers is back, and two fixtures have a new option. | **Restored.** The defaults are as before. |
+| 0fb28ce | A fixture kills `strace` instead of terminating it. | **As strict.** It is only cleanup. |
+| 70c64de | A set-up deletion is repeated if the response names host 0, which runs 0.2.0, as unanswered. | **Corrected.** The manual says to repeat it then. The entry's count is now checked before and after. |
+| 73afed8 | The simulator moves a stray SYN-ACK's number out of every SYN's Fast Open range. | **Weaker.** Such a packet had reversed a live connection, where 0.2.0 dropped it. That is [an open bug](bug-earlier-syn-ack-within-fast-open-range.md) of the product, which this workload avoids. |

@@ -13,10 +13,11 @@ The README's four promises are unchanged. These others were weaker.
 | Wall clocks need not agree | An import [orders revocations by them](bug-operator-failback-keeps-revoked-token.md), although a list of revoked IDs would do. | A known issue. |
 | A deletion reports its counts | [Unless a switch restarts](bug-history-deletion-runs-twice-at-failover.md) between two attempts. | A known issue. |
 | Allowed packets arrive | A slow VM's backlog is dropped [after 3,500 deletions](bug-slow-vm-backlog-dropped-by-edit.md). | A known issue. |
+| A late segment cannot end a live connection | A SYN-ACK may acknowledge 65,535 bytes that no SYN carried. [A narrower rule](bug-earlier-syn-ack-within-fast-open-range.md) was not built. | A known issue. |
 | `drops` is exact; a planned restart loses nothing | The manual gave two wrong counts and the limit of 8 MiB as intended, and the README as bugs. | The manual calls them known issues. |
 | A switch tries another relay after 400 ms; wall clocks decide only expiries | [Up to 2 s](bug-relays-preload-restarts-on-slow-link.md) in a large transfer; they also [order etcd's recoveries](bug-operator-old-disk-overwrites-restored-etcd.md). Each is the cost of a worse bug's fix. | The changelog has both. |
 
-The five new known issues have no tests. The changelog also credited 0.2.0 with 0.3.0's check of a new relay set, and has its former line again.
+The six new known issues have no tests. The changelog also credited 0.2.0 with 0.3.0's check of a new relay set, and has its former line again.
 
 ## Unavoidable
 

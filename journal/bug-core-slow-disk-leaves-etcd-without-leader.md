@@ -24,3 +24,6 @@ delays the successor too, waits for the leader, and also requires an edit and th
 discarded the count of syncs. A missing sample now keeps it, since the next sample's count of leader changes shows any leader in between. `CountsFailedElectionsAcrossMissingSamples` shows that.
 With about nine clusters on three cores, 7 of 8 runs then elected a leader in time; before, 2 of 4 did, and none of 8 under more load. Four of the seven still failed later: two at the edit, and two at the return
 to the short timeout, which needs consecutive commits of under 100 ms.
+
+**Still open.** `test_edits_resume_after_the_etcd_leader_fails_with_slow_syncs` shows the outage, and is expected to fail. It passes with syncs of 1 ms.
+The leader need not fail: with syncs of 250 ms on both followers it steps down for lack of an active quorum, and in 4 of 6 such runs an edit took over 3 s.

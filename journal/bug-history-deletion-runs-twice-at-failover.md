@@ -13,3 +13,5 @@ switch's first answer instead would miss a port that migrated between the attemp
 The counts are still too low if the switch also restarts between the attempts.
 
 **Test.** `test_deletion_without_a_stored_response_counts_its_earlier_attempt` and `QueryServiceTest.AttemptsOfOneDeletionRequestShareTheirCounts`.
+
+**Still open.** `test_a_retried_deletion_keeps_its_counts_after_a_switch_restart` shows the low counts, and is expected to fail. It passes without the restart.

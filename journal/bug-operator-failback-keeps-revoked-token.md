@@ -18,3 +18,5 @@ if the other revoked another of that project's later, by both epoch and wall clo
 **Not changed.** A failback keeps the bindings of the ports that this cluster still has, and lists those that differ: a restore moves no VM.
 
 **Tests.** In `RestoredCatalogTest`, `FailbackKeepsTheRevocationsAndTokensOfBothClusters` and `FailbackSuspendsTheTokensOfAProjectThatItRemoves`.
+
+**Still open.** `test_an_import_keeps_a_token_that_nobody_revoked` shows the deleted token, and is expected to fail. It passes without the other token's revocation.

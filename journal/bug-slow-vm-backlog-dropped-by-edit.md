@@ -23,3 +23,5 @@ A barrier waits only for the write in progress. A project's devices have separat
 [A planned restart](bug-slow-vm-backlog-dropped-by-restart.md) dropped the backlog too.
 
 **Test.** `test_backlog_of_a_slow_vm_survives_an_edit`, `test_backlog_of_an_ended_flow_is_not_delivered`, `AdmissionTest` and `SlowTunWritersTest`.
+
+**Still open.** `test_backlog_survives_the_deletion_of_many_other_connections` deletes 3,600 connections, and is expected to fail. It passes with 3,500.

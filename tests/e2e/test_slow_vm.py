@@ -58,16 +58,20 @@ def test_slow_firewall_neither_stalls_a_neighbour_nor_loses_packets_uncounted(
     peer.run("ping", "-c", 1, "-w", 30, slow_vm.address)
 
 
-def send_backlog(tenant: Tenant, attach_vm: AttachVm) -> tuple[Vm, NamespaceVm]:
-    group = tenant.create_open_security_group()
-    sender, peer, slow_vm = tenant.create_vm(0, [group]), tenant.create_vm(0, [group]), attach_vm(0, [group])
-    slow_vm.run("nft", SLOW_RULESET)
+def enqueue_burst(sender: Vm, peer: Vm, slow_vm: NamespaceVm) -> None:
     for _ in range(BURST_PACKET_COUNT // 64):
         sender.send_burst([build_udp(sender.address, slow_vm.address, 1000, 9)] * 64)
     # A worker writes the first packets itself, until it has measured that the VM is slow.
     wait_until(lambda: read_received_count(slow_vm) > 64, "the switch has queued the backlog")
     # The switch has read the burst once a later datagram arrives.
     assert_delivered(sender, peer, build_udp(sender.address, peer.address, 1000, 9))
+
+
+def send_backlog(tenant: Tenant, attach_vm: AttachVm) -> tuple[Vm, NamespaceVm]:
+    group = tenant.create_open_security_group()
+    sender, peer, slow_vm = tenant.create_vm(0, [group]), tenant.create_vm(0, [group]), attach_vm(0, [group])
+    slow_vm.run("nft", SLOW_RULESET)
+    enqueue_burst(sender, peer, slow_vm)
     return sender, slow_vm
 
 
@@ -140,6 +144,28 @@ def test_large_backlog_survives_a_planned_restart(tenant: Tenant, attach_vm: Att
     slow_vm.run("nft", "flush chain ip vm services")
     wait_until_counted(tenant, slow_vm, burst_count * len(burst))  # An uncounted loss fails the test.
     check_promise(fetch_drop_count(tenant) == 0, "the switch dropped packets of the backlog")
+
+
+@known_issue
+def test_backlog_survives_the_deletion_of_many_other_connections(tenant: Tenant, attach_vm: AttachVm) -> None:
+    group = tenant.create_open_security_group()
+    sender, peer, slow_vm = tenant.create_vm(0, [group]), tenant.create_vm(0, [group]), attach_vm(0, [group])
+    slow_vm.run("nft", SLOW_RULESET)
+    slow_vm.run("nft", "insert rule ip vm input udp dport 10 drop")  # These datagrams are fast, and not counted.
+    connection_count = 3600
+    for first_port in range(2000, 2000 + connection_count, 50):
+        sender.send_burst([build_udp(sender.address, slow_vm.address, first_port + index, 10) for index in range(50)])
+        assert_delivered(sender, peer, build_udp(sender.address, peer.address, 1000, 9))
+    wait_until(lambda: tenant.api.call("GET", "/v1/connections?l4_port=10")["count"] == connection_count,
+               f"{connection_count} connections are open")
+    enqueue_burst(sender, peer, slow_vm)
+    tenant.api.call("DELETE", "/v1/connections?l4_port=10")
+    if read_received_count(slow_vm) > BURST_PACKET_COUNT - 128:
+        pytest.skip("the VM received its backlog before the deletion ended")
+    slow_vm.run("nft", "flush chain ip vm services")
+    wait_until_counted(tenant, slow_vm)
+    drop_count = fetch_drop_count(tenant)
+    check_promise(drop_count == 0, f"the switch dropped {drop_count} packets of a connection that was not deleted")
 
 
 def test_backlog_of_a_slow_vm_survives_a_pause(tenant: Tenant, attach_vm: AttachVm) -> None:

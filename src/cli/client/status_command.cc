@@ -4,6 +4,7 @@
 
 #include <future>
 #include <set>
+#include <thread>
 
 #include "cli/client/command.h"
 #include "cli/client/commands.h"
@@ -17,6 +18,8 @@ namespace {
 
 constexpr Duration kHealthTimeout = 2s;
 constexpr Duration kKeySurveyTimeout = 1s;
+// Covers lease::kReconnectDelay and a TLS handshake.
+constexpr Duration kRelayRecheckDelay = 500ms;
 // Of each kind: a partition can produce one problem for each of 2,000 hosts.
 constexpr int kMaxPrintedProblemCount = 10;
 
@@ -53,6 +56,11 @@ class StatusReport {
         CheckCertificate(GetText(node, "name"), node.at("certificate_expiry"));
       }
     }
+  }
+
+  // Links reopen at different times, so each query may miss another relay.
+  void MergeReachableRelays(const StatusReport& other) {
+    for (auto& [name, is_reachable] : relays_) is_reachable |= other.relays_.contains(name) && other.relays_.at(name);
   }
 
   void CheckControlPlane() {
@@ -131,6 +139,7 @@ class StatusReport {
   }
 
   size_t GetProblemCount() const { return problems_.size(); }
+  bool HasUnreachableRelay() const { return CountReachable(relays_) < relays_.size(); }
 
  private:
   using Reachability = std::map<std::string, bool>;
@@ -208,9 +217,8 @@ std::vector<cluster::KeyProblem> FindKeyProblems(const ConnectionOptions& option
   }
 }
 
-void ShowStatus(ApiClient& client, const CommandOptions& options) {
+StatusReport QueryControllers(ApiClient& client) {
   StatusReport report;
-  auto health_problems = std::async(std::launch::async, FindHealthProblems, std::cref(options.connection));
   const std::vector<HttpResponse> responses = client.GetFromEach("/v1/health", kHealthTimeout);
   if (std::ranges::count(responses, 200, &HttpResponse::status) == 0 &&
       std::ranges::count(responses, 401, &HttpResponse::status) > 0) {
@@ -219,6 +227,18 @@ void ShowStatus(ApiClient& client, const CommandOptions& options) {
   }
   for (size_t index = 0; index < responses.size(); ++index)
     report.AddController(index, client.endpoints()[index], responses[index]);
+  return report;
+}
+
+void ShowStatus(ApiClient& client, const CommandOptions& options) {
+  auto health_problems = std::async(std::launch::async, FindHealthProblems, std::cref(options.connection));
+  StatusReport report = QueryControllers(client);
+  // The link to a healthy relay is closed and reopened once after a certificate rotation.
+  if (report.HasUnreachableRelay()) {
+    std::this_thread::sleep_for(kRelayRecheckDelay);
+    const StatusReport earlier_report = std::exchange(report, QueryControllers(client));
+    report.MergeReachableRelays(earlier_report);
+  }
   report.CheckControlPlane();
   auto key_problems = std::async(std::launch::async, FindKeyProblems, std::cref(options.connection));
   report.QuerySwitches(client);

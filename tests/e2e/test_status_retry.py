@@ -1,0 +1,45 @@
+"""`status` tells a relay link that is being reopened, as after a certificate rotation, from an unreachable relay."""
+
+import json
+import ssl
+import subprocess
+import threading
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+
+import pytest
+
+from support.programs import run_epochwall
+
+
+@pytest.mark.parametrize("is_link_reopened", [True, False])
+def test_status_reports_only_a_relay_that_stays_unreachable(tmp_path: Path, is_link_reopened: bool) -> None:
+    relay = {"name": "relay-0", "reachable": False, "certificate_expiry": None}
+    bodies = {"/v1/health": {"controller": "controller-0", "active": True, "ready": True, "problem": "",
+                             "certificate_expiry": None, "etcd_members": [], "relays": [relay]},
+              "/v1/status": {"problems": [], "earliest_certificate_expiry": None}}
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            body = json.dumps(bodies[self.path]).encode()
+            relay["reachable"] = is_link_reopened
+            self.send_response(200)
+            self.send_header("Content-Length", str(len(body)))
+            self.end_headers()
+            self.wfile.write(body)
+
+    certificate, key = tmp_path / "certificate.pem", tmp_path / "key.pem"
+    subprocess.run(["openssl", "req", "-x509", "-newkey", "ed25519", "-nodes", "-subj", "/CN=test", "-addext",
+                    "subjectAltName=IP:127.0.0.1", "-out", certificate, "-keyout", key],
+                   check=True, capture_output=True)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(certificate, key)
+    with ThreadingHTTPServer(("127.0.0.1", 0), Handler) as server:
+        server.socket = context.wrap_socket(server.socket, server_side=True, do_handshake_on_connect=False)
+        threading.Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        result = run_epochwall("status", "--json", check=False, environment={
+            "OS_ENDPOINT": f"https://127.0.0.1:{server.server_port}", "OS_CACERT": str(certificate),
+            "OS_TOKEN": "token"})
+        server.shutdown()
+    assert json.loads(result.stdout)["relays"] == {"relay-0": is_link_reopened}
+    assert result.returncode == (0 if is_link_reopened else 1)

@@ -61,3 +61,4 @@ Second readers (models), who wrote none of these changes, compared each with the
 | 0fb28ce | A fixture kills `strace` instead of terminating it. | **As strict.** It is only cleanup. |
 | 70c64de | A set-up deletion is repeated if the response names host 0, which runs 0.2.0, as unanswered. | **Corrected.** The manual says to repeat it then. The entry's count is now checked before and after. |
 | 73afed8 | The simulator moves a stray SYN-ACK's number out of every SYN's Fast Open range. | **Weaker.** Such a packet had reversed a live connection, where 0.2.0 dropped it. That is [an open bug](bug-earlier-syn-ack-within-fast-open-range.md) of the product, which this workload avoids. |
+| d5103b6 | A part of `send_backlog` became a function. | **As strict.** |

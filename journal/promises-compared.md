@@ -17,7 +17,7 @@ The README's four promises are unchanged. These others were weaker.
 | `drops` is exact; a planned restart loses nothing | The manual gave two wrong counts and the limit of 8 MiB as intended, and the README as bugs. | The manual calls them known issues. |
 | A switch tries another relay after 400 ms; wall clocks decide only expiries | [Up to 2 s](bug-relays-preload-restarts-on-slow-link.md) in a large transfer; they also [order etcd's recoveries](bug-operator-old-disk-overwrites-restored-etcd.md). Each is the cost of a worse bug's fix. | The changelog has both. |
 
-The six new known issues have no tests. The changelog also credited 0.2.0 with 0.3.0's check of a new relay set, and has its former line again.
+The changelog also credited 0.2.0 with 0.3.0's check of a new relay set, and has its former line again.
 
 ## Unavoidable
 

@@ -1,12 +1,19 @@
 """Known issues of the path from the relays to the switches."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import closing
+
+import pytest
 
 from support.cluster import Cluster
-from support.known_issues import check_promise, known_issue
+from support.connection import Connection
+from support.control_plane import EditStream
+from support.delaying_proxy import DelayingProxy
+from support.known_issues import check_promise, intermittent_known_issue, known_issue
 from support.network import PrivateNetwork
 from support.preload import build_addresses, limit_control_link
 from support.vm import Tenant
+from support.waiting import wait_until
 
 
 @known_issue
@@ -21,3 +28,32 @@ def test_a_large_edit_delays_no_neighbour_on_a_slow_link(
     tenant.api.create_resource("address_group", name="list", addresses=build_addresses(200_000))
     neighbour.api.create_resource("security_group_rule", security_group_id=neighbour_group_id, direction="ingress")
     check_promise(not neighbour.api.wait_until_enforced()["fenced_hosts"], "the neighbour's edit took over 2 s")
+
+
+@pytest.fixture
+def proxy(private_network: PrivateNetwork) -> Iterator[DelayingProxy]:
+    with closing(DelayingProxy(delays_clients=True)) as started:
+        yield started
+
+
+@intermittent_known_issue  # An edit must overtake every copy of the query.
+def test_a_deletion_passes_a_relay_with_a_slow_controller_link(
+        private_network: PrivateNetwork, proxy: DelayingProxy, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    relay_name: str = wait_until(lambda: cluster.admin.call("GET", "/v1/hosts")["hosts"][0]["relay"],
+                                 "host-0 has a relay")
+    endpoint = next(relay["address"] for relay in cluster.admin.call("GET", "/v1/relays")["relays"]
+                    if relay["name"] == relay_name)
+    address, port = endpoint.split(":")
+    proxy_address, proxy_port = proxy.add_server(endpoint).split(":")
+    private_network.redirect_connections(address, int(port), proxy_address, int(proxy_port),
+                                         [node["address"] for node in cluster.get_nodes("controller")])
+    cluster.restart_nodes(*cluster.get_node_names("controller"))  # Their new links use the proxy.
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(0, [group_id])).open()
+    proxy.delay_seconds = 0.3
+    with EditStream(cluster):
+        wait_until(lambda: tenant.api.call("GET", "/v1/connections")["count"] == 1, "host-0 answers other queries")
+        result = tenant.api.call("DELETE", "/v1/connections?all=true")
+    check_promise(result["initiator_count"] == 1, f"the deletion did not reach host-0: {result}")

@@ -78,6 +78,18 @@ TEST_P(PartialGroupTest, SlowLinkLetsNoLeaseLapse) {
   EXPECT_TRUE(HasConverged());
 }
 
+TEST_P(PartialGroupTest, RepeatedFailoversDuringABuildLetNoLeaseLapse) {
+  switches[1]->is_preload_slow = true;
+  Append({PutRule(kTenant, kRule, 1, kGroup)});
+  RunFor(300ms);
+  for (int failover_index = 0; failover_index < 6; ++failover_index) {
+    ASSERT_TRUE(RunUntil(1s, [&] { return std::exchange(switches[1]->finish_preload, nullptr) != nullptr; }));
+    network.Cut("switch-1", switches[1]->subscriber.GetRelayName());
+    ASSERT_TRUE(RunWithoutLapse(3s)) << failover_index;
+    network.Heal();
+  }
+}
+
 TEST_P(PartialGroupTest, TenantWithAThousandPortsGetsTenGroupsInPart) {
   std::vector<proto::ScopeDelta> resources, rules;
   for (uint64_t index = 0; index < 1000; ++index) resources.push_back(PutPort(kTenant, 100'000 + index, 2));

@@ -517,6 +517,9 @@ bool Subscriber::HandlePreloadPiece(Instant now, proto::PreloadPiece& piece) {
   }
   preload_->pieces.push_back(std::move(*piece.mutable_data()));
   if (!piece.is_last()) return true;
+  // The transfer has arrived, so failovers during long builds must not add up to a timeout that outlasts the lease.
+  // A count of 1 still prevents rebalancing, which would restart the preload.
+  abandoned_transfer_count_ = std::min(abandoned_transfer_count_, 1);
   preload_state_ = PreloadState::kBuilding;
   owner_.RunPreloadWork(
       now, [preload = preload_] { preload->BuildScope(); },

@@ -69,6 +69,19 @@ TEST_F(PreloadTest, NoLeaseLapsesDuringAPreloadThatOutlastsTheLog) {
   EXPECT_TRUE(WaitForConvergence(1s));
 }
 
+TEST_F(PreloadTest, RebalancingWaitsForThePreload) {
+  const std::string preferred_relay = switches[1]->subscriber.GetRelayName();
+  const auto uses_preferred_relay = [&] { return switches[1]->subscriber.GetRelayName() == preferred_relay; };
+  StopRelay(preferred_relay);
+  RunFor(1s);
+  BindAndPausePreload();
+  StartRelay(preferred_relay);
+  ASSERT_FALSE(RunUntil(3 * lease::kRebalanceInterval, uses_preferred_relay));
+  switches[1]->finish_preload(now());
+  EXPECT_TRUE(WaitForConvergence(1s));
+  EXPECT_TRUE(RunUntil(2 * lease::kRebalanceInterval, uses_preferred_relay));
+}
+
 TEST_F(PreloadTest, TenantThatLeavesAndReturnsWhileUpdatesAreMergedIsWhole) {
   Append({PutPort(kLargeTenant, kPort, 1)});
   ASSERT_TRUE(WaitForConvergence(1s));

@@ -394,9 +394,9 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   }
 
   if (link != subscribed_link_) {
-    // Rebalancing would restart a slow preload once more.
-    const bool is_rebalancing =
-        abandoned_transfer_count_ == 0 && GetRank(found->second.relay.name()) < GetRank(GetRelayName());
+    // Rebalancing would restart a preload.
+    const bool is_rebalancing = abandoned_transfer_count_ == 0 && updates_.received().pending_scopes.empty() &&
+                                GetRank(found->second.relay.name()) < GetRank(GetRelayName());
     const bool is_preferred = (is_rebalancing || IsPreloadStalled()) && !(MayLackTenant() && found->second.is_behind);
     const bool is_better = !was_fresh || (is_preferred && !links_.at(subscribed_link_).decoder.is_between_fragments());
     if (!is_better) return CloseLink(now, link);

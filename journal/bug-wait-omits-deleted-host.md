@@ -10,6 +10,9 @@
 
 **Cost.** Such a wait takes the whole 2 s, even if the deleted host's switch had applied the epoch.
 
+**A regression,** which another tester (a model) found. A deleted host stays subscribed as a port's previous host, so every later wait of that tenant took 2 s.
+Now only a host whose deletion is under 2 s old counts. The test covers this too.
+
 **Not changed.** The tester's script also repeats a write without a key, and waits for the second epoch. That epoch changes nothing, and the wait is documented to cover the hosts that it affects.
 
 **Test.** `test_a_wait_includes_a_cut_off_host_that_was_just_deleted`, which failed without the fix.

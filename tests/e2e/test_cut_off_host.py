@@ -112,3 +112,10 @@ def test_a_wait_includes_a_cut_off_host_that_was_just_deleted(private_network: P
         cluster.admin.call("DELETE", "/v1/hosts/host-0")
         tenant.api.call("GET", f"/v1/epochs/{epoch}?wait=enforced")
         assert not connection.try_send(True)
+
+    def list_pending_hosts() -> list[str]:
+        tenant.api.update_resource("port", other_vm.id, security_groups=[tenant.create_open_security_group()])
+        return tenant.api.call("GET", f"/v1/epochs/{tenant.api.last_epoch}")["pending_hosts"]
+
+    other_vm = tenant.create_vm(1, [])
+    wait_until(lambda: "(deleted)" not in list_pending_hosts(), "new edits no longer wait for the deleted host")

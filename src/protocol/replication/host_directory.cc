@@ -36,7 +36,12 @@ void HostDirectory::CheckEnforcement(Instant now, Epoch epoch, bool waits, Enfor
     return found != reports_.end() && IsEnforced(found->second.report, epoch);
   });
   Waiter waiter{epoch, host_count, std::move(hosts), GetFenceTime(epoch), now + kWaitTimeout, std::move(callback)};
-  waiter.deleted_host_count = numbers.size() - host_count;
+  if (numbers.size() > host_count) {
+    // A port's previous host stays affected long after its deletion has been enforced.
+    waiter.deleted_host_count =
+        std::ranges::count_if(replica_.GetPolicy().ListHostsDeletedAfter(fenced_epoch_),
+                              [&](HostNumber host) { return std::ranges::binary_search(numbers, host); });
+  }
   if (!waits || now >= GetFinishTime(now, waiter)) return waiter.callback(GetEnforcement(now, waiter));
   // Switches otherwise report only with their renewals. Those also make up for a watch that is lost.
   proto::ControlMessage message;

@@ -145,6 +145,16 @@ std::vector<HostNumber> PolicyHistory::ListAllHosts() const {
   return hosts;
 }
 
+std::vector<HostNumber> PolicyHistory::ListHostsDeletedAfter(Epoch epoch) const {
+  std::vector<HostNumber> hosts;
+  for (auto entry = entries_.rbegin(); entry != entries_.rend() && entry->epoch > epoch; ++entry) {
+    for (const policy::Subscription& removed : entry->removed_subscriptions) {
+      if (removed.scope == ScopeId::kCluster) hosts.push_back(removed.host);
+    }
+  }
+  return hosts;
+}
+
 std::vector<HostNumber> PolicyHistory::ListHostsOfScope(ScopeId scope) const {
   return scope == ScopeId::kCluster ? ListAllHosts() : store_.ListHostsOfScope(scope);
 }

@@ -44,6 +44,7 @@ class PolicyHistory {
   // Sorted. The hosts that had to apply something at `epoch`, or all hosts if it is older than the log.
   std::vector<HostNumber> ListAffectedHosts(Epoch epoch) const;
   std::vector<HostNumber> ListAllHosts() const;
+  std::vector<HostNumber> ListHostsDeletedAfter(Epoch epoch) const;
   // Also true if `epoch` is older than the log.
   bool ChangesScope(Epoch epoch, ScopeId scope) const;
   // The first epoch from `min_epoch` on at which the current `subscription` existed. `min_epoch` is in the log.

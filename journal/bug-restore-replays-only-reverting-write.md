@@ -8,6 +8,8 @@
 
 **Fix.** The port must also have been equal before the write, apart from its binding.
 
-**Cost.** None.
+Another tester (a model) showed the same with a reversal that changed nothing, because another client had made it first. Such a write now loses its key after any undone edit of its port.
+
+**Cost.** A request for the binding that such a port already had runs again too.
 
 **Test.** `test_a_restore_drops_the_keys_of_an_edit_and_of_its_reversal`, which failed without the fix.

@@ -3,6 +3,8 @@
 from collections.abc import Callable
 from pathlib import Path
 
+import pytest
+
 from support.cluster import Cluster
 from support.connection import Connection
 from support.known_issues import check_promise, known_issue
@@ -118,20 +120,24 @@ def test_a_restore_keeps_keys_whatever_the_spelling_of_the_path(start_cluster: C
     assert [write for write in writes if send_keyed_write(cluster, *write)] == writes
 
 
+@pytest.mark.parametrize("has_other_writer", [False, True])
 def test_a_restore_drops_the_keys_of_an_edit_and_of_its_reversal(start_cluster: Callable[..., Cluster],
-                                                                 tmp_path: Path) -> None:
+                                                                 tmp_path: Path, has_other_writer: bool) -> None:
     cluster = start_cluster(1)
     path = f"/v2.0/ports/{Tenant(cluster).create_vm(0, []).id}"
     cluster.run_command("backup", tmp_path / "backup")
 
-    def disable_and_enable_port() -> None:
-        for is_up in (False, True):
-            headers = {"Idempotency-Key": str(is_up)}
-            assert cluster.admin.request("PUT", path, {"port": {"admin_state_up": is_up}}, headers).status == 200
+    def set_port_state(is_up: bool) -> None:
+        headers = {"Idempotency-Key": str(is_up)}
+        assert cluster.admin.request("PUT", path, {"port": {"admin_state_up": is_up}}, headers).status == 200
 
-    disable_and_enable_port()
+    set_port_state(False)
+    if has_other_writer:
+        cluster.admin.call("PUT", path, {"port": {"admin_state_up": True}})
+    set_port_state(True)
     cluster.run_command("restore", tmp_path / "backup")
-    disable_and_enable_port()
+    set_port_state(False)
+    set_port_state(True)
     assert cluster.admin.call("GET", path)["port"]["admin_state_up"]
 
 

@@ -78,10 +78,16 @@ class KeptWriteFinder {
 
   std::set<Epoch> ListEpochs(Epoch backup_epoch) const {
     std::set<Epoch> epochs;
+    std::set<uint64_t> edited_ports;  // Up to this row, apart from their bindings.
     VisitRows(live_catalog_, RowType::kHistory, [&](std::string_view encoded_key, std::string_view value) {
       const auto key = api::RetainedKey::Decode(encoded_key);
-      if (key.epoch > backup_epoch && IsKeptWrite(key.project, api::ParseRow<proto::HistoryEntry>(value)))
-        epochs.insert(key.epoch);
+      if (key.epoch <= backup_epoch) return;
+      const auto entry = api::ParseRow<proto::HistoryEntry>(value);
+      for (const proto::ResourceChange& change : entry.changes()) {
+        if (change.after().has_port() && !IsEqualExceptForBinding(change.before(), change.after()))
+          edited_ports.insert(change.after().number());
+      }
+      if (IsKeptWrite(key.project, entry, edited_ports)) epochs.insert(key.epoch);
     });
     return epochs;
   }
@@ -101,7 +107,7 @@ class KeptWriteFinder {
   }
 
  private:
-  bool IsKeptWrite(uint64_t project, const proto::HistoryEntry& entry) const {
+  bool IsKeptWrite(uint64_t project, const proto::HistoryEntry& entry, const std::set<uint64_t>& edited_ports) const {
     const std::pair<std::string, std::string> request = absl::StrSplit(entry.request(), ' ');
     if (!request.second.starts_with('/')) return false;  // No API call made this entry.
     const api::Call call = api::Call::Parse(request.first, request.second);
@@ -109,14 +115,15 @@ class KeptWriteFinder {
     if (call.HasPath({"v1", "relays"})) return live_.relays == restored_.relays;
     if (call.HasPath({"v1", "hosts"}) || call.HasPath({"v1", "hosts", "*"})) return live_.hosts == restored_.hosts;
     if (call.method == "PUT" && call.HasPath({"v2.0", "ports", "*"}))
-      return IsKeptPortUpdate(project, segments[2], entry);
+      return IsKeptPortUpdate(project, segments[2], entry, edited_ports);
     const bool is_token_write =
         segments.size() > 3 && ((segments[1] == "projects" && segments[3] == "tokens") ||
                                 (segments[1] == "users" && segments[3] == "application_credentials"));
     return is_token_write && HasEqualEntry(live_.projects, restored_.projects, project);
   }
 
-  bool IsKeptPortUpdate(uint64_t project, const std::string& id, const proto::HistoryEntry& entry) const {
+  bool IsKeptPortUpdate(uint64_t project, const std::string& id, const proto::HistoryEntry& entry,
+                        const std::set<uint64_t>& edited_ports) const {
     if (!HasEqualEntry(live_.bindings, restored_.bindings, {project, id})) return false;
     const uint64_t number = live_.bindings.at({project, id}).port_number;
     const proto::Resource restored = restored_catalog_.FindResource({api::kOperatorTenant}, number).value();
@@ -125,6 +132,7 @@ class KeptWriteFinder {
       // A write that reverted an earlier one must run again, because that one does.
       return IsEqualExceptForBinding(change.before(), restored) && IsEqualExceptForBinding(change.after(), restored);
     }
+    if (edited_ports.contains(number)) return false;  // It may be a reversal that another write preceded.
     return IsEqualExceptForBinding(live_catalog_.FindResource({api::kOperatorTenant}, number).value(), restored);
   }
 

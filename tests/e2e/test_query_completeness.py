@@ -71,6 +71,18 @@ def test_deletion_is_incomplete_while_a_port_is_unbound(tenant: Tenant, cli: Cli
     connection.assert_blocked()
 
 
+def test_deletion_names_an_unbound_port_whose_former_host_was_deleted(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(3)
+    tenant = Tenant(cluster)
+    port_id = open_connection(tenant).client.id
+    cluster.wait_until_switches_recovered()
+    cluster.wait_until_replicated()
+    cluster.admin.update_resource("port", port_id, **{"binding:host_id": ""})
+    cluster.admin.call("DELETE", "/v1/hosts/host-0")
+    failures = tenant.api.call("DELETE", "/v1/connections?all=true")["unanswered_hosts"]
+    assert any(f"unbound port {port_id}" in failure["reason"] for failure in failures)
+
+
 def test_paused_switch_runs_no_deletion_after_its_response(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(4)
     tenant = Tenant(cluster)

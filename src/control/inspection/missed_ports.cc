@@ -28,8 +28,12 @@ void ReportUnboundPorts(const Inspection& inspection, TenantId tenant, const pro
     const policy::Port& port = *entry.second;
     if (port.host_number != HostNumber{} || (network != NetworkId{} && port.network != network)) return;
     const std::optional<policy::Placement> placement = store.FindPlacement(port.id);
-    if (!placement || placement->holders.empty()) return;
-    const policy::Host* const holder = store.FindHost(placement->holders.front().host);
+    if (!placement) return;
+    const policy::Host* holder = nullptr;
+    // A deleted host stays listed until its lease has ended.
+    for (const policy::Listing& listing : placement->holders) {
+      if (holder == nullptr) holder = store.FindHost(listing.host);
+    }
     if (holder == nullptr || answers.failures.contains(holder->host_id)) return;
     if (const auto resource = inspection.catalog().FindResource(inspection.caller(), ToNumber(port.id))) {
       answers.failures[holder->host_id] =

@@ -69,6 +69,10 @@ void DeviceHolder::KeepLending() {
     }
     if (!outage_start_time_) ReportOverflow();
     const std::optional<proto::TunStatus> status = WaitForStatus(kExistenceCheckInterval);
+    if (!socket_.is_open() && outage_start_time_) {  // The switch closed the connection without accepting the offer.
+      DiscardStalePackets();
+      std::this_thread::sleep_for(kReconnectInterval);
+    }
     if (status && status->has_refusal()) return;
     if (status && status->has_accepted_in_cluster()) outage_start_time_.reset();
     if (status && status->has_moved()) FollowPort(status->moved());

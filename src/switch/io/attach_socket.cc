@@ -86,6 +86,8 @@ ReceiveResult ReceiveAttachMessage(const FileDescriptor& socket, google::protobu
   if (size < 0) return errno == EAGAIN ? ReceiveResult::kWouldBlock : ReceiveResult::kClosed;
   std::vector<FileDescriptor> received;
   TakeReceivedDescriptors(header, received);
+  // At RLIMIT_NOFILE. A refusal would be final, whereas the peer repeats an unanswered offer.
+  if ((header.msg_flags & MSG_CTRUNC) != 0 && received.size() < kMaxTunQueueCount) return ReceiveResult::kClosed;
   if (descriptors != nullptr) *descriptors = std::move(received);
   const bool is_valid =
       size > 0 && (header.msg_flags & MSG_TRUNC) == 0 && message.ParseFromArray(bytes.data(), static_cast<int>(size));

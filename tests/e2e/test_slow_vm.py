@@ -3,8 +3,10 @@
 import json
 import os
 import select
+import shutil
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
@@ -12,6 +14,7 @@ from support.connection import Connection
 from support.known_issues import check_promise, known_issue
 from support.namespace_vm import AttachVm, NamespaceVm
 from support.packets import build_udp
+from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant, Vm, assert_delivered
 from support.waiting import wait_until
 
@@ -111,10 +114,24 @@ def test_backlog_of_an_ended_flow_is_not_delivered(tenant: Tenant, attach_vm: At
     assert read_received_count(slow_vm) == received_count + (action == "delete")
 
 
-@pytest.mark.parametrize("method", ["handover", "sigint"])
-def test_backlog_of_a_slow_vm_survives_a_planned_restart(tenant: Tenant, attach_vm: AttachVm, method: str) -> None:
+def install_programs_without_handover(directory: Path) -> None:
+    """A successor exits as it does after the running switch has timed out on sending its state."""
+    directory.mkdir()
+    shutil.copy(BUILD_DIRECTORY / "bin" / "epochwall", directory)
+    script = directory / "epochwall-switch"
+    script.write_text('#!/bin/sh\ncase "$*" in *--take-over*) exit 3 ;; esac\n'
+                      f'exec {BUILD_DIRECTORY.resolve()}/bin/epochwall-switch "$@"\n')
+    script.chmod(0o755)
+
+
+@pytest.mark.parametrize("method", ["handover", "failed_handover", "sigint"])
+def test_backlog_of_a_slow_vm_survives_a_planned_restart(tenant: Tenant, attach_vm: AttachVm, method: str,
+                                                         tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    if method == "failed_handover":
+        install_programs_without_handover(tmp_path / "bin")
+        monkeypatch.setattr(tenant.cluster, "build_directory", tmp_path)
     _, slow_vm = send_backlog(tenant, attach_vm)
-    if method == "handover":
+    if method != "sigint":
         tenant.cluster.run_command("node", "restart", "switch-0")
     else:
         with open(os.pidfd_open(tenant.cluster.get_process_id("switch-0")), "rb") as process:

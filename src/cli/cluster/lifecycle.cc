@@ -94,9 +94,16 @@ void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, Node
   registration.WaitForEtcdVotes();
 }
 
-void StopProcesses(const NodeList& nodes) {
+// False after a change of the tunnel address, because the next process would not find the keeper either.
+bool IsSwitchWithKeeper(const Node& node) {
+  return node.role() == kSwitchRole && IsRunningNode(node) && keeper::ConnectToKeeper(node.tunnel_address()).is_open();
+}
+
+// Those in `restarting_switches` leave their sockets and waiting packets with their keepers.
+void StopProcesses(const NodeList& nodes, const NodeList& restarting_switches = {}) {
+  const auto keeps_packets = [&](const Node* node) { return std::ranges::count(restarting_switches, node) > 0; };
   for (const Node* node : nodes) {
-    if (SignalNode(*node, SIGTERM)) SignalNode(*node, SIGCONT);
+    if (SignalNode(*node, keeps_packets(node) ? SIGINT : SIGTERM)) SignalNode(*node, SIGCONT);
   }
   const Instant deadline = BootClock::now() + kStopGracePeriod;
   for (const Node* node : nodes) {
@@ -106,14 +113,15 @@ void StopProcesses(const NodeList& nodes) {
     // An etcd member may have restarted itself.
     if (has_exited) has_exited = wait_for_exit();
     if (!has_exited) KillNode(*node);
-    if (node->role() == kSwitchRole) keeper::StopKeeper(node->tunnel_address(), node->state_dir());
+    if (node->role() == kSwitchRole && !keeps_packets(node))
+      keeper::StopKeeper(node->tunnel_address(), node->state_dir());
   }
 }
 
 // Keeps the pid files, because a full file system has no room for new ones.
-void StopAndStartNodes(const NodeList& nodes, Duration timeout) {
+void StopAndStartNodes(const NodeList& nodes, Duration timeout, const NodeList& restarting_switches = {}) {
   for (const Node* node : nodes) RequireWritablePidFile(*node);
-  StopProcesses(nodes);
+  StopProcesses(nodes, restarting_switches);
   StartNodes(nodes, timeout);
 }
 
@@ -285,7 +293,7 @@ void RestartNodes(const NodeList& nodes, size_t batch_size, Duration timeout) {
       std::erase(batch, node);
       std::erase(remaining_nodes, node);
     }
-    StopAndStartNodes(remaining_nodes, timeout);
+    StopAndStartNodes(remaining_nodes, timeout, SelectNodes(remaining_nodes, IsSwitchWithKeeper));
     WaitForStartedNodes(batch, NodeCondition::kHealthy, BootClock::now() + timeout);
   }
   // Last, because switches of version 0.2.0 cannot refill the replicas of unbound ports.

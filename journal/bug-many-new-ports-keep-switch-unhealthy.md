@@ -39,3 +39,6 @@ and the holders' refills compete with the host. Whether these runs would have fi
 the announcement of a migration waits up to 20 µs per port, instead of 20 ms. From 10,000 ports on, a lost placement request is repeated later than after 100 ms.
 
 **Test.** The five tests of `many_ports_test.cc`, in virtual time. The cost of a health check and of the sweeper has none.
+
+An independent tester (a model) measured two more costs. With 6,000 ports and one worker, a rolling wipe of five switches took 2.7 s instead of 1.1.
+With 10,000 ports, a delisted holder that returned at once was refilled after about 3 s instead of under 1.

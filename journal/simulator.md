@@ -437,7 +437,7 @@ These seeds from 800,000,000 failed, and replay at that commit. None delivered a
 | `collisions` 800002896 | an open left no entry | The oracle was wrong. Both switches had admitted a SYN, but a late duplicate of an earlier SYN overwrote one note and a migration lost the other. The VM's challenge ACK for that duplicate gave the responder's entry, which had the right orientation, both numbers of the new handshake. So that entry carried the first SYN-ACK, as it does a retransmitted one. | The excuse for a repeated SYN-ACK also covers one that follows a challenge ACK with exactly its numbers, if the table then had a responder's entry. A note must still be in doubt. |
 | `workers` 800000815 | live | The oracle was wrong. After every copy was wiped, a late duplicate from a standby owner left a routing hint, which a further wipe lost. The oracle still required the next datagram at the standby. By limit 1 it opens a flow to the preferred owner, which the rules denied. | A hint ends with its switch's process or its port's binding. The datagram is then required at the preferred owner, if allowed. |
 | `shared-groups` 800004843, 800009067, 800015340 | P2, live | The simulator was wrong. It kept a killed switch's queue of slow group preloads, so the next process waited 12 to 16 s for work that no longer existed before it loaded a tenant. | That queue ends with its process. This changes the profile's runs, and has no test of its own. |
-| `collisions` 800013259, 800022951 | retention, invariant, P2 | The simulator was wrong. A stray SYN-ACK is meant to match nothing, but its random number acknowledged a stray SYN and under 64 KiB of data. That is an answer, so by limit 6 it reversed the connection. | Such a number is moved out of the SYN's range. The first seed's trace is unchanged up to that packet, which is now dropped. |
+| `collisions` 800013259, 800022951 | retention, invariant, P2 | The product: a stray SYN-ACK's random number acknowledged a stray SYN and under 64 KiB of Fast Open data, and reversed the connection. | None. It is [a known issue](bug-earlier-syn-ack-within-fast-open-range.md). Moving such numbers out of that range hid it, and was undone. |
 | `workers` 800019579 | P4, within one tenant | The product: [a previous owner's SYN-ACK fell into that range](bug-earlier-syn-ack-within-fast-open-range.md). | None. It is a known issue. |
 | `shared-groups` 800014850 | live | The product was wrong: [failovers during builds lengthened the failover timeout to 2 s](bug-failovers-during-builds-lapse-lease.md). | A preload's last piece lowers it again. |
 

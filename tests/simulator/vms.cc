@@ -133,15 +133,7 @@ void Vms::SendStray(size_t flow, Side side, PacketKind kind) {
   segment.kind = kind;
   segment.is_stray = true;
   segment.sequence = segment.local_isn = world_.random().DrawNumber();
-  segment.acknowledgement = world_.random().DrawNumber();
-  // A SYN-ACK that acknowledges a SYN and up to 65,535 bytes of Fast Open data is an answer, and not stray.
-  const auto is_acknowledged_syn = [&](const SentPacket& sent) {
-    return sent.flow == flow && sent.side != side && sent.segment.kind == kSyn &&
-           segment.acknowledgement - sent.segment.sequence - 1 <= UINT16_MAX;
-  };
-  while (kind == kSynAck && std::ranges::any_of(record_.sent, is_acknowledged_syn))
-    segment.acknowledgement += UINT16_MAX + 1;
-  segment.remote_isn = segment.acknowledgement;
+  segment.acknowledgement = segment.remote_isn = world_.random().DrawNumber();
   Transmit(flow, side, segment);
 }
 

@@ -60,5 +60,5 @@ Second readers (models), who wrote none of these changes, compared each with the
 | 3939fdd, 72dd6f1 | The test of sparse port numbers is back, and two fixtures have a new option. | **Restored.** The defaults are as before. |
 | 0fb28ce | A fixture kills `strace` instead of terminating it. | **As strict.** It is only cleanup. |
 | 70c64de | A set-up deletion is repeated if the response names host 0, which runs 0.2.0, as unanswered. | **Corrected.** The manual says to repeat it then. The entry's count is now checked before and after. |
-| 73afed8 | The simulator moves a stray SYN-ACK's number out of every SYN's Fast Open range. | **Weaker.** Such a packet had reversed a live connection, where 0.2.0 dropped it. That is [an open bug](bug-earlier-syn-ack-within-fast-open-range.md) of the product, which this workload avoids. |
+| 73afed8 | The simulator moves a stray SYN-ACK's number out of every SYN's Fast Open range. | **Weaker.** Such a packet had reversed a live connection, where 0.2.0 dropped it. That is [an open bug](bug-earlier-syn-ack-within-fast-open-range.md) of the product, which this workload avoided. The change was undone. |
 | d5103b6 | A part of `send_backlog` became a function. | **As strict.** |

@@ -443,3 +443,14 @@ These seeds from 800,000,000 failed, and replay at that commit. None delivered a
 
 Seeds 800002896 and 800000815 pass with unchanged traces. Their tests in `ScenarioTest`, which fail under the former oracle, are
 `RespondersEntryCarriesASynAckAfterItsChallengeAck` and `DuplicateFromBeforeTheReceiversRestartSelectsNoOwner`.
+
+## Seeds from 810,000,000
+
+These failed at 3939fdd. A developer (a model) who wrote neither the fixes nor the oracle traced them. Both are errors of the oracle, and are not corrected.
+
+| Seed | Cause |
+| --- | --- |
+| `collisions` 810004773 | A second owner's SYN-ACK replaced a connection, and was then dropped with its port. That is limit 6, but `IsReplacedByInactiveOwner` counts only delivered SYN-ACKs. |
+| `workers` 810007273 | A SYN waited behind a RST's owner query, and its switch was killed meanwhile. The oracle exempts SYNs from that wait. |
+
+A lead from the first, not reproduced: the client's retransmissions never matched the abandoned entry's number. That would matter if an entry were abandoned wrongly.

@@ -84,7 +84,9 @@ MUTANTS = [
                  "ORIGINAL if (ACTIVE && !is_expired && table_.GetEntry(slot).verdict != 0) return true;")]),
     Mutant("drop_on_change", "default",
            [Edit(TRACKER, "SetVerdict(table_.GetEntry(slot), *verdict);",
-                 "ORIGINAL if (ACTIVE) table_.GetEntry(slot).SetVerdict(false, verdict->epoch);")]),
+                 "ORIGINAL if (ACTIVE) table_.GetEntry(slot).SetVerdict(false, verdict->epoch);"),
+            # A switch would otherwise classify again, and correct the stored denial.
+            Edit(TRACKER, "newest.IsAllowed()", ALWAYS_TRUE)]),
     Mutant("cross_tenant_delivery", "default", [Edit(INBOUND, "WriteFrame(*packet.port,", """
         const LocalPort* destination = packet.port;
         for (const auto& [id, other] : core_.ports.ports()) {

@@ -10,4 +10,7 @@
 
 **Cost.** None measured.
 
+**A regression,** which an independent tester (a model) found. After an edit of the tunnel port in `config.json` alone, the spared keeper held the VM link, and the switch stayed down.
+The command now compares that file's address too: `test_restart_frees_the_sockets_after_an_edit_of_the_tunnel_port`.
+
 **Test.** `test_backlog_of_a_slow_vm_survives_a_planned_restart[failed_handover]`, which failed without the fix.

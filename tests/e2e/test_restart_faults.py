@@ -1,6 +1,7 @@
 """A planned restart that meets a fault either succeeds or leaves the node running."""
 
 import fcntl
+import json
 import os
 import resource
 import select
@@ -278,3 +279,13 @@ def test_failed_reload_is_reported_before_the_timeout(cluster: Cluster) -> None:
     result = cluster.run_command("node", "reload", "switch-0", "relay-0", "--timeout", 30, check=False)
     assert result.returncode == 3 and "switch-0 cannot use a key or certificate file" in result.stderr
     assert cluster.fetch_metrics("relay-0")["epochwall_reloads_total"] == 1
+
+
+def test_restart_frees_the_sockets_after_an_edit_of_the_tunnel_port(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    node = cluster.get_node("switch-0")
+    config = json.loads(Path(node["config_file"]).read_text())
+    config["switch"]["tunnel_address"] = f"{node['address']}:7997"
+    Path(node["config_file"]).write_text(json.dumps(config))
+    result = cluster.run_command("node", "restart", "switch-0", check=False)
+    assert result.returncode == 0, result.stderr

@@ -18,6 +18,7 @@
 #include "cli/cluster/provisioning.h"
 #include "cli/cluster/registration.h"
 #include "common/command_error.h"
+#include "common/config_file.h"
 #include "common/metrics.h"
 #include "common/segment_path.h"
 #include "switch/keeper/keeper_process.h"
@@ -96,7 +97,9 @@ void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, Node
 
 // False after a change of the tunnel address, because the next process would not find the keeper either.
 bool IsSwitchWithKeeper(const Node& node) {
-  return node.role() == kSwitchRole && IsRunningNode(node) && keeper::ConnectToKeeper(node.tunnel_address()).is_open();
+  return node.role() == kSwitchRole && IsRunningNode(node) &&
+         keeper::ConnectToKeeper(node.tunnel_address()).is_open() &&
+         ReadConfigFile(node.config_file()).switch_().tunnel_address() == node.tunnel_address();
 }
 
 // Those in `restarting_switches` leave their sockets and waiting packets with their keepers.

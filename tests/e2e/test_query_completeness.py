@@ -74,13 +74,17 @@ def test_deletion_is_incomplete_while_a_port_is_unbound(tenant: Tenant, cli: Cli
 def test_deletion_names_an_unbound_port_whose_former_host_was_deleted(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(3)
     tenant = Tenant(cluster)
-    port_id = open_connection(tenant).client.id
+    # With both ends on host-0, no other host can report an unacknowledged deletion instead.
+    group_id = tenant.create_open_security_group()
+    vms = [tenant.create_vm(0, [group_id]) for _ in range(2)]
+    Connection(vms[0], vms[1]).open()
     cluster.wait_until_switches_recovered()
     cluster.wait_until_replicated()
-    cluster.admin.update_resource("port", port_id, **{"binding:host_id": ""})
+    for vm in vms:
+        cluster.admin.update_resource("port", vm.id, **{"binding:host_id": ""})
     cluster.admin.call("DELETE", "/v1/hosts/host-0")
     failures = tenant.api.call("DELETE", "/v1/connections?all=true")["unanswered_hosts"]
-    assert any(f"unbound port {port_id}" in failure["reason"] for failure in failures)
+    assert any(f"unbound port {vm.id}" in failure["reason"] for failure in failures for vm in vms)
 
 
 def test_paused_switch_runs_no_deletion_after_its_response(start_cluster: Callable[..., Cluster]) -> None:

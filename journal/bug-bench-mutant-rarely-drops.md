@@ -6,6 +6,7 @@
 
 **Cause.** That mutant stores a denial at each revalidation, but a switch classifies again before it drops a packet on a stored denial. Only rare races still lost one.
 
-**Fix.** The mutant also disables that second classification. The test is unchanged. The other mutants of `test_bench.py` each caused at least 38 violations in three runs.
+**Fix.** The mutant also disables that second classification. The test is unchanged, and three runs of its workload each lost over 4,600 packets.
+A second reader (a model) agreed that the mutant was wrong, and noted that it no longer shows that the simulator detects a rare loss. The other mutants of `test_bench.py` each caused at least 38 violations in three runs.
 
 **Failed attempts.** Two mutants that dropped the packet which revalidates its entry had no effect, because a batch revalidates its entries before it processes its packets.

@@ -2,7 +2,7 @@
 
 Version 0.2.0 (`39eb41c`) and the fixed code ran alternately, 0.2.0 first, three times each and without a warm-up. Each
 series had a new virtual machine of 32 AMD EPYC vCPUs that ran nothing else. Values in a cell are in the order of the runs.
-A series compares all fixes up to its commit together with 0.2.0, not each one. No fix after `beddffb` changes the packet or edit path.
+A series compares all fixes up to its commit together with 0.2.0, not each one. No fix after `62e670c` changes the packet or edit path.
 
 ```sh
 make programs EXTRA_TARGETS=datapath-load
@@ -132,6 +132,30 @@ as much stolen time, so the fixed code may be more sensitive to that.
 | 16 streams, one pair | 15.5, 14.5, 19.6 | 10.1, 10.1, 10.4 |
 | 16 streams, 8 pairs | 23.7, 17.8, 23.8 | 10.3, 8.7, 11.5 |
 | the same without offloads | 11.7, 13.0, 12.1 | 8.6, 9.2, 10.9 |
+
+## Sixth series, at `62e670c`
+
+The hypervisor withheld much CPU time. In runs of 100 s, the 32 vCPUs together waited 138, 208 and 272 s with 0.2.0, and 303, 97 and 70 s with `62e670c`.
+All six runs passed `baseline`.
+
+| With 8 workers | 0.2.0 | `62e670c` |
+| --- | --- | --- |
+| small packets to 3 peers, peak Mpps | 14.4, 18.0, 13.9 | 9.0, 13.9, 13.9: **slower** |
+| TCP through TUN ports, 16 streams between 8 pairs of VMs, Gbit/s | 16.1, 27.1, 20.9 | 10.9, 14.9, 10.8: **slower** |
+| the same without offloads | 12.9, 15.3, 9.9 | 11.0, 8.8, 10.8: **slower** |
+| 16 streams between one pair | 13.0, 18.7, 16.9 | 9.6, 12.2, 10.6: **slower** |
+| one stream | 6.6, 8.4, 5.3 | 5.7, 9.6, 9.3 |
+
+| With one worker | 0.2.0 | `62e670c` |
+| --- | --- | --- |
+| `baseline`: longest delay of a packet, ms; the limit is 250 | 20, 63, 25 | 47, 44, 23 |
+| enforcement on 100+ hosts, p50 / p99 ms | 14 / 44, 27 / 66, 25 / 49 | 28 / 78, 13 / 55, 15 / 38 |
+| acknowledgement, p50 / p99 ms | 7.0 / 33, 16 / 65, 15 / 41 | 18 / 70, 7.0 / 46, 7.0 / 28 |
+| forwarding, p50 / p99 ms | 2.3 / 5.1, 2.6 / 8.2, 2.8 / 6.7 | 2.8 / 8.2, 2.6 / 7.2, 2.3 / 5.1 |
+| control-plane cores | 1.7, 1.6, 1.7 | 1.7, 1.7, 1.7 |
+| switches' cores | 8.5, 9.3, 9.3 | 9.6, 8.5, 8.9 |
+| switches' memory, MiB | 3,934, 3,951, 3,950 | 4,233, 4,195, 4,166 |
+| small packets to 3 peers, peak Mpps | 3.8, 3.8, 3.2 | 3.5, 3.5, 3.5 |
 
 ## The cause of the lower TCP rate
 

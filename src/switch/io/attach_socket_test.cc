@@ -26,7 +26,8 @@ TEST(AttachSocketTest, OfferIsReceivedOnlyWithAllOfItsDescriptors) {
   ASSERT_EQ(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, sockets.data()), 0);
   const FileDescriptor sender(sockets[0]);
   const FileDescriptor receiver(sockets[1]);
-  for (size_t free_count = 0; free_count <= kQueueCount; ++free_count) {
+  // UBSan opens a pipe when it first checks the message's type, so the first round leaves it two descriptors.
+  for (const size_t free_count : {kQueueCount + 2, kQueueCount, kQueueCount - 1, size_t{0}}) {
     proto::TunOffer offer;
     offer.set_port(1);
     ASSERT_TRUE(SendAttachMessage(sender, offer, OpenDescriptors(kQueueCount)));
@@ -34,7 +35,7 @@ TEST(AttachSocketTest, OfferIsReceivedOnlyWithAllOfItsDescriptors) {
     ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &lowered), 0);
     const absl::Cleanup restore_limit = [&] { setrlimit(RLIMIT_NOFILE, &original); };
     EXPECT_EQ(ReceiveAttachMessage(receiver, offer),
-              free_count == kQueueCount ? ReceiveResult::kReceived : ReceiveResult::kClosed)
+              free_count >= kQueueCount ? ReceiveResult::kReceived : ReceiveResult::kClosed)
         << "free_count " << free_count;
   }
 }

@@ -5,22 +5,22 @@ Second readers (models), who wrote none of these changes, compared each with the
 | Commit | Change | Verdict |
 | --- | --- | --- |
 | 340e86c | The oracle no longer reads the sender's mark of a previous owner, and its doubt after a delivered packet lasts 20 ms, not 2 s. | **Stricter.** A wrong mark no longer excuses itself, and more packets must reach one certain owner. |
-| 340e86c | Where the VMs' packets do not show the newer of two owners, a packet is required only if both connections must work. | **Looser,** rightly: either owner is then a correct choice, and one of them need not receive. Only the switch's own mark had decided it. [Its author counted](bug-oracle-trusts-previous-owner-mark.md) 145 such packets of 1,335. |
+| 340e86c | Where the VMs' packets do not show the newer of two owners, a packet is required only if both connections must work. | **Looser,** rightly: either owner is then a correct choice, and one of them need not receive. Only the switch's own mark had decided it. [Its author counted](bugs/oracle-trusts-previous-owner-mark.md) 145 such packets of 1,335. |
 | 340e86c | A packet to a shared address, from an end that has lost or restored its entry, is judged over 400 ms. | **Looser,** rightly: it may [wait 250 ms](../docs/connections.md#what-waits) for a silent owner. The excuse is wider than that wait, since it also covers later packets of a restored entry. They must still arrive. |
 | 01efde7 | In audits of up to four hosts, a loss is excused only while no other switch is up. | **Stricter.** Larger clusters are unchanged, and six cases bound the excuse. |
 | 078a0a5 | A restore awaits no answer from holders that were listed after its table's start. | **As strict.** It changes the switch and adds a test. No check changed. |
-| 3af420a | `test_ansible.py` lost a rerun with five spellings, when their fix was undone. | **Restored** for `tcp` ports 1 to 65535, which work without that fix: `test_a_rerun_keeps_a_rule_with_the_full_port_range`. The others are one [known issue](bug-connectors-ansible-rerun-drops-packets.md), whose test is expected to fail. |
+| 3af420a | `test_ansible.py` lost a rerun with five spellings, when their fix was undone. | **Restored** for `tcp` ports 1 to 65535, which work without that fix: `test_a_rerun_keeps_a_rule_with_the_full_port_range`. The others are one [known issue](bugs/connectors-ansible-rerun-drops-packets.md), whose test is expected to fail. |
 | f75a28f | That file's skip without Ansible moved from its one test to the module. | **As strict.** |
 | 08a0905, 18a4de5 | `test_virtual_addresses.py` got two cases that were expected to fail, and `check_promise` in place of `assert`. | **As strict.** The four earlier cases kept their sequence numbers, and failed on that error too. db41bdd removed both marks. |
-| 6dbb70e | `test_token_rotation.py` no longer expects a refusal when a project's only token is rotated with a longer `--expires-in`. | **Changed with the command,** rightly: [that refusal was a bug](bug-clients-token-rotate-keeps-old-expiry.md), and the test now checks the unchanged expiry. **Restored:** the same check without the option, which had gone too. |
-| 0b359ac | `CutOffEndReceivesFromAnEndWithoutAnEntry` loses every push again, also during the restore. | **Restored.** Letting them through had hidden [a bug](bug-restore-needs-a-push.md). |
+| 6dbb70e | `test_token_rotation.py` no longer expects a refusal when a project's only token is rotated with a longer `--expires-in`. | **Changed with the command,** rightly: [that refusal was a bug](bugs/clients-token-rotate-keeps-old-expiry.md), and the test now checks the unchanged expiry. **Restored:** the same check without the option, which had gone too. |
+| 0b359ac | `CutOffEndReceivesFromAnEndWithoutAnEntry` loses every push again, also during the restore. | **Restored.** Letting them through had hidden [a bug](bugs/restore-needs-a-push.md). |
 | 61a1c8f | In the oracle, a datagram from before its sender's wipe or binding selects no owner for that sender. | **Corrected.** No switch can know of that delivery. Later datagrams are still judged, against the preferred owner, and a scenario test has the case. |
-| 015ac9b | A TCP segment is not required once a later SYN-ACK on its 5-tuple was delivered, with an owner that has left. | **Looser,** rightly: [that handshake replaced the connection](bug-simulator-seed-500005398.md), which is limit 6. SYNs are not excused. A reader found that an active owner's handshake was excused too. **Tightened:** the oracle now checks that the owner is inactive. |
+| 015ac9b | A TCP segment is not required once a later SYN-ACK on its 5-tuple was delivered, with an owner that has left. | **Looser,** rightly: [that handshake replaced the connection](bugs/simulator-seed-500005398.md), which is limit 6. SYNs are not excused. A reader found that an active owner's handshake was excused too. **Tightened:** the oracle now checks that the owner is inactive. |
 | 3a11206 | The oracle no longer excuses a stalled preload. `StalledPreloadTest`'s return to the only relay now needs an edit of over 16 KiB. | **Stricter.** It keeps its 1 s, compares the whole policy, and also runs with a leaf. The former small edit no longer stalls, which another case checks. |
-| 9320585 | `test_backlog_of_a_slow_vm_survives_an_edit` lost its mark, and looks for drops 2 s after the edit instead of after the whole backlog. Its file's waits apply to each packet. | **Looser,** rightly: the backlog can outlast [the limit of 10 s](bug-slow-vm-backlog-dropped-by-edit.md), where a reader saw the former assertion fail with 1,536 of 4,096 packets dropped. The 2 s cover both former causes, the 250 ms and the lease. Another test still counts every packet. |
+| 9320585 | `test_backlog_of_a_slow_vm_survives_an_edit` lost its mark, and looks for drops 2 s after the edit instead of after the whole backlog. Its file's waits apply to each packet. | **Looser,** rightly: the backlog can outlast [the limit of 10 s](bugs/slow-vm-backlog-dropped-by-edit.md), where a reader saw the former assertion fail with 1,536 of 4,096 packets dropped. The 2 s cover both former causes, the 250 ms and the lease. Another test still counts every packet. |
 | 8d6dbd1 | Two tests of etcd no longer start a member a second time, or ignore the first start's exit code. One uses `node restart` instead of a kill and a start. | **Stricter.** Both still require etcd's panic and the rejoin. |
-| 63368de | `test_recovery_is_refused_without_the_relays_log` accepts a later `updated_at`. | **Changed with the command,** rightly: [a restore now stamps it](bug-changed-since-misses-restore.md). Every other field must be equal. |
-| f11a9db | `SynAckMustAcknowledgeTheSynOrItsData` expects a drop 65,536 bytes beyond the SYN, instead of one byte beyond its data. | **Looser, with the switch:** the exact bound was [a bug](bug-fast-open-never-connects.md). A reader noted that the new bound follows a changed design rule, that this test does not check the last accepted number, and that the wider window let a SYN-ACK reach another owner, which 5095f90 fixed. |
+| 63368de | `test_recovery_is_refused_without_the_relays_log` accepts a later `updated_at`. | **Changed with the command,** rightly: [a restore now stamps it](bugs/changed-since-misses-restore.md). Every other field must be equal. |
+| f11a9db | `SynAckMustAcknowledgeTheSynOrItsData` expects a drop 65,536 bytes beyond the SYN, instead of one byte beyond its data. | **Looser, with the switch:** the exact bound was [a bug](bugs/fast-open-never-connects.md). A reader noted that the new bound follows a changed design rule, that this test does not check the last accepted number, and that the wider window let a SYN-ACK reach another owner, which 5095f90 fixed. |
 | 579f975 | A set-up step of two inspection tests requires one deleted end, instead of one initiator's. | **Looser** without need, since the former assertion still passed. **Restored:** `delete_entry_on_host_0` requires `initiator_count == 1`. |
 | c28ec15 | The retry of a network update that the controller has finished expects a replayed 200, instead of a 503. | **Stricter.** The later state must still remain, and a second case keeps the 503 for an unfinished update. |
 | 55bd151 | `test_apply_detects_a_concurrent_import_that_reverts_its_group` was rewritten. | **Corrected.** It had expected one rule where the file declares two, so it had failed for the wrong reason. The new one checks the exact rules, and fails without the fix. It no longer imports a descendant's backup. |
@@ -38,7 +38,7 @@ Second readers (models), who wrote none of these changes, compared each with the
 | 00c52a3, e0bd801, 5413df7 | Tests of inherited backlogs and of drops at several owners follow their fixes, and two test bodies became helpers. | **Justified.** One assertion on an export is looser, but new tests check its drop records. |
 | 49d6dd1 | The expected-to-fail test of slow holders may pass. | **Looser,** rightly: the loss depends on timing. A fix or a broken trigger now goes unnoticed. |
 | several | Three mutants in `catalog.py` match renamed code. | **As strict.** They break the same conditions. |
-| 1a77990 | The simulator's check `an open left no entry` excuses a SYN-ACK that its sender's switch got more than once. | **Looser, with the switch:** [one end's entry carries it](bug-core-one-wipe-strands-handshake.md). A reader found the excuse wider than needed. **Tightened:** a note of the SYN must also be in doubt. In that reader's runs, a mutant without `IsFlowUnknown` failed 19 of 300 seeds before, and 48 after. Another reader checked that the new excuse implies the former one. |
+| 1a77990 | The simulator's check `an open left no entry` excuses a SYN-ACK that its sender's switch got more than once. | **Looser, with the switch:** [one end's entry carries it](bugs/core-one-wipe-strands-handshake.md). A reader found the excuse wider than needed. **Tightened:** a note of the SYN must also be in doubt. In that reader's runs, a mutant without `IsFlowUnknown` failed 19 of 300 seeds before, and 48 after. Another reader checked that the new excuse implies the former one. |
 | 55e0bae | The oracle excuses a replaced connection only if the other owner is inactive. | **Stricter.** An active owner's handshake no longer excuses a loss. |
 | 5f9f921 | The pattern of the mutant `no_challenge_ack` follows a changed condition. | **As strict.** The former one no longer matched. It still disables that whole condition. |
 | 4526f13, 717cbc1 | CI names its failed tests, and reorders its stages. | **As strict.** All nine still run, and any failure fails it. |
@@ -55,10 +55,10 @@ Second readers (models), who wrote none of these changes, compared each with the
 | 34fc38a | Two new tests replaced the contents of `test_known_issues_migration.py`. | **Weaker.** Three known issues lost their tests. **Restored** by 94f9567. |
 | 855aa85 | The test of 2,000 owners awaits each burst, instead of sending 2,000 flows a second. | **Looser** in CPU cost, rightly: it had measured the machine. It now requires every datagram and bounds the queries, and a unit test has the former rate in virtual time. The known issue's load is the same. |
 | 0c3ee68 | The tests of lagging relays run one controller, and repeat their edit. | **As strict.** Only the set-up changed, which had raced a takeover. |
-| 9df8117 | The flood tests wait for their ports, and for a marker behind the backlog instead of 2 s. A count of drops needs every host's answer. | **As strict** about loss, and stricter about a count of 0. They no longer notice [a slow start of many ports](bug-many-new-ports-keep-switch-unhealthy.md), which has its own tests and known issue. |
+| 9df8117 | The flood tests wait for their ports, and for a marker behind the backlog instead of 2 s. A count of drops needs every host's answer. | **As strict** about loss, and stricter about a count of 0. They no longer notice [a slow start of many ports](bugs/many-new-ports-keep-switch-unhealthy.md), which has its own tests and known issue. |
 | 20c8a9a | Two tests of order wait until their first packet is forwarded. The test of a delivered datagram polls during its partition. | **As strict.** Their triggers could be missed. The passing case keeps its 4 s. |
 | 3939fdd, 72dd6f1 | The test of sparse port numbers is back, and two fixtures have a new option. | **Restored.** The defaults are as before. |
 | 0fb28ce | A fixture kills `strace` instead of terminating it. | **As strict.** It is only cleanup. |
 | 70c64de | A set-up deletion is repeated if the response names host 0, which runs 0.2.0, as unanswered. | **Corrected.** The manual says to repeat it then. The entry's count is now checked before and after. |
-| 73afed8 | The simulator moves a stray SYN-ACK's number out of every SYN's Fast Open range. | **Weaker.** Such a packet had reversed a live connection, where 0.2.0 dropped it. That is [an open bug](bug-earlier-syn-ack-within-fast-open-range.md) of the product, which this workload avoided. The change was undone. |
+| 73afed8 | The simulator moves a stray SYN-ACK's number out of every SYN's Fast Open range. | **Weaker.** Such a packet had reversed a live connection, where 0.2.0 dropped it. That is [an open bug](bugs/earlier-syn-ack-within-fast-open-range.md) of the product, which this workload avoided. The change was undone. |
 | d5103b6 | A part of `send_backlog` became a function. | **As strict.** |

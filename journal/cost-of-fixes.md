@@ -163,6 +163,6 @@ It is probably the last of these. No run with another limit has confirmed that.
 
 | Hypothesis | Evidence |
 | --- | --- |
-| Bulk TCP counts as [a slow VM](bug-guests-guest-firewall-hangs-switch.md), and gets one thread | Ruled out: no sample had such a thread. |
+| Bulk TCP counts as [a slow VM](bugs/guests-guest-firewall-hangs-switch.md), and gets one thread | Ruled out: no sample had such a thread. |
 | The limited pool maps and unmaps receive buffers all the time | Ruled out: there are fewer page faults than before. |
-| [A queue's limit of 8 MiB of resident memory](bug-guests-lane-buffers-take-gigabytes.md) leaves too few batches for 8 workers | The switches use less CPU time than before, and one stream is unaffected. In an instrumented `tcp` run on 3 busy cores, this limit was reached in 11% of 39,324 checks, at a mean of 5.6 batches and 0.7 MiB of packets. The older limit of 4 MiB of packets was never reached. |
+| [A queue's limit of 8 MiB of resident memory](bugs/guests-lane-buffers-take-gigabytes.md) leaves too few batches for 8 workers | The switches use less CPU time than before, and one stream is unaffected. In an instrumented `tcp` run on 3 busy cores, this limit was reached in 11% of 39,324 checks, at a mean of 5.6 batches and 0.7 MiB of packets. The older limit of 4 MiB of packets was never reached. |

@@ -16,4 +16,4 @@ The command shuts its socket down before its last read, so either it gets the ac
 **The leftover device.** It was made persistent before it was configured. That is now the last step, and a failure deletes a device that the command created.
 
 **The missed refusal.** If a Unix socket is closed with unread messages, its peer gets `ECONNRESET` before the messages that were sent to it. The holder took that for a restart and offered
-its device again. It now reads on, and [an older offer loses](bug-guests-old-device-takes-port-back.md) anyway.
+its device again. It now reads on, and [an older offer loses](bugs/guests-old-device-takes-port-back.md) anyway.

@@ -6,13 +6,13 @@ Independent testers (models) and the developers had noted these without a reprod
 
 | Suspicion | Fix | Test |
 | --- | --- | --- |
-| A host that loses two holders lists only one for a moment. | [One rule for each port](bug-review-last-holder-delisted.md). | `DelistingTest.ReplacementIsListedFirstAfterAControllerOutage` |
+| A host that loses two holders lists only one for a moment. | [One rule for each port](bugs/review-last-holder-delisted.md). | `DelistingTest.ReplacementIsListedFirstAfterAControllerOutage` |
 | A reversal waits until another tenant's replica is filled. | The same. The other tenant's ports keep the failed holder meanwhile, so no replica is given up sooner. | `DelistingTest.ReversalDoesNotWaitUntilAnotherTenantsReplacementIsFilled` |
-| A preloading port's holders are delisted unread; an old cache ranks holders for 200 ms. | [Replication without the tenant's policy](bug-underlay-one-wipe-delists-unread-holders.md). | there |
+| A preloading port's holders are delisted unread; an old cache ranks holders for 200 ms. | [Replication without the tenant's policy](bugs/underlay-one-wipe-delists-unread-holders.md). | there |
 | Packets from a port are dropped while its tenant loads. | They wait for up to 2 s, like those to it. | `ReplicaRetentionTest.PacketsFromAPortWaitWhileItsTenantLoads` |
 | 3,000 ports that leave a dead host wait for 256 delistings per 100 ms. | The next request goes as soon as the previous one has taken effect. | `DelistingTest.ManyPortsThatLeaveADeadHostAreRestoredSoonAfterItsLeaseEnds` |
-| With 30% loss a restore does not end. Rounds are repeated whatever the round trip. | [Silence no longer closes a stream](bug-underlay-restore-never-ends-above-240-ms.md). | `SlowUnderlayTest` |
-| One moment of a full `/dev/shm` makes a table private until a restart. | [It returns](bug-review-unlinked-segment-goes-unnoticed.md). | `test_private_table_returns_to_shared_memory_that_has_room_again` |
+| With 30% loss a restore does not end. Rounds are repeated whatever the round trip. | [Silence no longer closes a stream](bugs/underlay-restore-never-ends-above-240-ms.md). | `SlowUnderlayTest` |
+| One moment of a full `/dev/shm` makes a table private until a restart. | [It returns](bugs/review-unlinked-segment-goes-unnoticed.md). | `test_private_table_returns_to_shared_memory_that_has_room_again` |
 | Each page that such a table reuses is a mapping of its own, up to `vm.max_map_count`. | Above 8,192 of them, the table is copied to one private mapping. | `SharedSegmentTest.ReusedPagesOfAnAbandonedFileDoNotExhaustTheMappings` |
 | Truncating the segment kills the switch. | That is right: the table is gone, and the next start restores it. But an allocation could come first and extend the file with zeros, leaving a table that silently lacked entries. It now ends the process too, for one `fstat` per page. | `SharedSegmentTest.AllocationDoesNotHideATruncation`, `test_truncated_table_is_restored_from_its_replicas` |
 

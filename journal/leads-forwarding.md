@@ -10,17 +10,17 @@ argument below.
 | The simulator's `workers` seed 91016622 loses a repeated SYN-ACK. | In a simultaneous open on a tuple with a responder's entry, the first SYN-ACK cleared the sent SYN's note before the open was marked as simultaneous. It now marks it first. | `TcpTest.SimultaneousOpenOnAUsedTuplePassesARepeatedSynAck` |
 | An abort after a keepalive probe holds its entry for 3 hours. | The probe moved the VM's next sequence number back by one. It is now ignored. | `TcpTest.ResetAfterAKeepaliveProbeFreesBothEntries` |
 | A FIN in a fragmented segment leaves its entries for 5 days. | Its end came from the first fragment, so the VM's next number made it look stray. That number, if within 64 KiB, now becomes the end. The receiver's entry closes. The sender's gets the 3 hours of an unconfirmed close if the acknowledgement came before that number. | `TcpTest.FinOfAFragmentedSegmentClosesBothEntries` |
-| A kill before the cache's write leaves the table ahead of the policy. | [Its own entry](bug-review-cut-off-restart-forwards-nothing.md). | |
-| After a restore, the other uses of a decoded binding are wrong too. | All use one codec now ([entry](bug-review-restore-stalls-cut-off-host.md)). | |
-| `wait=enforced` returns while a worker still writes to a slow TUN device. | The report waits for that batch ([entry](bug-history-worker-delivers-after-enforced.md)). | |
-| New same-host UDP flows are reordered. | [Its own entry](bug-history-restart-reorders-established-connection.md). Of 3,000 flows of 100 packets, 2 were reordered before with one worker, and none now with one or four. | |
+| A kill before the cache's write leaves the table ahead of the policy. | [Its own entry](bugs/review-cut-off-restart-forwards-nothing.md). | |
+| After a restore, the other uses of a decoded binding are wrong too. | All use one codec now ([entry](bugs/review-restore-stalls-cut-off-host.md)). | |
+| `wait=enforced` returns while a worker still writes to a slow TUN device. | The report waits for that batch ([entry](bugs/history-worker-delivers-after-enforced.md)). | |
+| New same-host UDP flows are reordered. | [Its own entry](bugs/history-restart-reorders-established-connection.md). Of 3,000 flows of 100 packets, 2 were reordered before with one worker, and none now with one or four. | |
 
 ## Not faults
 
 **A revoked packet was once delivered after a paused switch was restarted.** The test's fixture had not waited for every
 thread to stop, so a worker could forward the packet before the revocation. With the corrected fixture and four workers, 25 of 25
 rounds delivered nothing. A new process has no lease, and every lease that it can get 2 s after an edit includes that edit.
-[A neighbouring fault](bug-switch-enforced-edit-undone-by-kill.md), within the 2 s, was real.
+[A neighbouring fault](bugs/switch-enforced-edit-undone-by-kill.md), within the 2 s, was real.
 
 **After a pause, other workers judge packets before worker 0 has read the edits.** They do, but only under a lease from before
 the pause, so within the edit's 2 s. The switch does not report the edit until those frames have left. Such a packet cannot be
@@ -68,4 +68,4 @@ Refusing it would end every connection of which one end lost its entry, which a 
 
 **An end that has lost its entry never gets it back.** The other end's entry may be that of an earlier connection on the
 tuple, and a copy would make it permanent. `tests/model` finds that fault both for asking and for learning from a header. The
-connection works on the remaining entry, which has three replicas. Its route is [learned](bug-core-one-wipe-ends-second-owner-connection.md).
+connection works on the remaining entry, which has three replicas. Its route is [learned](bugs/core-one-wipe-ends-second-owner-connection.md).

@@ -8,10 +8,10 @@ Independent testers and a reviewer (models) listed these without a reproduction.
 | --- | --- |
 | A host that was reported as unanswered runs the deletion when it resumes | Reproduced with two paused switches. See below. |
 | With duplicated packets, a deletion counts more responders than connections | Reproduced. A late SYN leaves a note beside its connection. The scan counted the note if it came after the deleted connection, and kept it if it came before. A deletion now removes both at once (`InspectionTest.DeletionCountsAConnectionWithADuplicateSynOnce`). |
-| Listings and dry runs do not warn of a restoring host | [Fixed](bug-history-dry-run-undercounts-during-restore.md). |
-| A query is broadcast only once, and a leaf's new session discards it | [Fixed](bug-tools-query-lost-at-relay-change.md). |
+| Listings and dry runs do not warn of a restoring host | [Fixed](bugs/history-dry-run-undercounts-during-restore.md). |
+| A query is broadcast only once, and a leaf's new session discards it | [Fixed](bugs/tools-query-lost-at-relay-change.md). |
 | A large dry run got no answer from 7 of 500 hosts within 5 s | Very probably the same. A controller stops waiting for a silent host after 1 s, so those hosts kept reporting, and overload makes switches change relay. The run with 500 hosts was not repeated. |
-| A connection whose initiator lost its entry is never listed again | [It is listed from its next delivered packet on](bug-switch-one-ended-flow-misreported.md). |
+| A connection whose initiator lost its entry is never listed again | [It is listed from its next delivered packet on](bugs/switch-one-ended-flow-misreported.md). |
 
 **The late deletion.** A query had no deadline, so it could end connections that opened long after its response. A deadline on the wall clock
 would depend on synchronized clocks. Sparing the entries of later epochs fails when the epoch has not changed. So a deletion has two rounds.

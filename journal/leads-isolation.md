@@ -8,8 +8,8 @@ Independent testers and a reviewer (models) noted these without a reproduction.
 | --- | --- | --- |
 | Many owners of one address give one key thousands of entries. | Each packet reads them all: 78 to 91 µs with 5,000 owners. A key now has at most 256, and a further owner's open gets `quota_exceeded`. Charging them to the classifier's share would not do, because a waiting packet reads them too. | `IsolationTest.OwnersOfOneAddressHaveALimitedNumberOfEntriesForOneTuple` |
 | Tenants' source sockets take a switch's last descriptors. | They did under a low `RLIMIT_NOFILE`. Beyond half of it, tenants now share the tunnel's source port. | `SourceSocketsTest.TenantsLeaveDescriptorsForTheSwitch` |
-| Tenants in one GSO batch, or with too many interleaved ports, share a queue's losses. | Narrowed, and a worse fault beside it fixed ([entry](bug-flood-in-the-shared-queue.md)). Both cases remain known issues. | |
-| A few hundred ports exhaust a small table's pages. | [Its own entry](bug-underlay-table-full-at-seven-percent.md). | |
+| Tenants in one GSO batch, or with too many interleaved ports, share a queue's losses. | Narrowed, and a worse fault beside it fixed ([entry](bugs/flood-in-the-shared-queue.md)). Both cases remain known issues. | |
+| A few hundred ports exhaust a small table's pages. | [Its own entry](bugs/underlay-table-full-at-seven-percent.md). | |
 
 ## Not faults
 

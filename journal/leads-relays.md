@@ -4,9 +4,9 @@ An independent tester (a model) listed these from reading the code.
 
 | Suspicion | Verdict |
 | --- | --- |
-| A restarted leaf adopts an old relay set | Real, and [fixed](bug-core-leaf-adopts-removed-relays.md). |
+| A restarted leaf adopts an old relay set | Real, and [fixed](bugs/core-leaf-adopts-removed-relays.md). |
 | A query is sent once, and lost at a change of relay | Real. The controller now repeats it to the hosts that have not answered. |
-| Small deferred edits that add up to 64 KiB cross to a leaf once for each switch | Real: 12.7 MB for 1 MB of edits and 12 hosts. [Fixed](bug-relays-large-edit-crosses-leaf-per-switch.md). |
+| Small deferred edits that add up to 64 KiB cross to a leaf once for each switch | Real: 12.7 MB for 1 MB of edits and 12 hosts. [Fixed](bugs/relays-large-edit-crosses-leaf-per-switch.md). |
 | A held scope whose deltas have left the log is not preloaded | Intended: a pending tenant passes nothing, so that would cut its connections. The snapshot now crosses to a leaf once. |
 | A stream of medium updates starves a starting switch's snapshot | Not reproduced: in the virtual cluster 2 MB arrived within 0.5 s, while 12 other switches got 140 kB every 8 ms. Updates that wait are merged, so they grow and lose their precedence. |
 | A switch's queue of cache writes has no bound | Real, and [fixed](leads-restarts.md). |

@@ -10,5 +10,5 @@ Suspicions of independent testers (models), most of them from reading the code.
 | A quiet switch stays unhealthy after its disk has room again. | Real, and fixed. `CacheWriterTest.RepeatsAFailedWriteWithoutAnotherEdit`. |
 | The queue of cache writes has no bound: 5.7 kB for each edit on a stalled disk. | Real, and fixed: once a write has waited for 30 s, updates are skipped and what they replace is freed on the policy thread. The file is rebuilt when the disk resumes. `CacheWriterTest.StalledQueueStopsGrowingAndCatchesUp`. |
 | A paused keeper delays the next start by 1 s, and its queues are discarded. | True by reading, and intended. It takes a kill of the switch too. A paused keeper cannot pass its sockets on, and they hold the addresses, so it is killed. That loses packets, as any kill may, and no connection: `test_switch_survives_faults_of_its_keeper`. |
-| A kill during an upgrading `systemctl reload` leaves the unit reloading. | By reading, the cause of [the failed reload](bug-deployment-failed-reload-delays-restart.md): the command waited for a process that had exited. Not reproduced separately. |
-| `systemctl restart` during that reload leaves the unit stopping, with the successor running. | Real, and [fixed](bug-stop-signal-lost-in-handover.md). The first step only cut the stop timeout from 90 s to 10 s. |
+| A kill during an upgrading `systemctl reload` leaves the unit reloading. | By reading, the cause of [the failed reload](bugs/deployment-failed-reload-delays-restart.md): the command waited for a process that had exited. Not reproduced separately. |
+| `systemctl restart` during that reload leaves the unit stopping, with the successor running. | Real, and [fixed](bugs/stop-signal-lost-in-handover.md). The first step only cut the stop timeout from 90 s to 10 s. |

@@ -52,7 +52,7 @@ The counters here include the neighbour's packets and denied ones, so they agree
 the neighbour's million entries. Same-host opens and reused 5-tuples [wait](../docs/connections.md#what-waits) for holders, here for up to 3 s, although other packets took about 50 ms.
 Two were counted as `holder_timeout`. When the wait ended, `no_connection` rose by about 20 more than usual, which fits SYN-ACKs that a later handshake had replaced.
 
-**This remains open,** after [one attempt](bug-slow-holders-replaced-repeatedly.md). After a wipe, a packet also needs several round trips within 2 s.
+**This remains open,** after [one attempt](bugs/slow-holders-replaced-repeatedly.md). After a wipe, a packet also needs several round trips within 2 s.
 I did not find which message the small tenants' restores lacked for 9 s after the wipe.
 All tenants' peer messages share one queue, and a holder's answer counts for under 2 s, so the neighbour's restore may have starved theirs. That has no short test: the in-memory fleet has no CPU to overload.
 
@@ -70,9 +70,9 @@ In the record of a failed `test_promises_hold_under_seeded_faults`, with a stall
 | --- | --- | --- | --- | --- |
 | 0.2.0 | 25 | 20, with up to 21 hosts | | 259,099 |
 | 55e0bae | 16 | 0 | 15, with up to 117 hosts | 304,428, once all were open |
-| with [longer timeouts for peers](bug-listing-reports-slow-peers.md) | 29 | 1, with one host | 2, with one each | 302,635 |
+| with [longer timeouts for peers](bugs/listing-reports-slow-peers.md) | 29 | 1, with one host | 2, with one each | 302,635 |
 
-The dry run starves the relays, so switches change relay, and 0.2.0 [lost their queries](bug-tools-query-lost-at-relay-change.md). In the 12 dry runs for which I read the logs, all 91
+The dry run starves the relays, so switches change relay, and 0.2.0 [lost their queries](bugs/tools-query-lost-at-relay-change.md). In the 12 dry runs for which I read the logs, all 91
 unanswered hosts had changed relay meanwhile, as had a third of all hosts. That was fixed already. The second row is a new bug.
 
 In the last row's incomplete dry run the median switch waited 4.8 s for a core, and the timeout is 5 s. No switch used over 0.2 s of CPU time in any dry run.

@@ -375,7 +375,7 @@ Nine seeds of `cff296c`, and the four of `91b041e` that were left (in italics), 
 | --- | --- | --- |
 | `collisions` 3111399, 3223808, 3270682 | Once an owner of a virtual IP had challenged a SYN, it got every bare RST on the tuple for 120 s, also those of a connection with the other owner. The previous sweep's fix had caused this. | The note records the challenge's acknowledgement number, and takes only a RST with that number. |
 | `default` 3172200 | A full etcd stops the heartbeat, so both controllers became active. When space returned, one counted a demotion and doubled its grace period. After two of those a real failover took 2.07 s, and without a relay majority every lease expired. | That is no demotion. |
-| `recovery` 3223764, *2139525*; `collisions` 3175144 | A switch that was preloading a tenant had an uncommitted epoch, and moved to a relay without it. That relay sends nothing, so the migrated VM was down until the partition ended. | The switch moves to a relay that has its epoch, also after a restart. It may reach none, which [a later fix](bug-relays-preload-stalls-during-partition.md) covers. |
+| `recovery` 3223764, *2139525*; `collisions` 3175144 | A switch that was preloading a tenant had an uncommitted epoch, and moved to a relay without it. That relay sends nothing, so the migrated VM was down until the partition ended. | The switch moves to a relay that has its epoch, also after a restart. It may reach none, which [a later fix](bugs/relays-preload-stalls-during-partition.md) covers. |
 | `recovery` 3123265, *2019390*; `collisions` 3183268, 3226805, *2015576* | The oracle was wrong. One epoch had delisted a holder and listed it again, which discards its replica. The oracle still counted that as complete, and demanded a delisting that the specification forbids. | A new listing is incomplete. |
 | `collisions` *2031061* | The oracle was wrong: random loss exceeds any fixed time at some rate. Here the host had paused while its backoff for a silent holder was 500 ms. | It counts the messages that each pair of switches lost, and requires an exchange only if one retry interval for each, and one more, fit the bound. No bound grew. |
 
@@ -433,13 +433,13 @@ These seeds from 800,000,000 failed, and replay at that commit. None delivered a
 
 | Seed | Report | Verdict | Change |
 | --- | --- | --- | --- |
-| `collisions` 800001922 | P2 | The product was wrong: [a RST followed another port's entry](bug-reset-for-syn-ack-follows-other-entry.md). | The switch asks the owners. That changes the seed's run, so unit tests show the fix. |
+| `collisions` 800001922 | P2 | The product was wrong: [a RST followed another port's entry](bugs/reset-for-syn-ack-follows-other-entry.md). | The switch asks the owners. That changes the seed's run, so unit tests show the fix. |
 | `collisions` 800002896 | an open left no entry | The oracle was wrong. Both switches had admitted a SYN, but a late duplicate of an earlier SYN overwrote one note and a migration lost the other. The VM's challenge ACK for that duplicate gave the responder's entry, which had the right orientation, both numbers of the new handshake. So that entry carried the first SYN-ACK, as it does a retransmitted one. | The excuse for a repeated SYN-ACK also covers one that follows a challenge ACK with exactly its numbers, if the table then had a responder's entry. A note must still be in doubt. |
 | `workers` 800000815 | live | The oracle was wrong. After every copy was wiped, a late duplicate from a standby owner left a routing hint, which a further wipe lost. The oracle still required the next datagram at the standby. By limit 1 it opens a flow to the preferred owner, which the rules denied. | A hint ends with its switch's process or its port's binding. The datagram is then required at the preferred owner, if allowed. |
 | `shared-groups` 800004843, 800009067, 800015340 | P2, live | The simulator was wrong. It kept a killed switch's queue of slow group preloads, so the next process waited 12 to 16 s for work that no longer existed before it loaded a tenant. | That queue ends with its process. This changes the profile's runs, and has no test of its own. |
-| `collisions` 800013259, 800022951 | retention, invariant, P2 | The product: a stray SYN-ACK's random number acknowledged a stray SYN and under 64 KiB of Fast Open data, and reversed the connection. | None. It is [a known issue](bug-earlier-syn-ack-within-fast-open-range.md). Moving such numbers out of that range hid it, and was undone. |
-| `workers` 800019579 | P4, within one tenant | The product: [a previous owner's SYN-ACK fell into that range](bug-earlier-syn-ack-within-fast-open-range.md). | None. It is a known issue. |
-| `shared-groups` 800014850 | live | The product was wrong: [failovers during builds lengthened the failover timeout to 2 s](bug-failovers-during-builds-lapse-lease.md). | A preload's last piece lowers it again. |
+| `collisions` 800013259, 800022951 | retention, invariant, P2 | The product: a stray SYN-ACK's random number acknowledged a stray SYN and under 64 KiB of Fast Open data, and reversed the connection. | None. It is [a known issue](bugs/earlier-syn-ack-within-fast-open-range.md). Moving such numbers out of that range hid it, and was undone. |
+| `workers` 800019579 | P4, within one tenant | The product: [a previous owner's SYN-ACK fell into that range](bugs/earlier-syn-ack-within-fast-open-range.md). | None. It is a known issue. |
+| `shared-groups` 800014850 | live | The product was wrong: [failovers during builds lengthened the failover timeout to 2 s](bugs/failovers-during-builds-lapse-lease.md). | A preload's last piece lowers it again. |
 
 Seeds 800002896 and 800000815 pass with unchanged traces. Their tests in `ScenarioTest`, which fail under the former oracle, are
 `RespondersEntryCarriesASynAckAfterItsChallengeAck` and `DuplicateFromBeforeTheReceiversRestartSelectsNoOwner`.

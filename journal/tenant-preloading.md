@@ -18,7 +18,7 @@ The relay lists the tenant as pending and sends its snapshot in pieces of 250 kB
 own and reports that. The next update installs it, with the tenant's deltas since the snapshot. Reports name the pending tenants, so a wait for
 enforcement ends only for epochs that change none of them.
 
-- Shared groups were at first not preloaded ([fixed later](bug-relays-shared-group-rule-stalls-neighbours.md)).
+- Shared groups were at first not preloaded ([fixed later](bugs/relays-shared-group-rule-stalls-neighbours.md)).
 - A switch that subscribes with no scope gets everything in one update, because it may be serving outdated scopes that the update must replace.
 - A change of relay starts the preload again. If the log no longer reaches back to the snapshot, the update carries a new snapshot.
 - A switch merges waiting updates, so a tenant's removal can share one with its return. Its earlier deltas are dropped at that merge.

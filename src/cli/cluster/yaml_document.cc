@@ -146,7 +146,7 @@ class ProgressChecker : public YAML::EventHandler {
   std::set<size_t> double_quote_offsets_;  // Where values begin.
 };
 
-// Refuses the invalid YAML that YAML::LoadAll accepts or loops on (journal/bug-clients-unclosed-quote-drops-rules.md).
+// Refuses the invalid YAML that YAML::LoadAll accepts or loops on (journal/bugs/clients-unclosed-quote-drops-rules.md).
 // Returns the offsets of the double-quoted values.
 std::set<size_t> CheckSyntax(const std::string& text) {
   // The parser lets the end of the input close a quoted value, but not a document's end marker.

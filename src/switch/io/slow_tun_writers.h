@@ -6,7 +6,7 @@
 //
 // A message may wait for longer than an edit may take. One that a barrier or the end of its lease has overtaken is
 // therefore judged again just before its write, and a barrier waits only for the write in progress. See
-// journal/bug-guests-guest-firewall-hangs-switch.md and journal/bug-slow-vm-backlog-dropped-by-edit.md.
+// journal/bugs/guests-guest-firewall-hangs-switch.md and journal/bugs/slow-vm-backlog-dropped-by-edit.md.
 #pragma once
 
 #include <condition_variable>

@@ -1,3 +1,0 @@
-# A migration reset a tenant's hits and drops
-
-A second tester's report of [the same bug](bug-clients-counters-lost-or-miscounted.md).

@@ -73,5 +73,5 @@ that the [guarantees](../docs/guarantees.md#limits) do.
 | A rollback gets 409 if another project has taken an ID. | [Fixed](bugs/clients-ids-cross-projects.md) for shared groups, and [for all others](bugs/api-deleted-id-blocks-rollback.md). |
 | Older kernels pass another tenant's packet through a TUN read. | [Fixed](bugs/tun-read-buffer-crosses-tenants.md), but never run on such a kernel. |
 
-Each of the other suspicions became a `bug-*.md`. The first testers had also listed what they did not try. Later ones ran faults while controllers of
+Each of the other suspicions became a file in `bugs/`. The first testers had also listed what they did not try. Later ones ran faults while controllers of
 two releases were up, which [found a bug](bugs/upgrade-failover-half-disables-network.md), and Terraform behind HAProxy during faults. Nobody has run a kernel's own SCTP.

@@ -127,16 +127,31 @@ def mutant_build_directory() -> Path:
     return get_build_directory("EPOCHWALL_MUTANT_BUILD_DIR")
 
 
+def get_release_directory(version: str) -> Path:
+    """The build directory that tools/build_releases.sh made for `version`."""
+    return get_build_directory("EPOCHWALL_RELEASES_DIR") / version / "build"
+
+
 @pytest.fixture(scope="session")
-def released_build_directory() -> Path:
-    """Version 0.1.0, as made by tools/build_last_release.sh."""
-    return get_build_directory("EPOCHWALL_RELEASED_BUILD_DIR")
+def release_0_1_0_directory() -> Path:
+    return get_release_directory("0.1.0")
+
+
+@pytest.fixture(scope="session")
+def release_0_2_0_directory() -> Path:
+    return get_release_directory("0.2.0")
 
 
 @pytest.fixture(scope="session")
 def previous_build_directory() -> Path:
-    """Version 0.2.0, as made by tools/build_last_release.sh."""
-    return get_build_directory("EPOCHWALL_PREVIOUS_BUILD_DIR")
+    """The release from which a rolling upgrade starts."""
+    return get_release_directory("0.3.0")
+
+
+@pytest.fixture(scope="session", params=["0.1.0", "0.2.0", "0.3.0"])
+def release_directory(request: pytest.FixtureRequest) -> Path:
+    """Each earlier release in turn."""
+    return get_release_directory(request.param)
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -14,7 +14,7 @@ from support.programs import CLIENTS_DIRECTORY, run_client
 from support.vm import Tenant
 
 PROGRAM = CLIENTS_DIRECTORY / "bin/ansible-playbook"
-PLAYBOOK = Path(__file__).parent / "clients/playbook.yml"
+PLAYBOOK = Path(__file__).with_name("playbook.yml")
 
 pytestmark = pytest.mark.skipif(not PROGRAM.exists(), reason="Ansible is missing: run tools/install_clients.sh")
 

@@ -14,8 +14,8 @@ from support.waiting import wait_until
 
 
 @pytest.fixture
-def cluster(start_cluster: Callable[..., Cluster], released_build_directory: Path) -> Cluster:
-    return start_cluster(3, build_directory=released_build_directory)
+def cluster(start_cluster: Callable[..., Cluster], release_0_1_0_directory: Path) -> Cluster:
+    return start_cluster(3, build_directory=release_0_1_0_directory)
 
 
 def test_released_switches_enforce_edits_at_every_step(cluster: Cluster) -> None:
@@ -64,8 +64,8 @@ def test_upgrading_the_controllers_first_only_delays_edits(cluster: Cluster) -> 
 
 
 def test_a_large_network_is_not_disabled_while_version_0_2_0_may_take_over(start_cluster: Callable[..., Cluster],
-                                                                           previous_build_directory: Path) -> None:
-    cluster = start_cluster(1, build_directory=previous_build_directory)
+                                                                           release_0_2_0_directory: Path) -> None:
+    cluster = start_cluster(1, build_directory=release_0_2_0_directory)
     cluster.kill_nodes("controller-2")
     cluster.build_directory = BUILD_DIRECTORY
     cluster.run_command("node", "restart", "--role", "relay")

@@ -57,8 +57,8 @@ class SharedAddress:
 
 
 @pytest.fixture
-def shared(start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> SharedAddress:
-    return SharedAddress(start_cluster(4, build_directory=previous_build_directory))
+def shared(start_cluster: Callable[..., Cluster], release_0_2_0_directory: Path) -> SharedAddress:
+    return SharedAddress(start_cluster(4, build_directory=release_0_2_0_directory))
 
 
 def test_a_flow_deleted_at_one_end_keeps_its_owner_across_an_upgrade(shared: SharedAddress) -> None:

@@ -18,7 +18,7 @@ from support.waiting import wait_until
 
 @pytest.fixture
 def preload_library(tmp_path: Path) -> Path:
-    source, library = Path(__file__).parent / "support" / "stop_before_send.c", tmp_path / "stop_before_send.so"
+    source, library = Path(__file__).parents[1] / "support/stop_before_send.c", tmp_path / "stop_before_send.so"
     subprocess.run(["cc", "-shared", "-fPIC", "-o", library, source], check=True)
     return library
 

@@ -130,12 +130,12 @@ def test_a_disk_from_before_a_bootstrap_rejoins(start_cluster: Callable[..., Clu
 
 
 def test_a_majority_forms_a_cluster_beside_an_empty_member_of_the_previous_version(
-        start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> None:
+        start_cluster: Callable[..., Cluster], release_0_2_0_directory: Path) -> None:
     cluster = start_cluster(0)
     cluster.kill_nodes(*MEMBERS, *cluster.get_node_names("controller"))
     cluster.wipe_nodes(*MEMBERS)
     create_bootstrap_markers(cluster, *MEMBERS)
-    Cluster(cluster.directory, previous_build_directory).start_nodes("etcd-2")
+    Cluster(cluster.directory, release_0_2_0_directory).start_nodes("etcd-2")
 
     def is_running() -> bool:
         try:

@@ -40,7 +40,7 @@ class Workspace:
 def test_project_applies_changes_and_destroys(cluster: Cluster, tmp_path: Path) -> None:
     project = cluster.admin.create_project()
     token, = project.call("GET", f"/v1/projects/{project.project_id}/tokens")["tokens"]
-    shutil.copy(Path(__file__).parent / "clients/main.tf", tmp_path)
+    shutil.copy(Path(__file__).with_name("main.tf"), tmp_path)
     workspace = Workspace(tmp_path, OS_AUTH_URL=project.urls[-1] + "/v3", OS_CACERT=project.ca_file,
                           OS_APPLICATION_CREDENTIAL_ID=token["id"], OS_APPLICATION_CREDENTIAL_SECRET=project.token)
 

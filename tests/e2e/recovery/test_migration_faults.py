@@ -51,8 +51,8 @@ def test_a_projects_drops_include_frames_to_a_restarted_previous_host(start_clus
 
 @intermittent_known_issue
 def test_a_packet_of_a_cut_off_previous_release_is_not_overtaken(
-        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> None:
-    cluster = start_cluster(5, build_directory=previous_build_directory)
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], release_0_2_0_directory: Path) -> None:
+    cluster = start_cluster(5, build_directory=release_0_2_0_directory)
     cluster.build_directory = BUILD_DIRECTORY
     cluster.run_command("node", "restart", "switch-1", "switch-2")
     tenant = Tenant(cluster)

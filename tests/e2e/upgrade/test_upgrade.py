@@ -19,9 +19,9 @@ SWITCHES = [f"switch-{index}" for index in range(HOST_COUNT)]
 
 
 @pytest.fixture
-def cluster(start_cluster: Callable[..., Cluster], released_build_directory: Path) -> Cluster:
+def cluster(start_cluster: Callable[..., Cluster], release_0_1_0_directory: Path) -> Cluster:
     """Runs the released programs. Each node that restarts is upgraded."""
-    cluster = start_cluster(HOST_COUNT, build_directory=released_build_directory)
+    cluster = start_cluster(HOST_COUNT, build_directory=release_0_1_0_directory)
     cluster.build_directory = BUILD_DIRECTORY
     return cluster
 
@@ -123,8 +123,8 @@ def test_state_file_that_returns_after_the_upgrade_is_not_imported(cluster: Clus
 
 
 def test_an_epoch_that_version_0_2_0_discarded_is_refused(start_cluster: Callable[..., Cluster],
-                                                          previous_build_directory: Path, tmp_path: Path) -> None:
-    cluster = start_cluster(1, build_directory=previous_build_directory)
+                                                          release_0_2_0_directory: Path, tmp_path: Path) -> None:
+    cluster = start_cluster(1, build_directory=release_0_2_0_directory)
     project = cluster.admin.create_project()
     kept_epoch = project.create_resource("security_group", name="kept")["epoch"]
     cluster.run_command("backup", tmp_path / "backup")

@@ -62,8 +62,8 @@ def test_a_vms_repeated_replies_are_no_tunnel_loss(tenant: Tenant) -> None:
 
 @known_issue
 def test_counters_of_ports_from_the_previous_release_survive_a_restore(
-        start_cluster: Callable[..., Cluster], previous_build_directory: Path, tmp_path: Path) -> None:
-    cluster = start_cluster(2, build_directory=previous_build_directory)
+        start_cluster: Callable[..., Cluster], release_0_2_0_directory: Path, tmp_path: Path) -> None:
+    cluster = start_cluster(2, build_directory=release_0_2_0_directory)
     tenant = Tenant(cluster)
     group_id = tenant.create_security_group()
     client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(0, [group_id])

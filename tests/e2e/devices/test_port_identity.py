@@ -19,10 +19,10 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/net/tun").ex
 
 @pytest.mark.parametrize("wipes_switch", [False, True])
 def test_device_is_refused_when_another_port_gets_its_number(
-        start_cluster: Callable[..., Cluster], previous_build_directory: Path, tmp_path: Path,
+        start_cluster: Callable[..., Cluster], release_0_2_0_directory: Path, tmp_path: Path,
         wipes_switch: bool) -> None:
     """Only the `restore` of version 0.2.0 reuses a port's number."""
-    other_cluster = start_cluster(1, build_directory=previous_build_directory)
+    other_cluster = start_cluster(1, build_directory=release_0_2_0_directory)
     with closing(NamespaceVm(Tenant(other_cluster), 0, [])) as other_vm:
         other_cluster.run_command("backup", tmp_path / "backup")
     cluster = start_cluster(1)
@@ -35,7 +35,7 @@ def test_device_is_refused_when_another_port_gets_its_number(
         if wipes_switch:
             cluster.kill_nodes("switch-0")
             cluster.wipe_nodes("switch-0")
-        subprocess.run([previous_build_directory / "bin/epochwall-backup", "restore", tmp_path / "backup",
+        subprocess.run([release_0_2_0_directory / "bin/epochwall-backup", "restore", tmp_path / "backup",
                         "--other-cluster", "--config", cluster.get_node("controller-0")["config_file"]], check=True)
         cluster.start()
         wait_until(lambda: not list_holder_processes(vm), "the switch has refused the device")

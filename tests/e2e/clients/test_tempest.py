@@ -58,7 +58,7 @@ def count_passed_tests(directory: Path, package: str, modules: list[str], exclud
     output = run_client("/usr/bin/python3", "-B", "-m", "pytest", "-q", "-rsf", "--tb=short", "-p", "no:cacheprovider",
                         "--show-capture=no", "--disable-warnings", "-k", f"not ({' or '.join(excluded_tests)})",
                         *options, "--pyargs", *(f"{package}.{name}" for name in modules), directory=directory,
-                        environment={"TEMPEST_CONFIG_DIR": directory, "PYTHONPATH": Path(__file__).parent / "clients"})
+                        environment={"TEMPEST_CONFIG_DIR": directory, "PYTHONPATH": Path(__file__).parent})
     print(output)
     return sum(map(int, re.findall(r"(\d+) passed", output)))
 

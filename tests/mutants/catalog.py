@@ -26,6 +26,8 @@ class Mutant:
 
 ALWAYS_TRUE = "(ACTIVE || ORIGINAL)"
 ALWAYS_FALSE = "(!ACTIVE && ORIGINAL)"
+EGRESS = "switch/pipeline/egress.h"
+INGRESS = "switch/pipeline/ingress.cc"
 INBOUND = "switch/pipeline/inbound.cc"
 OUTBOUND = "switch/pipeline/outbound.cc"
 TRACKER = "switch/pipeline/tracker.cc"
@@ -60,9 +62,9 @@ MUTANTS = [
            [Edit("switch/replica/context.h", "leases.CanAdmit(time, GetAppliedEpoch())", ALWAYS_TRUE)]),
     Mutant("no_delivery_gate", "default",
            [Edit(INBOUND, "context.HasLease(GetGateEpoch(header, verdict))", ALWAYS_TRUE),
-            Edit(INBOUND, FRAME_SIZE, "ORIGINAL if (ACTIVE) lease.expiry = Instant::max();")]),
+            Edit(INGRESS, FRAME_SIZE, "ORIGINAL if (ACTIVE) lease.expiry = Instant::max();")]),
     Mutant("no_batch_void", "leases",
-           [Edit(INBOUND, FRAME_SIZE, "ORIGINAL if (ACTIVE) lease.expiry = Instant::max();")]),
+           [Edit(INGRESS, FRAME_SIZE, "ORIGINAL if (ACTIVE) lease.expiry = Instant::max();")]),
 
     # Verdicts.
     Mutant("snapshot_not_a_change", "leases",
@@ -87,7 +89,7 @@ MUTANTS = [
                  "ORIGINAL if (ACTIVE) table_.GetEntry(slot).SetVerdict(false, verdict->epoch);"),
             # A switch would otherwise classify again, and correct the stored denial.
             Edit(TRACKER, "newest.IsAllowed()", ALWAYS_TRUE)]),
-    Mutant("cross_tenant_delivery", "default", [Edit(INBOUND, "WriteFrame(*packet.port,", """
+    Mutant("cross_tenant_delivery", "default", [Edit(INGRESS, "WriteFrame(*packet.port,", """
         const LocalPort* destination = packet.port;
         for (const auto& [id, other] : core_.ports.ports()) {
           if (ACTIVE && other.tenant != packet.port->tenant) destination = &other;
@@ -101,11 +103,11 @@ MUTANTS = [
     Mutant("drop_before_counting", None,
            [Edit("switch/pipeline/worker.cc", "const bool is_packet =", f"if ({IS_DROPPED}) return; ORIGINAL")]),
     Mutant("drop_after_counting", None,
-           [Edit(INBOUND, "packet_count += Locate(packet)", f"if ({IS_DROPPED}) continue; ORIGINAL")]),
+           [Edit(INGRESS, "packet_count += Locate(packet)", f"if ({IS_DROPPED}) continue; ORIGINAL")]),
 
     # Connection state.
     Mutant("tentative_entry_sent_as_confirmed", "recovery",
-           [Edit(OUTBOUND, "entry.HasAny(Entry::kConfirmed) ?", "ACTIVE || ORIGINAL")]),
+           [Edit(EGRESS, "entry.HasAny(Entry::kConfirmed) ?", "ACTIVE || ORIGINAL")]),
     Mutant("receiver_entry_decides_alone", "recovery",
            [Edit(INBOUND, "const bool is_local_confirmed =", "if (ACTIVE && local != 0) return {local}; ORIGINAL")]),
     Mutant("refused_datagram_not_forwarded", "recovery",

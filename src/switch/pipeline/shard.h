@@ -2,8 +2,8 @@
 #pragma once
 
 #include "common/prefetch_list.h"
+#include "switch/pipeline/egress.h"
 #include "switch/pipeline/ordered_inbox.h"
-#include "switch/pipeline/outbound.h"
 #include "switch/pipeline/sweeper.h"
 
 namespace epochwall::datapath {
@@ -27,15 +27,15 @@ class alignas(64) Shard {
   void ListHotMemory(PrefetchList& list) const {
     list.AddObjects(core, sweeper, ordered_inbox);
     // Both start with their batches.
-    list.AddBytes(&inbound_, 4 * PrefetchList::kLineSize);
-    list.AddBytes(&outbound_, 3 * PrefetchList::kLineSize);
+    list.AddBytes(&ingress_, 4 * PrefetchList::kLineSize);
+    list.AddBytes(&egress_, 3 * PrefetchList::kLineSize);
   }
 
  private:
   bool HandleMessage(const PeerMessage& message);
 
-  Inbound inbound_{core};
-  Outbound outbound_{core, inbound_};
+  Ingress ingress_{core};
+  Egress egress_{core, ingress_};
 };
 
 }  // namespace epochwall::datapath

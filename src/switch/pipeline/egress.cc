@@ -1,0 +1,96 @@
+#include "switch/pipeline/egress.h"
+
+#include "switch/pipeline/icmp_queries.h"
+#include "switch/pipeline/send_time.h"
+
+namespace epochwall::datapath {
+namespace {
+
+using conntrack::Sender;
+using packet::FragmentKind;
+
+bool IsIrregular(const IpPacket& ip) {
+  return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || MayBeUnsolicitedReply(ip.tuple) ||
+         ip.bytes.size() > packet::kOverlayMtu;
+}
+
+}  // namespace
+
+[[gnu::flatten]] void Egress::ProcessBatch(std::span<const Datagram> frames) {
+  const std::span batch(core_.context.worker->outbound_batch);
+  size_t packet_count = 0;
+  for (const Datagram& frame : frames) {
+    OutboundPacket& packet = batch[packet_count];
+    if (!Parse(frame, packet)) continue;
+    table_.PrefetchIndex(*packet.port->partition, packet.ip.tuple, packet.key);
+    ++packet_count;
+  }
+  const std::span packets = batch.first(packet_count);
+  ProcessWithPrefetch(core_, packets, [&](const OutboundPacket& packet) {
+    if (IsIrregular(packet.ip)) [[unlikely]]
+      return slow_path_.ProcessIrregular(*packet.port, packet.ip);
+    Process(packet);
+  });
+}
+
+bool Egress::Parse(const Datagram& frame, OutboundPacket& packet) {
+  if (frame.bytes.size() < packet::kVmLinkHeaderSize) [[unlikely]] {
+    core_.drops.Record({DropReason::kMalformedPacket});
+    return false;
+  }
+  const PortId id{packet::Load<uint64_t>(frame.bytes.data())};
+  packet.port = core_.ports.Find(id);
+  const bool is_own_source = packet.port != nullptr && packet.port->udp_address == frame.source;
+  if ((!is_own_source || !core_.held.empty()) && !slow_path_.AdmitFrame(id, packet.port, frame)) [[unlikely]]
+    return false;
+  if (packet::ParseIpPacket(frame.bytes.subspan(packet::kVmLinkHeaderSize), packet.ip)) [[likely]]
+    return true;
+  core_.drops.Record({DropReason::kMalformedPacket}, {packet.port, id});
+  return false;
+}
+
+void Egress::ProcessPacket(LocalPort& port, const IpPacket& ip) {
+  Process({ip, &port, table_.Hash(*port.partition, conntrack::Key::FromTuple(ip.tuple))});
+}
+
+void Egress::Process(const OutboundPacket& packet) {
+  LocalPort& port = *packet.port;
+  if (!core_.held.empty() && slow_path_.QueueBehindHeldPackets(packet)) [[unlikely]]
+    return;
+  const Slot slot = core_.tracker.FindCurrent(port, packet.key);
+  if (slot == kNoSlot) return slow_path_.ProcessSlowPath(packet);
+  const Entry& entry = table_.GetEntry(slot);
+  if (!entry.IsAllowed() || entry.HasAny(Entry::kSharesKey) || entry.peer_address == 0 || entry.IsUnusedCopy() ||
+      MayConcernNote(packet.ip)) [[unlikely]] {
+    return slow_path_.ProcessSlowPath(packet);
+  }
+  core_.tracker.RecordPacket(port, slot, Sender::kLocal, packet.ip);
+  PacketHeader header{.stamp = core_.tracker.GetEffectiveEpoch(entry),
+                      .destination_port = entry.remote_port,
+                      .destination_binding = entry.GetRemoteBinding(),
+                      .entry_id = entry.sequence_or_id,
+                      .flags = static_cast<uint8_t>(DescribeEntry(entry) | GetEgressOrientation(entry))};
+  Send(packet, header, entry.GetPeer());
+}
+
+void Egress::Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer, bool has_send_time) {
+  Context& context = core_.context;
+  const LocalPort& port = *packet.port;
+  peer = core_.routes.Resolve(header.destination_port, {header.destination_binding, peer}).peer;
+  header.source_port = port.id;
+  header.source_binding = port.binding;
+  header.network = port.network;
+  header.sender = context.address;
+  CopyFlowToHeader(packet.ip, header);
+  if (peer == context.address) {
+    if (context.IsInShard(header.destination_port)) return ingress_.ProcessPacket(header, packet.ip);
+    return context.worker->QueueLocalPacket(header, packet.ip.bytes);
+  }
+  if (has_send_time && !packet.ip.HasInferredPorts()) {
+    const bool is_unsaved = core_.routes.HasUnsavedRoute(header.destination_port, header.destination_binding);
+    header.protocol = is_unsaved ? kUnsavedRouteMark : EncodeSendTime(context.now);
+  }
+  context.worker->SendPacket(port.tenant->id, peer, header, packet.ip.bytes, packet.key.hash);
+}
+
+}  // namespace epochwall::datapath

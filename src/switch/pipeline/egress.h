@@ -1,0 +1,41 @@
+// The fast path from a VM to the tunnel, or to another local port: packets of established, allowed connections.
+#pragma once
+
+#include "switch/pipeline/ingress.h"
+#include "switch/pipeline/outbound.h"
+
+namespace epochwall::datapath {
+
+// The header's flags that describe the sender's entry.
+inline uint8_t DescribeEntry(const Entry& entry) {
+  return PacketHeader::kHasEntry | (entry.HasAny(Entry::kConfirmed) ? PacketHeader::kConfirmed : 0) |
+         (entry.IsInitiator() ? PacketHeader::kFromInitiator : 0);
+}
+
+inline Orientations GetEgressOrientation(const Entry& entry) {
+  return entry.IsInitiator() ? kSourceOpened : kDestinationOpened;
+}
+
+class Egress {
+ public:
+  Egress(Core& core, Ingress& ingress)
+      : core_(core), table_(core.context.table), ingress_(ingress), slow_path_(core, *this, ingress) {}
+
+  // At most kBatchSize frames.
+  void ProcessBatch(std::span<const Datagram> frames);
+  // `ip.tuple` is complete.
+  void ProcessPacket(LocalPort& port, const IpPacket& ip);
+  // The last stage, which the slow path shares. Completes `header` with the source's fields.
+  void Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer, bool has_send_time = true);
+
+ private:
+  bool Parse(const Datagram& frame, OutboundPacket& packet);
+  void Process(const OutboundPacket& packet);
+
+  Core& core_;
+  conntrack::Table& table_;
+  Ingress& ingress_;
+  Outbound slow_path_;
+};
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,134 @@
+#include "switch/pipeline/ingress.h"
+
+#include "switch/pipeline/icmp_queries.h"
+
+namespace epochwall::datapath {
+namespace {
+
+using conntrack::Sender;
+using Kind = packet::TunnelDatagram::Kind;
+
+[[gnu::noinline]] void RecordSender(Core& core, const InboundPacket& packet) {
+  std::unique_ptr<SenderOrder>& order = packet.port->sender_order;
+  if (!order) order = std::make_unique<SenderOrder>(core.context.now, core.port_states.GetStorage(*packet.port));
+  order->RecordDelivery(core.context.now, packet.header, packet.ip, packet.port->partition->usage.entry_count);
+}
+
+bool IsForLaterBinding(const PacketHeader& header, const LocalPort& port, Epoch applied_epoch) {
+  return header.destination_binding > applied_epoch && header.destination_binding > port.binding_confirmed_epoch;
+}
+
+}  // namespace
+
+[[gnu::flatten]] void Ingress::ProcessBatch(std::span<const packet::TunnelDatagram* const> datagrams) {
+  const std::span batch(core_.context.worker->inbound_batch);
+  size_t packet_count = 0;
+  for (const packet::TunnelDatagram* datagram : datagrams) {
+    InboundPacket& packet = batch[packet_count];
+    if (datagram->kind == Kind::kPacket && ParseWithHeader(datagram->payload, datagram->header, packet.ip)) [[likely]] {
+      packet.header = datagram->header;
+      packet_count += Locate(packet) ? 1 : 0;
+    } else if (datagram->kind == Kind::kUnmarkable && ParseWithHeader(datagram->payload, datagram->header, packet.ip)) {
+      packet.header = datagram->header;
+      packet.port = core_.ports.Find(packet.header.destination_port);
+      const bool is_foreign = packet.port != nullptr && packet.port->network != packet.header.network;
+      slow_path_.Refuse(packet, {is_foreign ? DropReason::kNetworkMismatch : DropReason::kCongestionMark});
+    } else {
+      core_.drops.Record(
+          {datagram->kind == Kind::kForged ? DropReason::kAuthenticationFailed : DropReason::kMalformedTunnel});
+    }
+  }
+  const std::span packets = batch.first(packet_count);
+  ProcessWithPrefetch(core_, packets, [&](const InboundPacket& packet) {
+    if (!TryFastPath(packet)) [[unlikely]]
+      slow_path_.ProcessSlowPath(packet);
+  });
+}
+
+void Ingress::ProcessPacket(const PacketHeader& header, const IpPacket& ip) {
+  InboundPacket packet{header, ip};
+  if (Locate(packet) && !TryFastPath(packet)) slow_path_.ProcessSlowPath(packet);
+}
+
+// Sets the port and the key. Returns false, after disposing of the packet, unless it is for a port's current binding
+// on this host and from that port's network.
+bool Ingress::Locate(InboundPacket& packet) {
+  const PacketHeader& header = packet.header;
+  LocalPort* port = packet.port = core_.ports.Find(header.destination_port);
+  if (port == nullptr || IsForLaterBinding(header, *port, core_.context.GetAppliedEpoch()) ||
+      core_.routes.Resolve(port->id, {port->binding}).binding != port->binding) [[unlikely]] {
+    slow_path_.ProcessForOtherBinding(packet);
+    return false;
+  }
+  if (header.network != port->network) [[unlikely]] {
+    slow_path_.Refuse(packet, {DropReason::kNetworkMismatch});
+    return false;
+  }
+  table_.PrefetchIndex(*port->partition, packet.ip.tuple.Reverse(), packet.key);
+  return true;
+}
+
+// For a confirmed, allowed connection on which both ends agree. Returns false, with no effect, for anything else.
+bool Ingress::TryFastPath(const InboundPacket& packet) {
+  const PacketHeader& header = packet.header;
+  const Context& context = core_.context;
+  const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
+  if (slot == kNoSlot) return false;
+  Entry& entry = table_.GetEntry(slot);
+  const Epoch epoch = core_.tracker.GetEffectiveEpoch(entry);
+  const unsigned expected_flags =
+      PacketHeader::kHasEntry | PacketHeader::kConfirmed |
+      (entry.IsInitiator() ? kDestinationOpened : PacketHeader::kFromInitiator | kSourceOpened);
+  const unsigned required_flags = Entry::kConfirmed | (header.sender == context.address ? Entry::kReplicated : 0);
+  const Instant expiry = context.leases.GetDeliveryExpiry(epoch);
+  if (header.flags != expected_flags || entry.remote_port != header.source_port ||
+      (entry.flags & (required_flags | Entry::kSharesKey)) != required_flags || !entry.IsAllowed() ||
+      entry.GetRemoteBinding() > header.stamp || header.source_binding > epoch || MayConcernNote(packet.ip) ||
+      MayHaveUnsolicitedPorts(packet.ip) || expiry <= context.now) [[unlikely]] {
+    return false;
+  }
+  if (!core_.held.empty() && core_.held.HasInboundFlow(packet.port->id, HashFlow(packet))) [[unlikely]]
+    return false;
+  core_.tracker.RecordPacket(*packet.port, slot, Sender::kRemote, packet.ip);
+  // A newer stamp allows this packet too. On a cut-off host, the lease for `epoch` may expire before the frame is sent.
+  Deliver(packet, GetIngressOrientation(entry), /*has_entry=*/true,
+          header.stamp > epoch ? lease::Lease{header.stamp, context.leases.GetDeliveryExpiry(header.stamp)}
+                               : lease::Lease{epoch, expiry});
+  return true;
+}
+
+// Every packet that reaches a VM from another VM passes here, under the lease that opened the delivery gate.
+void Ingress::Deliver(const InboundPacket& packet, Orientations orientations, bool has_entry, lease::Lease lease) {
+  const LocalPort& port = *packet.port;
+  if (port.redirect_order && !MayHaveUnsavedRoute(packet.header, port.binding)) [[unlikely]]
+    port.redirect_order->RecordDelivery(packet.header, packet.ip, port.partition->usage.entry_count);
+  const Context& context = core_.context;
+  if (packet.header.source_binding > context.leases.GetFloor(context.now).epoch) [[unlikely]]
+    RecordSender(core_, packet);
+  std::optional<Admission> admission;
+  if (port.udp_address == Endpoint{}) {
+    admission = {.port = port.id,
+                 .binding = port.binding,
+                 .remote_port = packet.header.source_port,
+                 .key = packet.key.key,
+                 .orientations = orientations,
+                 .has_entry = has_entry,
+                 .epoch = lease.epoch,
+                 .time = core_.context.now,
+                 .deletion_sequence = core_.deletions.sequence()};
+  }
+  WriteFrame(*packet.port, packet.ip.bytes, packet.key.hash, lease, admission ? &*admission : nullptr);
+}
+
+void Ingress::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
+                         const Admission* admission) {
+  const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();
+  Output& output = core_.context.worker->output;
+  packet::Writer writer(admission != nullptr
+                            ? output.ReserveTun(port.tenant->id, size, flow_hash, lease, *admission)
+                            : output.ReserveVm(port.tenant->id, port.udp_address, size, flow_hash, lease));
+  writer.Write<uint64_t>(ToNumber(port.id));
+  writer.WriteBytes(ip_packet);
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,34 @@
+// The fast path from the tunnel, or from another local port, to a VM: packets of established, allowed connections.
+#pragma once
+
+#include "switch/pipeline/inbound.h"
+
+namespace epochwall::datapath {
+
+inline Orientations GetIngressOrientation(const Entry& entry) {
+  return entry.IsInitiator() ? kDestinationOpened : kSourceOpened;
+}
+
+class Ingress {
+ public:
+  explicit Ingress(Core& core) : core_(core), table_(core.context.table), slow_path_(core, *this) {}
+
+  // At most kBatchSize datagrams.
+  void ProcessBatch(std::span<const packet::TunnelDatagram* const> datagrams);
+  void ProcessPacket(const PacketHeader& header, const IpPacket& ip);
+  // The last stage, which the slow path shares.
+  void Deliver(const InboundPacket& packet, Orientations orientations, bool has_entry, lease::Lease lease);
+  // Writes a VM-link frame, which must leave before `lease` expires.
+  void WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
+                  const Admission* admission = nullptr);
+
+ private:
+  bool Locate(InboundPacket& packet);
+  bool TryFastPath(const InboundPacket& packet);
+
+  Core& core_;
+  conntrack::Table& table_;
+  Inbound slow_path_;
+};
+
+}  // namespace epochwall::datapath

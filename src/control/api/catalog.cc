@@ -9,6 +9,7 @@
 #include "control/api/placement/placement_upgrade.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/networks.h"
+#include "control/api/store/cluster_version_row.h"
 #include "control/api/store/former_hosts.h"
 #include "protocol/policy/partial_parse.h"
 
@@ -56,6 +57,20 @@ std::optional<proto::LogRecord> Catalog::ExecutePlacementBatch(const PlacementBa
   if (edit.Settle().empty()) return std::nullopt;
   edit.SetRow(MakeKey(RowType::kLogClock), edit.GetLogClock().SerializeAsString());
   proto::LogRecord record;
+  CompleteRecord(edit, 0, record);
+  state_->Keep(edit);
+  return record;
+}
+
+proto::LogRecord Catalog::RaiseClusterVersion() {
+  const PriorityMutex::Guard guard(state_->database.mutex(), false);
+  const Caller caller{kOperatorTenant};
+  Edit edit(state_->store, caller, state_->random, {.epoch = state_->head_epoch + 1});
+  WriteClusterVersion(edit, policy::kClusterVersion);
+  DeltaBuilder builder;
+  builder.AddClusterVersion(policy::kClusterVersion);
+  proto::LogRecord record;
+  *record.add_deltas() = builder.Finish().front();
   CompleteRecord(edit, 0, record);
   state_->Keep(edit);
   return record;
@@ -168,6 +183,8 @@ bool Catalog::IsHistoryLoaded() const { return state_->store.IsHistoryLoaded(); 
 std::vector<proto::ScopeDelta> Catalog::ExportSnapshots() const { return BuildSnapshots(state_->store); }
 
 proto::RelaySet Catalog::GetRelays() const { return state_->router.GetRelays(state_->store); }
+
+uint32_t Catalog::GetClusterVersion() const { return ReadClusterVersion(state_->store); }
 
 std::vector<proto::Host> Catalog::ListHosts() const {
   std::vector<proto::Host> hosts;

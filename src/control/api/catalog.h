@@ -108,6 +108,8 @@ class Catalog {
   // Also continues pending delistings and the upgrade from format version 1. Returns the record, already applied as
   // Execution::record is, or nothing if nothing changed.
   std::optional<proto::LogRecord> ExecutePlacementBatch(const PlacementBatch& batch, Instant now);
+  // Executes an epoch that sets the cluster version to this release's.
+  proto::LogRecord RaiseClusterVersion();
   // Undoes the background writes in progress, as Apply() and RollBack() also do.
   void CancelWrites();
 
@@ -149,6 +151,7 @@ class Catalog {
   // The policy at the head, as one SNAPSHOT delta for each scope: the cluster, shared groups, tenants, then placements.
   std::vector<proto::ScopeDelta> ExportSnapshots() const;
   proto::RelaySet GetRelays() const;
+  uint32_t GetClusterVersion() const;
   std::vector<proto::Host> ListHosts() const;
   const PlacementRows& GetPlacements() const;
   std::vector<NetworkTransition> ListNetworkTransitions() const;

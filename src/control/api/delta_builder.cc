@@ -4,6 +4,7 @@
 #include "control/api/placement/placement_writes.h"
 #include "control/api/resources/cluster.h"
 #include "control/api/resources/quotas.h"
+#include "control/api/store/cluster_version_row.h"
 #include "control/api/store/member_page.h"
 #include "control/api/store/resource_ids.h"
 
@@ -113,6 +114,11 @@ void DeltaBuilder::AddRelays(const proto::RelaySet& relays) {
   *scopes_[{ScopeOrder::kCluster, 0}].phases[kPuts].emplace_back().mutable_put_relay_set() = relays;
 }
 
+void DeltaBuilder::AddClusterVersion(uint32_t version) {
+  if (version <= policy::kPreviousClusterVersion) return;  // Its nodes reject this kind of change.
+  scopes_[{ScopeOrder::kCluster, 0}].phases[kPuts].emplace_back().set_put_cluster_version(version);
+}
+
 std::vector<proto::ScopeDelta> DeltaBuilder::Finish() {
   std::vector<proto::ScopeDelta> deltas;
   for (auto& [key, scope] : scopes_) {
@@ -142,6 +148,7 @@ std::vector<proto::ScopeDelta> BuildSnapshots(const RowStore& store) {
     return true;
   });
   if (const auto relays = FindRelays(store)) builder.AddRelays(*relays);
+  builder.AddClusterVersion(ReadClusterVersion(store));
   std::vector<proto::ScopeDelta> snapshots = builder.Finish();
   if (snapshots.empty() || snapshots.front().scope() != 0) snapshots.emplace(snapshots.begin());
   for (proto::ScopeDelta& snapshot : snapshots) snapshot.set_kind(proto::ScopeDelta::SNAPSHOT);

@@ -14,6 +14,7 @@ class DeltaBuilder {
  public:
   void Add(const proto::ResourceChange& change);
   void AddRelays(const proto::RelaySet& relays);
+  void AddClusterVersion(uint32_t version);
   // Whatever is referenced comes before its first reference and is deleted after its last, within and across scopes.
   std::vector<proto::ScopeDelta> Finish();
 

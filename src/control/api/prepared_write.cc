@@ -10,6 +10,7 @@
 #include "control/api/record_parts.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/cluster.h"
+#include "control/api/store/cluster_version_row.h"
 #include "control/api/store/former_hosts.h"
 #include "control/api/store/reserved_ids.h"
 
@@ -26,6 +27,9 @@ std::vector<proto::ScopeDelta> BuildDeltas(const RowStore& store, const UndoLog&
   for (const proto::ResourceChange& change : changes) builder.Add(change);
   if (std::ranges::binary_search(settled, MakeKey(RowType::kRelays), {}, &UndoEntry::key)) {
     builder.AddRelays(FindRelays(store).value());
+  }
+  if (std::ranges::binary_search(settled, MakeKey(RowType::kClusterVersion), {}, &UndoEntry::key)) {
+    builder.AddClusterVersion(ReadClusterVersion(store));
   }
   return builder.Finish();
 }

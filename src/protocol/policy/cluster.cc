@@ -50,12 +50,14 @@ bool Cluster::Apply(ClusterEdit& edit) {
     if (definition) numbers_by_id_.emplace(host.host_id, number);
   }
   if (edit.relay_set) relay_set_ = edit.relay_set;
+  version_ = std::max(version_, edit.version);
   return has_moved_host;
 }
 
 void Cluster::Export(proto::ScopeDelta& snapshot) const {
   for (const Host* const host : ListHosts()) EncodeHost(*host, *snapshot.add_changes()->mutable_put_host());
   if (relay_set_) *snapshot.add_changes()->mutable_put_relay_set() = *relay_set_;
+  if (version_ > kPreviousClusterVersion) snapshot.add_changes()->set_put_cluster_version(version_);
 }
 
 }  // namespace epochwall::policy

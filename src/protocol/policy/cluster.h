@@ -22,6 +22,7 @@ class Cluster {
   const Host* FindHostById(std::string_view host_id) const;
   std::vector<const Host*> ListHosts() const;
   const std::optional<proto::RelaySet>& relay_set() const { return relay_set_; }
+  uint32_t version() const { return version_; }
 
   // Consumes the values of `edit`. Returns whether a record that ports may point to has a new tunnel address.
   bool Apply(ClusterEdit& edit);
@@ -31,6 +32,7 @@ class Cluster {
   absl::node_hash_map<HostNumber, Host> records_;  // Undefined ones have an empty host_id.
   absl::btree_set<std::pair<std::string_view, HostNumber>> numbers_by_id_;
   std::optional<proto::RelaySet> relay_set_;
+  uint32_t version_ = kPreviousClusterVersion;
 };
 
 }  // namespace epochwall::policy

@@ -262,6 +262,10 @@ void DecodeChange(const proto::Change& change, ClusterEdit& edit) {
         DecodeEndpoint("relay.address", relay.address());
       edit.relay_set = change.put_relay_set();
       return;
+    case proto::Change::kPutClusterVersion:
+      edit.version = change.put_cluster_version();
+      if (edit.version <= kClusterVersion) return;
+      throw InvalidDelta(fmt::format("cluster version {} is above this release's, {}", edit.version, kClusterVersion));
     default:
       RejectKind(change);
   }

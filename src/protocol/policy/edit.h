@@ -8,6 +8,7 @@
 #include "absl/container/btree_map.h"
 #include "proto/policy.pb.h"
 #include "protocol/policy/address_groups.h"
+#include "protocol/policy/cluster_version.h"
 #include "protocol/policy/rule.h"
 
 namespace epochwall::policy {
@@ -24,6 +25,7 @@ struct ClusterEdit {
   bool replaces = false;
   absl::btree_map<HostNumber, std::unique_ptr<Host>> hosts;  // Null deletes.
   std::optional<proto::RelaySet> relay_set;
+  uint32_t version = 0;
 };
 
 // Both throw InvalidDelta. `delta` may be deferred.

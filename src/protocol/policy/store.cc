@@ -32,6 +32,8 @@ const Host* Store::FindHostById(std::string_view host_id) const { return state_-
 
 const std::optional<proto::RelaySet>& Store::GetRelaySet() const { return state_->cluster.relay_set(); }
 
+uint32_t Store::GetClusterVersion() const { return state_->cluster.version(); }
+
 std::vector<const Host*> Store::ListHosts() const { return state_->cluster.ListHosts(); }
 
 std::vector<const Port*> Store::ListPortsOnHost(HostNumber host) const {

@@ -23,6 +23,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "common/prefetch_list.h"
 #include "proto/policy.pb.h"
+#include "protocol/policy/cluster_version.h"
 #include "protocol/policy/model.h"
 #include "protocol/policy/port_index.h"
 #include "protocol/policy/scope.h"
@@ -134,6 +135,7 @@ class Store {
   size_t GetPortCount() const { return ports_.size(); }
   // Absent until the cluster scope has set one.
   const std::optional<proto::RelaySet>& GetRelaySet() const;
+  uint32_t GetClusterVersion() const;
 
   // All lists are sorted by number.
   std::vector<const Host*> ListHosts() const;

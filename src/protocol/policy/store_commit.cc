@@ -33,7 +33,8 @@ class Store::Committer {
     if (state_.role == Role::kDistribute) ListHostChanges(edit);
     const bool has_moved_host = state_.cluster.Apply(edit);
     // No packet depends on a new host before it has a port, whose update brings all earlier epochs along.
-    if (!has_moved_host && !edit.replaces && !result_.relay_set_changed) ReportReach(ScopeId::kCluster, {});
+    if (!has_moved_host && !edit.replaces && !result_.relay_set_changed && edit.version == 0)
+      ReportReach(ScopeId::kCluster, {});
     return has_moved_host;
   }
 

@@ -6,6 +6,7 @@
 
 #include "common/crypto.h"
 #include "common/message_link.h"
+#include "protocol/policy/cluster_version.h"
 #include "protocol/replication/deferred_deltas.h"
 
 namespace epochwall::replication {
@@ -45,6 +46,7 @@ Position DecodePosition(const proto::LogPosition& position) { return {position.e
 proto::ControlMessage MakeHello(const std::string& cluster_id) {
   proto::ControlMessage message;
   message.mutable_hello()->set_protocol_version(kProtocolVersion);
+  message.mutable_hello()->set_max_cluster_version(policy::kClusterVersion);
   message.mutable_hello()->set_cluster_id(cluster_id);
   return message;
 }

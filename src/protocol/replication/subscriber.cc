@@ -360,6 +360,7 @@ void Subscriber::AddReport(proto::ControlMessage& message) {
       message.mutable_report()->add_pending_scopes(ToNumber(scope));
   }
   message.mutable_report()->set_preload_id(GetBuiltPreloadId());
+  message.mutable_report()->set_max_cluster_version(policy::kClusterVersion);
   message.mutable_report()->set_process_nonce(static_cast<uint32_t>(options_.seed ^ options_.seed >> 32));
   message.mutable_report()->set_sequence_number(++report_count_);
 }

@@ -12,6 +12,7 @@
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/resource_writes.h"
 #include "control/api/resources/security_groups.h"
+#include "control/api/store/cluster_version_row.h"
 
 namespace epochwall::api {
 namespace {
@@ -217,6 +218,7 @@ Resource MakeOperatorProject() {
 
 void EnsureOperatorProject(Edit& edit) {
   if (edit.GetStore().Contains(MakeKey(RowType::kResource, ToNumber(kOperatorTenant)))) return;
+  WriteClusterVersion(edit, policy::kClusterVersion);  // This is a new cluster's first write.
   Resource project = MakeOperatorProject();
   project.set_created_at(edit.GetTime());
   StoreNewProject(edit, project);

@@ -18,7 +18,9 @@ using RowValue = std::optional<std::string>;  // Absent: no row.
 // Returns whether to continue.
 using RowVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view value)>;
 
+// kIdempotencyTags must stay the highest: a policy checkpoint lists it last.
 enum class RowType : char {
+  kClusterVersion = 'V',     // No more key. Value: a number.
   kCounter = 'c',            // No more key. Value: CatalogCounter.
   kRemovedProject = 'd',     // Index. Value: Resource, with the tokens of a project that a restore removed.
   kReservedIds = 'a',        // Project, epoch. Value: fingerprints of IDs. See reserved_ids.h.

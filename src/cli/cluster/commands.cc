@@ -26,6 +26,7 @@ struct UpOptions : CommonOptions {
   // Leaves save the relays a send for each switch, but on one machine they only add a hop, so there are none by
   // default. Use them to rehearse a deployment that has them: see journal/relay-tree.md.
   uint32_t leaf_count = 0;
+  uint32_t zone_count = 0;
   uint32_t max_connections = 0;
   std::optional<uint32_t> worker_count;
   uint64_t etcd_quota_bytes = 0;
@@ -45,8 +46,10 @@ proto::ClusterSettings GetRequestedSettings(const UpOptions& options) {
 
 ClusterDirectory OpenOrCreateCluster(const UpOptions& options) {
   if (options.host_count && !ClusterDirectory::ContainsCluster(options.state_directory)) {
-    LocalClusterOptions cluster{
-        .host_count = *options.host_count, .relay_count = options.relay_count, .leaf_count = options.leaf_count};
+    LocalClusterOptions cluster{.host_count = *options.host_count,
+                                .relay_count = options.relay_count,
+                                .leaf_count = options.leaf_count,
+                                .zone_count = options.zone_count};
     cluster.settings = GetRequestedSettings(options);
     return CreateLocalCluster(options.state_directory, cluster);
   }
@@ -62,6 +65,12 @@ ClusterDirectory OpenOrCreateCluster(const UpOptions& options) {
   if (options.host_count) check_count("--hosts", kSwitchRole, *options.host_count);
   if (options.relay_count != 0) check_count("--relays", kRelayRole, options.relay_count);
   if (options.leaf_count != 0) check_count("--leaves", kLeafRole, options.leaf_count);
+  if (options.zone_count != 0 && options.zone_count != directory.manifest().zone_count()) {
+    throw CommandError(ExitCode::kUsage,
+                       fmt::format("--zones is {}, but the cluster in {} was created with {}; omit it to resume, or "
+                                   "see `epochwall node label`",
+                                   options.zone_count, options.state_directory, directory.manifest().zone_count()));
+  }
   proto::ClusterManifest manifest = directory.manifest();
   manifest.mutable_settings()->MergeFrom(GetRequestedSettings(options));
   return {directory.path(), std::move(manifest)};
@@ -117,6 +126,8 @@ void RegisterUp(CLI::App& app) {
       ->check(CLI::Range(1, 15));
   command.add_option("--leaves", options->leaf_count, "Leaf relays of a new local cluster (default 0)")
       ->check(CLI::Range(0, 250));
+  command.add_option("--zones", options->zone_count, "Zones of a new local cluster: ROLE-i is in zone-(i mod N)")
+      ->check(CLI::Range(1, 250));
   command.add_option("--max-connections", options->max_connections, "Conntrack entries on each switch");
   command
       .add_option("--workers", options->worker_count,

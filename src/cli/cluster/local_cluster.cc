@@ -24,6 +24,7 @@ ClusterDirectory CreateLocalCluster(const std::filesystem::path& path, const Loc
   proto::ClusterManifest manifest;
   manifest.set_local_machine(machine.name);
   manifest.set_address_block(ClaimAddressBlock(std::filesystem::canonical(path)));
+  manifest.set_zone_count(options.zone_count);
   *manifest.mutable_settings() = options.settings;
   manifest.mutable_settings()->set_simulated_hosts(true);
 

@@ -43,6 +43,13 @@ bool IsValidMachineName(const std::string& name) {
          std::ranges::all_of(name, [](char c) { return absl::ascii_isalnum(c) || c == '-' || c == '.' || c == '_'; });
 }
 
+void CheckFailureDomainName(const std::string& field, const std::string& name) {
+  if (IsValidMachineName(name)) return;
+  throw std::invalid_argument(
+      fmt::format("{} is '{}', expected a letter or digit followed by at most {} letters, digits, '-', '_' or '.'",
+                  field, name, kMaxMachineNameLength - 1));
+}
+
 std::string ResolveAddress(const std::string& name) {
   // getaddrinfo would read "10.0.0.010" as octal and "10.1" as 10.0.0.1.
   if (name.find_first_not_of("0123456789.") == std::string::npos && !IpAddress::Parse(name)) {
@@ -76,7 +83,6 @@ std::string ManifestBuilder::AddNode(const std::string& role, const Machine& mac
     throw std::invalid_argument(fmt::format("a cluster has at most {} relays", kMaxRelayCount));
   const uint32_t number = (*manifest_.mutable_next_node_numbers())[role]++;
   Node& node = AppendNode(role, number, machine);
-  if (role == kSwitchRole || role == kLeafRole) node.set_rack(machine.rack);
   if (role == kSwitchRole) {
     ConfigureSwitch(node, number, machine);
   } else if (role == kEtcdRole) {
@@ -96,6 +102,9 @@ Node& ManifestBuilder::AppendNode(const std::string& role, uint32_t number, cons
   node.set_name(fmt::format("{}-{}", role, number));
   node.set_role(role);
   node.set_machine(machine.name);
+  node.set_rack(machine.rack);
+  const bool has_default_zone = machine.zone.empty() && manifest_.zone_count() != 0;
+  node.set_zone(has_default_zone ? fmt::format("zone-{}", number % manifest_.zone_count()) : machine.zone);
   node.set_address(machine.address.empty() ? GetLocalNodeAddress(manifest_.address_block(), role, number)
                                            : machine.address);
   node.set_monitoring_address(AllocateEndpoint(machine, node.address(), ports_.monitoring()));

@@ -13,10 +13,13 @@ struct Machine {
   std::string name;
   std::string address;  // Empty in a local cluster, where each node has its own.
   std::string rack;
+  std::string zone;
 };
 
 // A machine's name becomes a directory name and a metrics label.
 bool IsValidMachineName(const std::string& name);
+// Throws std::invalid_argument unless `name` can be a host's `field`, which is "zone" or "rack".
+void CheckFailureDomainName(const std::string& field, const std::string& name);
 // Returns the IPv4 address of a host name. Throws std::invalid_argument if it has none.
 std::string ResolveAddress(const std::string& name);
 

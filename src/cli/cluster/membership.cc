@@ -17,10 +17,21 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// All nodes of a machine have the same labels.
+void InheritLabel(const std::string& field, const Node& node, const std::string& node_label, std::string& label) {
+  if (label.empty()) label = node_label;
+  if (node_label.empty() || label == node_label) return;
+  throw CommandError(ExitCode::kUsage,
+                     fmt::format("--{0} is '{1}', but machine {2} is in {0} '{3}'; see `epochwall node label`", field,
+                                 label, node.machine(), node_label));
+}
+
 void CompleteMachine(const ClusterDirectory& directory, Machine& machine) {
+  if (!machine.zone.empty()) CheckFailureDomainName("--zone", machine.zone);
+  if (!machine.rack.empty()) CheckFailureDomainName("--rack", machine.rack);
   if (!directory.manifest().address_block().empty()) {
-    if (!machine.name.empty() || !machine.address.empty() || !machine.rack.empty()) {
-      throw CommandError(ExitCode::kUsage, "--machine, --address and --rack do not apply to a local cluster");
+    if (!machine.name.empty() || !machine.address.empty()) {
+      throw CommandError(ExitCode::kUsage, "--machine and --address do not apply to a local cluster");
     }
     machine.name = directory.manifest().local_machine();
     return;
@@ -30,8 +41,10 @@ void CompleteMachine(const ClusterDirectory& directory, Machine& machine) {
                        fmt::format("--machine is '{}', expected a host name or an IPv4 address", machine.name));
   }
   for (const Node* node : directory.GetNodes()) {
-    if (machine.address.empty() && node->machine() == machine.name) machine.address = node->address();
-    if (machine.rack.empty() && node->machine() == machine.name) machine.rack = node->rack();
+    if (node->machine() != machine.name) continue;
+    if (machine.address.empty()) machine.address = node->address();
+    InheritLabel("zone", *node, node->zone(), machine.zone);
+    InheritLabel("rack", *node, node->rack(), machine.rack);
   }
   if (machine.address.empty()) machine.address = ResolveAddress(machine.name);
   for (const Node* node : directory.GetNodes()) {

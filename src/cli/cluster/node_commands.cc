@@ -203,6 +203,7 @@ void RegisterNodeCommands(CLI::App& app) {
   add->add_option("role", options->added_role)->required()->check(CLI::IsMember({kSwitchRole, kRelayRole, kLeafRole}));
   add->add_option("--count", options->added_count, "Nodes to add")->check(CLI::Range(1, 900))->capture_default_str();
   add->add_option("--machine", options->machine.name, "The machine's host name or address (not for a local cluster)");
+  add->add_option("--zone", options->machine.zone, "The zone of a new machine");
   add->add_option("--rack", options->machine.rack, "The rack of a new machine, whose leaves serve its switches");
   add->add_option("--address", options->machine.address, "The machine's address, if its name does not resolve")
       ->check(CLI::ValidIPV4);

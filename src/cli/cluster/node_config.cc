@@ -72,7 +72,8 @@ void FillSwitchConfig(const ClusterDirectory& directory, const Node& node, proto
   config.set_max_connections(directory.manifest().settings().max_connections());
   config.set_workers(directory.manifest().settings().workers());
   for (const Node* leaf : directory.GetNodes(kLeafRole)) {
-    if (leaf->machine() == node.machine() || (!node.rack().empty() && leaf->rack() == node.rack())) {
+    if (leaf->machine() == node.machine() || (!node.rack().empty() && leaf->rack() == node.rack() &&
+                                              (leaf->zone().empty() || leaf->zone() == node.zone()))) {
       *config.add_leaves() = DescribeRelay(*leaf);
     }
   }
@@ -110,6 +111,10 @@ void FillNodeConfig(const ClusterDirectory& directory, const Node& node, proto::
   }
   if (node.role() == kSwitchRole) FillSwitchConfig(directory, node, *config.mutable_switch_());
   if (node.role() == kHostRole) FillHostConfig(node, *config.mutable_host());
+  if (node.zone().empty() || (node.role() != kSwitchRole && node.role() != kLeafRole)) return;
+  for (const Node* relay : directory.GetNodes(kRelayRole)) {
+    if (relay->zone() == node.zone()) config.add_near_relays(relay->name());
+  }
 }
 
 std::string QuoteForShell(const std::string& text) { return "'" + absl::StrReplaceAll(text, {{"'", "'\\''"}}) + "'"; }
@@ -145,8 +150,10 @@ std::string FormatClouds(const ClusterDirectory& directory) {
 std::string FormatScrapeTargets(const ClusterDirectory& directory) {
   boost::json::array groups;
   for (const Node* node : directory.GetNodes()) {
+    boost::json::object labels{{"node", node->name()}, {"role", node->role()}, {"machine", node->machine()}};
+    if (!node->zone().empty()) labels["zone"] = node->zone();
     groups.push_back({{"targets", boost::json::array{boost::json::value(node->monitoring_address())}},
-                      {"labels", {{"node", node->name()}, {"role", node->role()}, {"machine", node->machine()}}}});
+                      {"labels", std::move(labels)}});
   }
   return boost::json::serialize(groups) + "\n";
 }

@@ -114,7 +114,11 @@ void RegistrationClient::RegisterHosts(const NodeList& switches) {
   for (const Node* node : switches) {
     json::object host{{"host_id", node->host_id()}, {"tunnel_address", node->tunnel_address()}};
     // The operator may have given a registered host another failure domain.
-    if (!registered_ids.contains(node->host_id())) host["machine"] = node->machine();
+    if (!registered_ids.contains(node->host_id())) {
+      host["machine"] = node->machine();
+      if (!node->zone().empty()) host["zone"] = node->zone();
+      if (!node->rack().empty()) host["rack"] = node->rack();
+    }
     hosts.push_back(std::move(host));
     if (hosts.size() < kHostsPerRequest && node != switches.back()) continue;
     CheckSuccess(Send("POST", "/v1/hosts", json::object{{"hosts", hosts}}), "register the hosts");

@@ -125,6 +125,23 @@ void ExpandRanges(const YAML::Node& source, const std::string& pattern, std::vec
   }
 }
 
+// Several entries may name one machine. `name` is what the earlier ones have set.
+void ReadFailureDomain(const YAML::Node& group, const std::string& field, const std::string& machine_name,
+                       std::string& name) {
+  const YAML::Node node = group[field];
+  if (!node) return;
+  try {
+    CheckFailureDomainName(field, node.Scalar());
+  } catch (const std::invalid_argument& error) {
+    Reject(group, error.what());
+  }
+  if (!name.empty() && name != node.Scalar()) {
+    Reject(node,
+           fmt::format("machine '{0}' is in {1} '{2}' and in {1} '{3}'", machine_name, field, name, node.Scalar()));
+  }
+  name = node.Scalar();
+}
+
 Machine ResolveMachine(const YAML::Node& source, const std::string& name) {
   if (!IsValidMachineName(name)) Reject(source, fmt::format("'{}' is not an IPv4 address or a host name", name));
   try {
@@ -139,7 +156,7 @@ class TopologyParser {
   explicit TopologyParser(const proto::ClusterManifest& manifest) : builder_(manifest) {}
 
   void ReadGroup(const YAML::Node& group) {
-    CheckFields(group, "each entry of machines", {"addresses", "roles", "hosts", "rack"});
+    CheckFields(group, "each entry of machines", {"addresses", "roles", "hosts", "rack", "zone"});
     std::vector<std::string> roles;
     for (const YAML::Node& role : ReadList(group["roles"])) {
       if (role.Scalar() != kEtcdRole && role.Scalar() != kControllerRole && role.Scalar() != kRelayRole &&
@@ -152,26 +169,27 @@ class TopologyParser {
     if (roles.empty()) Reject(group, "these machines run nothing; set roles or hosts");
     const std::vector<YAML::Node> patterns = ReadList(group["addresses"]);
     if (patterns.empty()) Reject(group, "addresses is missing or empty");
-    const YAML::Node rack = group["rack"];
-    if (rack && rack.Scalar().empty()) Reject(group, "rack must be a name");
-    for (const YAML::Node& pattern : patterns) AddMachines(pattern, roles, rack ? rack.Scalar() : "");
+    for (const YAML::Node& pattern : patterns) AddMachines(pattern, roles, group);
   }
 
   // In a large fleet, gives a leaf to each machine that has several hosts and no leaf on it or in its rack.
   void AddAutomaticLeaves() {
-    std::set<std::string> served_machines, served_racks;
+    const proto::ClusterManifest manifest = BuildManifest();
+    std::set<std::string> served_machines;
+    std::set<std::pair<std::string, std::string>> served_racks;  // (zone, rack)
     size_t host_count = 0;
-    for (const Node& node : manifest().nodes()) {
+    for (const Node& node : manifest.nodes()) {
       host_count += node.role() == kSwitchRole ? 1 : 0;
       if (node.role() != kLeafRole) continue;
       served_machines.insert(node.machine());
-      if (!node.rack().empty()) served_racks.insert(node.rack());
+      if (!node.rack().empty()) served_racks.emplace(node.zone(), node.rack());
     }
     if (host_count < kMinFleetHostsForLeaves) return;
     std::map<std::string, size_t> host_counts;
     std::vector<Machine> machines;
-    for (const Node& node : manifest().nodes()) {
-      if (node.role() != kSwitchRole || served_machines.contains(node.machine()) || served_racks.contains(node.rack()))
+    for (const Node& node : manifest.nodes()) {
+      if (node.role() != kSwitchRole || served_machines.contains(node.machine()) ||
+          served_racks.contains({node.zone(), node.rack()}))
         continue;
       if (++host_counts[node.machine()] == kMinMachineHostsForLeaf)
         machines.push_back({node.machine(), node.address()});
@@ -179,26 +197,40 @@ class TopologyParser {
     for (const Machine& machine : machines) builder_.AddNode(kLeafRole, machine);
   }
 
+  // A machine's labels apply to all of its nodes, whichever entry has set them. But a leaf serves the rack that it
+  // has, so it gets one only from its own entry.
+  proto::ClusterManifest BuildManifest() const {
+    proto::ClusterManifest manifest = builder_.manifest();
+    for (Node& node : *manifest.mutable_nodes()) {
+      const Machine& machine = machines_.at(node.address());
+      node.set_zone(machine.zone);
+      if (node.role() != kLeafRole) node.set_rack(machine.rack);
+    }
+    return manifest;
+  }
+
   const proto::ClusterManifest& manifest() const { return builder_.manifest(); }
 
  private:
-  void AddMachines(const YAML::Node& pattern, const std::vector<std::string>& roles, const std::string& rack) {
+  void AddMachines(const YAML::Node& pattern, const std::vector<std::string>& roles, const YAML::Node& group) {
     std::vector<std::string> names;
     ExpandRanges(pattern, pattern.Scalar(), names);
     for (const std::string& name : names) {
-      Machine machine = ResolveMachine(pattern, name);
-      machine.rack = rack;
-      const std::string& first_name = machine_names_.try_emplace(machine.address, name).first->second;
-      if (first_name != name) {
-        Reject(pattern, fmt::format("'{}' and '{}' have the same address, {}", first_name, name, machine.address));
+      Machine resolved = ResolveMachine(pattern, name);
+      Machine& machine = machines_.try_emplace(resolved.address, resolved).first->second;
+      if (machine.name != name) {
+        Reject(pattern, fmt::format("'{}' and '{}' have the same address, {}", machine.name, name, machine.address));
       }
-      for (const std::string& role : roles) builder_.AddNode(role, machine);
+      ReadFailureDomain(group, "zone", name, machine.zone);
+      ReadFailureDomain(group, "rack", name, machine.rack);
+      if (group["rack"]) resolved.rack = machine.rack;
+      for (const std::string& role : roles) builder_.AddNode(role, resolved);
       if (manifest().nodes_size() > kMaxNodeCount) Reject(pattern, fmt::format("more than {} nodes", kMaxNodeCount));
     }
   }
 
   ManifestBuilder builder_;
-  std::map<std::string, std::string> machine_names_;  // By address.
+  std::map<std::string, Machine> machines_;  // By address.
 };
 
 YAML::Node LoadYaml(const std::string& yaml_text) {
@@ -227,7 +259,7 @@ proto::ClusterManifest ParseTopology(const std::string& yaml_text) {
   }
   // A leaf's key can act as any switch, so a compute machine gets one only on request.
   if (ReadFlag(root, "automatic_leaves", false)) parser.AddAutomaticLeaves();
-  return parser.manifest();
+  return parser.BuildManifest();
 }
 
 }  // namespace epochwall::cluster

@@ -41,8 +41,19 @@ TEST(TopologyTest, GivesLeavesOnlyToUnservedMachinesOfLargeFleets) {
   EXPECT_EQ(count_leaves(fleet + "  - {addresses: 10.0.1.1, roles: leaf}\n"), 10);
   EXPECT_EQ(count_leaves(fleet + "  - {addresses: 10.0.1.200, roles: leaf, rack: a}\n"), 1);
   EXPECT_EQ(count_leaves(fleet + "  - {addresses: 10.0.1.200, roles: leaf, rack: b}\n"), 11);
+  EXPECT_EQ(count_leaves(fleet + "  - {addresses: 10.0.1.200, roles: leaf, rack: a, zone: west}\n"), 11);
   EXPECT_EQ(count_leaves("  - {addresses: '10.0.1.{1..9}', hosts: 10}\n"), 0);
   EXPECT_EQ(count_leaves("  - {addresses: '10.0.1.{1..200}', hosts: 1}\n"), 0);
+}
+
+TEST(TopologyTest, LabelsEveryNodeOfAMachine) {
+  const ClusterDirectory directory =
+      ParseWithControlPlane("  - {addresses: 10.0.0.1, hosts: 1, zone: east, rack: a}\n");
+  for (const char* name : {"etcd-0", "controller-0", "relay-0", "switch-0"}) {
+    EXPECT_EQ(directory.GetNode(name).zone(), "east") << name;
+    EXPECT_EQ(directory.GetNode(name).rack(), "a") << name;
+  }
+  EXPECT_EQ(directory.GetNode("relay-1").zone(), "");
 }
 
 TEST(TopologyTest, RefusesMoreRelaysThanTheApiAccepts) {
@@ -88,6 +99,10 @@ TEST(TopologyTest, NamesTheLineAndValueOfAnError) {
       {"  - {addresses: [localhost, 127.0.0.1], hosts: 1}", "have the same address"},
       {"  - {addresses: '10.0.1.{255..256}', hosts: 1}", "'10.0.1.256' is not"},
       {"  - {addresses: '10.0.1.{08..10}', hosts: 1}", "'10.0.1.08' is not"},
+      {"  - {addresses: 10.0.1.1, hosts: 1, zone: 'a b'}", "line 3: zone is 'a b'"},
+      {"  - {addresses: 10.0.1.1, hosts: 1, rack: [a]}", "line 3: rack is ''"},
+      {"  - {addresses: 10.0.1.1, hosts: 1, zone: a}\n  - {addresses: 10.0.1.1, roles: leaf, zone: b}",
+       "line 4: machine '10.0.1.1' is in zone 'a' and in zone 'b'"},
       {"ports: {api: 70000}", "line 3: api is '70000'"},
       {"log_level: loud", "line 3: log_level is 'loud'"},
       {"load_balancer: api.example", "line 3: load_balancer is 'api.example'"},

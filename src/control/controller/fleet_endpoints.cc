@@ -36,6 +36,8 @@ HttpResponse ListHosts(sequencer::ReplicatedLog& log, const api::Caller& caller,
                                  {"relay", status.relay_name},
                                  {"tunnel_address", host.tunnel_address()},
                                  {"machine", host.machine()},
+                                 {"zone", host.zone()},
+                                 {"rack", host.rack()},
                                  {"draining", host.draining()},
                                  {"holders", std::move(holders)},
                                  {"listing_count", placements.ListRowsOfHolder(HostNumber{host.number()}).size()}});

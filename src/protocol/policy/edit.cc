@@ -142,6 +142,8 @@ std::unique_ptr<Host> DecodeHost(const proto::Host& message) {
       .draining = message.draining(),
       .host_id = message.host_id(),
       .machine = message.machine(),
+      .zone = message.zone(),
+      .rack = message.rack(),
   });
 }
 
@@ -315,6 +317,8 @@ void EncodeHost(const Host& host, proto::Host& message) {
   message.set_host_id(host.host_id);
   message.set_tunnel_address(EncodeEndpoint(host.tunnel));
   message.set_machine(host.machine);
+  message.set_zone(host.zone);
+  message.set_rack(host.rack);
   message.set_draining(host.draining);
 }
 

@@ -27,6 +27,8 @@ struct Host {
   bool draining = false;
   std::string host_id;
   std::string machine;
+  std::string zone;
+  std::string rack;
 };
 
 // Spreads consecutive numbers evenly over the high bits.

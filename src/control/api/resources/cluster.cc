@@ -13,6 +13,7 @@
 #include "control/api/request/operation_result.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/resource_writes.h"
+#include "control/api/store/cluster_version_row.h"
 
 namespace epochwall::api {
 namespace {
@@ -29,6 +30,15 @@ std::string ReadNodeName(std::string_view field, const json::value& value) {
   return std::string(name);
 }
 
+// An empty string removes the label.
+void ReadFailureDomain(const View& view, FieldReader& fields, const char* field, std::string& label) {
+  const json::value* value = fields.Take(field);
+  if (!value) return;
+  label = ReadText(field, *value).empty() ? "" : ReadNodeName(field, *value);
+  // A relay of the previous release would omit the label from its snapshots.
+  if (!label.empty()) RequireFinishedUpgrade(view, fmt::format("A host's {}", field));
+}
+
 void ReadHostFields(const View& view, FieldReader& fields, proto::Host& host) {
   if (const json::value* value = fields.Take("tunnel_address")) {
     host.set_tunnel_address(ReadEndpoint("tunnel_address", *value).ToString());
@@ -41,6 +51,8 @@ void ReadHostFields(const View& view, FieldReader& fields, proto::Host& host) {
     }
   }
   if (const auto machine = fields.TakeText("machine")) host.set_machine(*machine);
+  ReadFailureDomain(view, fields, "zone", *host.mutable_zone());
+  ReadFailureDomain(view, fields, "rack", *host.mutable_rack());
   if (const auto draining = fields.TakeBoolean("draining")) host.set_draining(*draining);
 }
 
@@ -67,6 +79,8 @@ void RenderHost(const Resource& resource, FieldWriter& fields) {
   fields.Set("number", resource.number());
   fields.Set("tunnel_address", resource.host().tunnel_address());
   fields.Set("machine", resource.host().machine());
+  fields.Set("zone", resource.host().zone());
+  fields.Set("rack", resource.host().rack());
   fields.Set("draining", resource.host().draining());
 }
 

@@ -11,7 +11,7 @@ empty probe with a transmit timestamp, which returns the headers after NAT. The 
 the receiving IP layer discards it, as RFC 791 requires. A translation to any but a loopback address counts as delivered.
 
 While frames are sent, the probe has their 5-tuple, and so their translation. Its socket binds the link's port on a random loopback address, and sets the source
-address with `IP_PKTINFO`. `trace` and `status` instead send one probe with the link's address and one with its port.
+address with `IP_PKTINFO`. `trace` sends no probe.
 
 **Cost.** For an address without a socket, one probe a second for each worker while frames arrive. Each adds to `IpInHdrErrors`.
 
@@ -25,15 +25,18 @@ address with `IP_PKTINFO`. `trace` and `status` instead send one probe with the 
 | A probe socket on the link's own address | It would join the `SO_REUSEPORT` group, and could take frames. |
 | Connection tracking | It needs `CAP_NET_ADMIN`. |
 
-**Still open.** `trace` and `status` miss a rule that matches both the source address and the source port. Only the frames' own 5-tuple finds it, and
-connection tracking would keep that probe's result. A rule that the operator adds after the trace would then not apply to the frames, which is worse.
+**The first fix guessed.** `trace` and `status` sent one probe with the link's address and one with its port, and so missed a rule that matches both. Only the
+frames' own 5-tuple finds it, and connection tracking would keep that probe's result: a rule that the operator adds after the trace would not apply to the frames.
+A link on `0.0.0.0` has its port on every address, so its probe used another port, and missed a rule for the source port. And with `net.core.tstamp_allow_data=0`
+the kernel returns the headers only to a process with `CAP_NET_RAW`; no answer was taken for "no rule".
 
-With `net.core.tstamp_allow_data=0`, the kernel returns the probe's headers only to a process with `CAP_NET_RAW`. The frames then still arrive, and count as before.
-The table has the other evidence, and that capability would let the switch read all of its host's traffic. Counting every frame as delivered there would hide closed sockets,
-which are the common case. With a switch that runs as root, the setting did not reproduce the fault.
+**Second fix.** The predicting probes and the other port are deleted. A frame counts as `no_device` only if a probe with its own 5-tuple returned, and no socket
+receives at the translated address. Otherwise it counts as sent. `trace` says that delivery is unknown whenever no socket is bound to `udp_address`, and `status`
+goes by the counted frames. The price: with a wildcard link or without timestamp data, only `trace` hints at a closed socket.
 
-**Test.** `test_a_frame_that_a_nat_rule_delivers_is_no_drop`, `test_a_frame_that_a_source_port_nat_rule_delivers_is_no_drop` and
-`test_a_nat_rule_that_is_added_after_a_trace_delivers`. `test_trace_follows_a_nat_rule_for_the_source_address_and_port` is expected to fail.
+| Also not chosen | Why not |
+| --- | --- |
+| No probe at all: every unbound address is unknown | `drops` and `status` would never show a closed socket, which is far more common than NAT. |
+| "Closed" only while `nf_conntrack_count` is 0 | The same on any host with a stateful firewall, and wrong for stateless NAT. |
 
-**A regression,** which another tester (a model) found. With a VM link on `0.0.0.0`, the probe could not bind the link's port, so every such frame counted again.
-It then uses any port: `test_a_frame_that_nat_delivers_from_a_wildcard_link_is_no_drop`. A rule that matches such a link's source port is still missed.
+**Test.** `tests/e2e/datapath/test_vm_link_sockets.py`. The cases for the source address and port, for a wildcard link's port and for timestamp data fail with 0.3.0.

@@ -29,8 +29,10 @@ void PrintHostTrace(const json::value& host, const json::object& rules, const Gr
                            : host.at("is_destination").as_bool() ? "source and destination"
                                                                  : "source";
   const std::string drop_reason = GetText(host, "drop_reason");
+  const bool is_delivery_unknown = drop_reason.empty() && GetText(host, "destination_device_unknown") == "true";
+  const std::string outcome = is_delivery_unknown ? "sent, but delivery is unknown" : "passes";
   fmt::print("{} ({}), epoch {}: {}\n", EscapeText(GetText(host, "host_id")), role, GetText(host, "applied_epoch"),
-             drop_reason.empty() ? "passes" : "dropped, " + drop_reason);
+             drop_reason.empty() ? outcome : "dropped, " + drop_reason);
   const json::value& verdict = host.at("verdict");
   fmt::print("  as a new connection: {}\n", GetText(verdict, "reason"));
   for (const char* const direction : {"egress", "ingress"}) {
@@ -51,9 +53,12 @@ void PrintHostTrace(const json::value& host, const json::object& rules, const Gr
   if (const json::value& path = host.at("failing_path"); !path.is_null()) {
     fmt::print("  {}\n", EscapeText(GetText(path, "message")));
   }
-  constexpr std::string_view kNoDevice = "device is missing or down, or its udp_address is closed";
+  constexpr std::string_view kNoDevice = "device is missing or down";
   if (host.at("source_lacks_device").as_bool()) fmt::print("  the source port's {}\n", kNoDevice);
   if (drop_reason == "no_device") fmt::print("  the destination port's {}\n", kNoDevice);
+  constexpr std::string_view kNoSocket = "udp_address has no known socket: it is closed, unless a NAT rule forwards it";
+  if (GetText(host, "source_device_unknown") == "true") fmt::print("  the source port's {}\n", kNoSocket);
+  if (is_delivery_unknown) fmt::print("  the destination port's {}\n", kNoSocket);
   if (!host.at("admits_connections").as_bool()) fmt::print("  this host holds no lease and refuses new connections\n");
 }
 

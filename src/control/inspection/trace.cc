@@ -119,6 +119,8 @@ class TraceRenderer {
                       {"admits_connections", trace.admits_connections()},
                       {"verdict", renderer_.RenderVerdict(trace.verdict())},
                       {"source_lacks_device", trace.source_lacks_device()},
+                      {"source_device_unknown", trace.is_source_device_unknown()},
+                      {"destination_device_unknown", trace.is_destination_device_unknown()},
                       {"drop_reason", nullptr},
                       {"failing_path", nullptr},
                       {"connection", nullptr}};

@@ -100,6 +100,8 @@ proto::TraceAnswer EncodeTrace(const datapath::TraceResult& result, Epoch applie
   answer.set_is_destination_local(result.is_destination_local);
   answer.set_admits_connections(result.admits_connections);
   answer.set_source_lacks_device(result.source_lacks_device);
+  answer.set_is_source_device_unknown(result.is_source_device_unknown);
+  answer.set_is_destination_device_unknown(result.is_destination_device_unknown);
   return answer;
 }
 

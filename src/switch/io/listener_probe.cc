@@ -6,7 +6,6 @@
 #include <sys/socket.h>
 
 #include "common/logging.h"
-#include "switch/io/nat_probe.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -21,31 +20,27 @@ constexpr uint32_t kLoopbackInterfaceIndex = 1;
 // A kernel without udp_diag gives the same error as for a missing socket.
 ListenerProbe::ListenerProbe(Endpoint source)
     : source_(source), socket_(socket(AF_NETLINK, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, NETLINK_SOCK_DIAG)) {
-  if (socket_.is_open() && HasSocket(source)) return;
+  if (socket_.is_open() && HasSocket({source, source})) return;
   socket_ = FileDescriptor();
   spdlog::info("sock_diag is unavailable for UDP, so frames for a closed udp_address count as delivered");
 }
 
-bool ListenerProbe::HasListener(Endpoint address) {
-  return !socket_.is_open() || HasSocket(address) || HasTranslatedListener(PredictNatDestination(source_, address));
-}
-
 // Any but a loopback address may belong to another network namespace.
-bool ListenerProbe::HasTranslatedListener(const std::optional<Endpoint>& destination) {
-  return destination && (destination->address >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET || HasSocket(*destination));
+bool ListenerProbe::MayHaveTranslatedListener(const std::optional<UdpFlow>& flow) {
+  return !flow || flow->destination.address >> IN_CLASSA_NSHIFT != IN_LOOPBACKNET || HasSocket(*flow);
 }
 
-bool ListenerProbe::HasSocket(Endpoint address) {
+bool ListenerProbe::HasSocket(UdpFlow flow) {
   const struct {
     nlmsghdr header;
     inet_diag_req_v2 body;
   } request{{.nlmsg_len = sizeof request, .nlmsg_type = SOCK_DIAG_BY_FAMILY, .nlmsg_flags = NLM_F_REQUEST},
             {.sdiag_family = AF_INET,
              .sdiag_protocol = IPPROTO_UDP,
-             .id = {.idiag_sport = htons(source_.port),
-                    .idiag_dport = htons(address.port),
-                    .idiag_src = {htonl(source_.address)},
-                    .idiag_dst = {htonl(address.address)},
+             .id = {.idiag_sport = htons(flow.source.port),
+                    .idiag_dport = htons(flow.destination.port),
+                    .idiag_src = {htonl(flow.source.address)},
+                    .idiag_dst = {htonl(flow.destination.address)},
                     .idiag_if = kLoopbackInterfaceIndex,
                     .idiag_cookie = {INET_DIAG_NOCOOKIE, INET_DIAG_NOCOOKIE}}}};
   struct {
@@ -57,17 +52,17 @@ bool ListenerProbe::HasSocket(Endpoint address) {
   return response.header.nlmsg_type != NLMSG_ERROR || response.body.error != -ENOENT;
 }
 
-bool ListenerProbe::HasRecentListener(Endpoint address) {
+bool ListenerProbe::MayHaveListener(Endpoint address) {
   if (!socket_.is_open()) return true;
   const Instant now = BootClock::now();
   const uint64_t key = uint64_t{address.address} << 16 | address.port;
   Instant& expiry_time = expiry_times_[key];
   if (now < expiry_time) return true;
-  if (!HasSocket(address)) {
+  if (!HasSocket({source_, address})) {
     Translation& translation = translations_[key];
     if (now >= translation.expiry_time)
-      translation = {FindNatDestination(source_, address), now + kTranslationCacheTime};
-    if (!HasTranslatedListener(translation.destination)) return false;
+      translation = {FindNatTranslation({source_, address}), now + kTranslationCacheTime};
+    if (!MayHaveTranslatedListener(translation.flow)) return false;
   }
   expiry_time = now + kCacheTime;
   return true;

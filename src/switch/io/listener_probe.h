@@ -1,8 +1,8 @@
 // Asks the kernel, through sock_diag, whether a socket receives at a VM's UDP address.
 //
 // A send to a closed port succeeds. IP_RECVERR would report it, but on any socket of the group, and by failing the
-// next send, which is another tenant's. The lookup can be wrong, as when the kernel hides a NAT rule from the probe, so
-// it only decides how a frame is counted.
+// next send, which is another tenant's. A NAT rule can deliver a frame to another address, so a missing socket alone
+// proves no loss. Frames are sent whatever the answer, which decides only how they are counted.
 #pragma once
 
 #include <optional>
@@ -12,6 +12,7 @@
 #include "common/files.h"
 #include "common/ip_address.h"
 #include "common/prefetch_list.h"
+#include "switch/io/nat_probe.h"
 
 namespace epochwall::vswitch {
 
@@ -20,10 +21,12 @@ class ListenerProbe {
   // A socket is bound to `source`, from which the datagrams are sent.
   explicit ListenerProbe(Endpoint source);
 
-  // True also if the kernel cannot tell.
-  bool HasListener(Endpoint address);
-  // The same, but a listener that was found in the last 50 ms is not looked up again, nor the NAT rules within 1 s.
-  bool HasRecentListener(Endpoint address);
+  bool is_available() const { return socket_.is_open(); }
+  // False also if the kernel cannot tell.
+  bool HasBoundSocket(Endpoint address) { return is_available() && HasSocket({source_, address}); }
+  // For a frame that is about to be sent: false only if the kernel shows that no socket will receive it. A positive
+  // answer is cached for 50 ms, and a translation for 1 s.
+  bool MayHaveListener(Endpoint address);
   void ClearCache();
   void ListHotMemory(PrefetchList& list) const {
     if (expiry_times_.size() == 1) list.AddObjects(*expiry_times_.begin());
@@ -31,12 +34,12 @@ class ListenerProbe {
 
  private:
   struct Translation {
-    std::optional<Endpoint> destination;
+    std::optional<UdpFlow> flow;
     Instant expiry_time;
   };
 
-  bool HasSocket(Endpoint address);
-  bool HasTranslatedListener(const std::optional<Endpoint>& destination);
+  bool HasSocket(UdpFlow flow);
+  bool MayHaveTranslatedListener(const std::optional<UdpFlow>& flow);
 
   Endpoint source_;
   FileDescriptor socket_;

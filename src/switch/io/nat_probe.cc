@@ -39,27 +39,22 @@ bool SendEmptyDatagram(const FileDescriptor& socket, uint32_t source_address, En
 
 }  // namespace
 
-std::optional<Endpoint> PredictNatDestination(Endpoint source, Endpoint destination) {
-  const std::optional<Endpoint> translated = FindNatDestination({source.address, 0}, destination);
-  return translated ? translated : FindNatDestination({GenerateLoopbackAddress(), source.port}, destination);
-}
-
-std::optional<Endpoint> FindNatDestination(Endpoint source, Endpoint destination) {
+std::optional<UdpFlow> FindNatTranslation(UdpFlow flow) {
   static constexpr std::array<uint8_t, 8> kRecordRoute{IPOPT_RR, 8, IPOPT_MINOFF};
   static constexpr int kTimestampFlags = SOF_TIMESTAMPING_TX_SCHED;
   const FileDescriptor probe(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-  // A VM link on the wildcard address has its port on every address.
-  if (!probe.is_open() || !(BindProbe(probe, source.port) || BindProbe(probe, 0)) ||
+  // BindProbe fails for a VM link on the wildcard address, which has its port on every address.
+  if (!probe.is_open() || !BindProbe(probe, flow.source.port) ||
       setsockopt(probe.get(), IPPROTO_IP, IP_OPTIONS, kRecordRoute.data(), kRecordRoute.size()) != 0 ||
       setsockopt(probe.get(), SOL_SOCKET, SO_TIMESTAMPING, &kTimestampFlags, sizeof kTimestampFlags) != 0 ||
-      !SendEmptyDatagram(probe, source.address, destination))
+      !SendEmptyDatagram(probe, flow.source.address, flow.destination))
     return std::nullopt;
   std::array<uint8_t, ETHER_HDR_LEN + packet::kIpv4HeaderSize + kRecordRoute.size() + packet::kUdpHeaderSize> frame{};
   if (recv(probe.get(), frame.data(), frame.size(), MSG_ERRQUEUE) != std::ssize(frame)) return std::nullopt;
   const std::optional<packet::IpPacket> ip = packet::ParseIpPacket(std::span(frame).subspan(ETHER_HDR_LEN));
   if (!ip) return std::nullopt;
-  const Endpoint translated{static_cast<uint32_t>(ip->tuple.destination.low), ip->tuple.ports.dst_port};
-  return translated != destination ? std::optional(translated) : std::nullopt;
+  return UdpFlow{{static_cast<uint32_t>(ip->tuple.source.low), ip->tuple.ports.src_port},
+                 {static_cast<uint32_t>(ip->tuple.destination.low), ip->tuple.ports.dst_port}};
 }
 
 }  // namespace epochwall::vswitch

@@ -10,12 +10,14 @@
 
 namespace epochwall::vswitch {
 
-// Connection tracking keeps the first translation of a 5-tuple, even if the rules change afterwards. Both functions
-// return nothing if no rule changes `destination`, or if the kernel does not tell.
+struct UdpFlow {
+  Endpoint source;
+  Endpoint destination;
+};
 
-// Exact, but fixes the translation as a datagram from `source` would. Call it only when one is sent.
-std::optional<Endpoint> FindNatDestination(Endpoint source, Endpoint destination);
-// Probes with other 5-tuples, so it misses a rule that matches both the address and the port of `source`.
-std::optional<Endpoint> PredictNatDestination(Endpoint source, Endpoint destination);
+// Returns `flow` as it is after NAT, or nothing if that is unknown: the kernel withholds the headers, or the probe
+// cannot have the same 5-tuple. Connection tracking keeps the first translation of a 5-tuple, even if the rules change
+// afterwards, so call it only when a datagram of `flow` is sent.
+std::optional<UdpFlow> FindNatTranslation(UdpFlow flow);
 
 }  // namespace epochwall::vswitch

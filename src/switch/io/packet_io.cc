@@ -163,8 +163,8 @@ void PacketIo::RemovePort(PortId port) {
 
 DeviceState PacketIo::GetDeviceState(PortId port, Endpoint udp_address) {
   if (udp_address != Endpoint{}) {
-    return first_worker_->vm_output().listeners().HasListener(udp_address) ? DeviceState::kPresent
-                                                                           : DeviceState::kAbsent;
+    return first_worker_->vm_output().listeners().HasBoundSocket(udp_address) ? DeviceState::kPresent
+                                                                              : DeviceState::kUnknown;
   }
   if (tun_ports_.IsUp(port)) return DeviceState::kPresent;
   return ports_.at(port).was_attached ? DeviceState::kLost : DeviceState::kAbsent;

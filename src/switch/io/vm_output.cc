@@ -29,7 +29,7 @@ VmOutput::VmOutput(const FileDescriptor& socket, const TunPorts& tun_ports, Fair
       queue_(socket, {.max_segment_size = packet::kMaxTunnelDatagramSize,
                       .guard = &guard_,
                       .listener = this,
-                      .has_receiver = [this](Endpoint address) { return listeners_.HasRecentListener(address); }}),
+                      .has_receiver = [this](Endpoint address) { return listeners_.MayHaveListener(address); }}),
       tun_writer_(tun_ports) {}
 
 uint8_t* VmOutput::ReserveWithGrant(const DeliveryGrant& grant, Endpoint udp_address, size_t size, uint32_t flow_hash) {

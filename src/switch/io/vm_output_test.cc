@@ -75,7 +75,7 @@ TEST_F(VmOutputTest, BarrierWaitsOnlyForEarlierFrames) {
 
 TEST_F(VmOutputTest, FramesWithoutADeviceAreDropsAndNotDelivered) {
   vm_ = FileDescriptor();
-  if (output_.listeners().HasListener(vm_address_)) GTEST_SKIP() << "the kernel has no udp_diag";
+  if (!output_.listeners().is_available()) GTEST_SKIP() << "the kernel has no udp_diag";
   Enqueue(1, vm_address_, {0, Instant::max()});
   Enqueue(2, {}, {0, Instant::max()});
   output_.Flush();

@@ -32,7 +32,8 @@ struct Datagram {
 enum class DeviceState : uint8_t {
   kPresent,
   kAbsent,
-  kLost,  // A TUN device was attached, and is now deleted or down.
+  kLost,     // A TUN device was attached, and is now deleted or down.
+  kUnknown,  // No socket was found at the UDP address, but a NAT rule may lead to one.
 };
 
 // A reserved buffer, never null, is complete when the Datapath call returns, and may be padded on the wire.

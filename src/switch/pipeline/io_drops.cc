@@ -42,7 +42,7 @@ std::vector<PortId> ListPortsWithoutDevice(HostServices& host, Instant now) {
     const bool has_recent_drop = now < port.no_device_time + kRecentLossTime;
     if (!has_recent_drop && port.udp_address != Endpoint{}) continue;
     const DeviceState state = host.context.worker->output.GetDeviceState(id, port.udp_address);
-    if (state == DeviceState::kLost || (state == DeviceState::kAbsent && has_recent_drop)) ids.push_back(id);
+    if (state == DeviceState::kLost || (state != DeviceState::kPresent && has_recent_drop)) ids.push_back(id);
   }
   return ids;
 }

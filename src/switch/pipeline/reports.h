@@ -211,6 +211,8 @@ struct TraceResult {
   bool is_destination_local = false;
   bool admits_connections = false;
   bool source_lacks_device = false;
+  bool is_source_device_unknown = false;
+  bool is_destination_device_unknown = false;
   bool awaits_owners = false;  // Their answers may change the result, so the trace should be repeated.
 };
 

@@ -11,7 +11,6 @@ import pytest
 from support.api import Json
 from support.cluster import Cluster
 from support.control_plane import edit_configs
-from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.packets import build_udp
 from support.vm import Tenant, Vm, assert_delivered, send_until_delivered
@@ -22,13 +21,17 @@ def test_socket_that_is_bound_to_the_loopback_device_receives(tenant: Tenant) ->
     group = tenant.create_open_security_group()
     client, server = tenant.create_vm(0, [group]), tenant.create_vm(1, [group])
     server.socket.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"lo")
+    assert trace_delivery(tenant, client, server) == "passes"
     assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
     assert not tenant.api.call("GET", "/v1/drops")["counts"]
 
 
-def trace_drop_reasons(tenant: Tenant, client: Vm, server: Vm) -> set[str | None]:
+def trace_delivery(tenant: Tenant, client: Vm, server: Vm) -> str:
+    """Returns the drop reason, "unknown" or "passes"."""
     query = f"port={client.id}&destination={server.address}&protocol=udp&src_port=1000&dst_port=53"
-    return {host["drop_reason"] for host in tenant.api.call("GET", f"/v1/trace?{query}")["hosts"]}
+    source_host, host = tenant.api.call("GET", f"/v1/trace?{query}")["hosts"]
+    assert source_host["drop_reason"] is None
+    return host["drop_reason"] or ("unknown" if host["destination_device_unknown"] else "passes")
 
 
 def create_vms_with_nat(tenant: Tenant, source_match: str = "") -> tuple[Vm, Vm]:
@@ -48,14 +51,14 @@ def test_a_frame_that_a_nat_rule_delivers_is_no_drop(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     tenant = Tenant(start_cluster(2))
     client, server = create_vms_with_nat(tenant)
-    assert trace_drop_reasons(tenant, client, server) == {None}
+    assert trace_delivery(tenant, client, server) == "unknown"
     assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
     time.sleep(2)  # A worker reports its counts after it has sent.
     assert "no_device" not in tenant.api.call("GET", "/v1/drops")["counts"]
     assert not server.receive_all(), "a probe reached the hypervisor"
 
     server.socket.close()
-    assert "no_device" in trace_drop_reasons(tenant, client, server)
+    assert trace_delivery(tenant, client, server) == "unknown"
     client.send(build_udp(client.address, server.address, 1000, 53))
     wait_until(lambda: tenant.api.call("GET", "/v1/drops")["counts"].get("no_device") == 1, "the frame is counted")
 
@@ -65,13 +68,14 @@ def test_a_frame_that_a_source_port_nat_rule_delivers_is_no_drop(
     tenant = Tenant(start_cluster(2))
     client, server = create_vms_with_nat(tenant, "udp sport {port}")
     assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
-    assert "no_device" not in trace_drop_reasons(tenant, client, server)
+    assert trace_delivery(tenant, client, server) == "unknown"
     time.sleep(2)  # A worker reports its counts after it has sent.
     assert "no_device" not in tenant.api.call("GET", "/v1/drops")["counts"]
 
 
+@pytest.mark.parametrize("source_match", ["", "udp sport 7100"])
 def test_a_frame_that_nat_delivers_from_a_wildcard_link_is_no_drop(
-        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], source_match: str) -> None:
     def set_wildcard_address(config: Json) -> None:
         if config["switch"]["host_id"] == "host-1":
             config["switch"]["vm_link_address"] = "0.0.0.0:7100"
@@ -80,7 +84,7 @@ def test_a_frame_that_nat_delivers_from_a_wildcard_link_is_no_drop(
     edit_configs(cluster, "switch", set_wildcard_address)
     cluster.wait_until_switches_recovered()
     tenant = Tenant(cluster)
-    client, server = create_vms_with_nat(tenant)
+    client, server = create_vms_with_nat(tenant, source_match)
     assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
     time.sleep(2)  # A worker reports its counts after it has sent.
     assert "no_device" not in tenant.api.call("GET", "/v1/drops")["counts"]
@@ -90,26 +94,24 @@ def test_a_nat_rule_that_is_added_after_a_trace_delivers(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     tenant = Tenant(start_cluster(2))
     client, server = create_vms_with_nat(tenant, "udp sport 1")  # Only turns on connection tracking.
-    assert "no_device" in trace_drop_reasons(tenant, client, server)
+    assert trace_delivery(tenant, client, server) == "unknown"
     rule = "ip daddr 127.0.0.1 udp dport 7000 dnat to %s:%d" % server.socket.getsockname()
     subprocess.run(["nft", f"add rule ip vm output {rule}"], check=True)
-    assert trace_drop_reasons(tenant, client, server) == {None}
+    assert trace_delivery(tenant, client, server) == "unknown"
     assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
 
 
-@known_issue
-def test_trace_follows_a_nat_rule_for_the_source_address_and_port(
+def test_trace_reports_no_drop_with_a_nat_rule_for_the_source_address_and_port(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     tenant = Tenant(start_cluster(2))
     client, server = create_vms_with_nat(tenant, "ip saddr {address} udp sport {port}")
-    drop_reasons = trace_drop_reasons(tenant, client, server)
+    assert trace_delivery(tenant, client, server) == "unknown"
     assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
     time.sleep(2)  # A worker reports its counts after it has sent.
     assert "no_device" not in tenant.api.call("GET", "/v1/drops")["counts"]
-    check_promise("no_device" not in drop_reasons, "trace reports no_device")
+    assert server.id not in str(tenant.cluster.admin.call("GET", "/v1/status")["problems"])
 
 
-@known_issue
 def test_a_nat_frame_is_no_drop_without_timestamp_data(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     sysctl_path = Path("/proc/sys/net/core/tstamp_allow_data")
@@ -127,5 +129,4 @@ def test_a_nat_frame_is_no_drop_without_timestamp_data(
     send_until_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
     for _ in range(50):  # A worker reports its counts after it has sent.
         time.sleep(0.2)
-        check_promise("no_device" not in tenant.api.call("GET", "/v1/drops")["counts"],
-                      "the delivered frame counts as no_device")
+        assert "no_device" not in tenant.api.call("GET", "/v1/drops")["counts"]

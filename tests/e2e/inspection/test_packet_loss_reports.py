@@ -94,12 +94,13 @@ def test_partial_loss_and_refused_sends_are_told_apart(
     assert fetch_peer_counts(cluster)["host-0", "host-1"]["sent_packets"] == forwarded_count
 
 
-def assert_missing_device_is_reported(tenant: Tenant, group: str, port_id: str, address: str) -> None:
+def assert_missing_device_is_reported(tenant: Tenant, group: str, port_id: str, address: str,
+                                      trace_outcome: str, trace_detail: str) -> None:
     """The port is on host 1."""
     cluster = tenant.cluster
     client = tenant.create_vm(0, [group])
-    assert "dropped, no_device" in run_trace(tenant, client.id, port_id)
-    assert "the source port's device is missing" in run_trace(tenant, port_id, client.id)
+    assert trace_outcome in run_trace(tenant, client.id, port_id)
+    assert f"the source port's {trace_detail}" in run_trace(tenant, port_id, client.id)
     delivered_count = cluster.fetch_metrics("switch-1")["epochwall_switch_delivered_packets_total"]
     for _ in range(5):
         client.send(build_udp(client.address, address, 1000, 53))
@@ -118,7 +119,8 @@ def test_closed_udp_address_is_named(tenant: Tenant) -> None:
     group = tenant.create_open_security_group()
     server = tenant.create_vm(1, [group])
     server.socket.close()
-    assert_missing_device_is_reported(tenant, group, server.id, server.address)
+    assert_missing_device_is_reported(tenant, group, server.id, server.address, "delivery is unknown",
+                                      "udp_address has no known socket")
 
 
 @pytest.mark.parametrize("command", ["delete {}", "set {} down"])
@@ -128,7 +130,8 @@ def test_lost_tun_device_is_named(tenant: Tenant, attach_vm: AttachVm, command: 
     assert not list_problems(tenant.cluster, "no_device")
     server.run("ip", "link", *command.format(server.device).split())
     assert server.id in Cli(tenant.cluster).run_failing(1, "status").stdout
-    assert_missing_device_is_reported(tenant, group, server.id, server.address)
+    assert_missing_device_is_reported(tenant, group, server.id, server.address, "dropped, no_device",
+                                      "device is missing")
 
 
 def test_a_projects_drops_include_frames_to_a_ports_previous_host(start_cluster: Callable[..., Cluster]) -> None:

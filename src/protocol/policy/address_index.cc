@@ -8,6 +8,14 @@ namespace {
 
 std::pair<bool, PortId> GetRank(const Port& port) { return {!IsActive(port), port.id}; }
 
+bool WasEverBound(const Port& port) {
+  return port.host_number != HostNumber{} || port.previous_host != HostNumber{} || port.binding != kInitialBinding;
+}
+
+bool HasPrefix(const Port& port, NetworkId network, const IpPrefix& prefix) {
+  return port.network == network && std::ranges::find(port.addresses, prefix) != port.addresses.end();
+}
+
 uint64_t HashPrefix(NetworkId network, const IpPrefix& prefix) {
   return absl::HashOf(ToNumber(network) ^ uint64_t{prefix.length} << 56, prefix.address.high, prefix.address.low);
 }
@@ -27,13 +35,27 @@ bool AddressIndex::Owner::RanksBelow(const Owner& other) const {
 }
 
 const Port* AddressIndex::Find(NetworkId network, const IpAddress& address) const {
-  const auto bit_count = static_cast<uint8_t>(GetBitCount(address.family));
-  if (const Port* const port = FindOwner(network, {address, bit_count})) return port;
-  for (const auto& [length, count] : prefix_counts_) {
-    if (length >= bit_count) continue;
-    if (const Port* const port = FindOwner(network, IpPrefix::FromAddress(address, length))) return port;
-  }
-  return nullptr;
+  Match match = FindLongestMatch(network, address);
+  claims_.VisitFrom({network, address, UINT64_MAX}, [&](const Claim& claim) {
+    if (claim.network != network || claim.address != address) return false;
+    if (!IsActive(*claim.port) || GetMatchLength(*claim.port, address) != match.prefix.length) return true;
+    match.port = claim.port;
+    return false;
+  });
+  return match.port;
+}
+
+bool AddressIndex::IsSoleOwner(const Port& port, const IpAddress& address) const {
+  const Match match = FindLongestMatch(port.network, address);
+  if (match.port == nullptr || match.port->id != port.id) return false;
+  const uint64_t hash = HashPrefix(port.network, match.prefix);
+  bool is_sole_owner = true;
+  owners_.VisitFrom({hash, nullptr}, [&](const Owner& owner) {
+    if (owner.hash != hash) return false;
+    is_sole_owner = owner.port == match.port || !HasPrefix(*owner.port, port.network, match.prefix);
+    return is_sole_owner;
+  });
+  return is_sole_owner;
 }
 
 std::vector<PortId> AddressIndex::ListOtherOwners(NetworkId network, const IpAddress& address, PortId excluded,
@@ -63,6 +85,7 @@ void AddressIndex::Update(std::span<const Port* const> removed, std::span<const 
     std::vector<Owner> owners;
     owners.reserve(ports.size());
     for (const Port* const port : ports) {
+      if (!WasEverBound(*port)) continue;
       for (const IpPrefix& prefix : port->addresses) {
         owners.push_back({HashPrefix(port->network, prefix), port});
         if (prefix.length == GetBitCount(prefix.address.family)) continue;
@@ -70,22 +93,57 @@ void AddressIndex::Update(std::span<const Port* const> removed, std::span<const 
         if (count == 0) prefix_counts_.erase(prefix.length);
       }
     }
+    SortAndDeduplicate(owners);
     return owners;
   };
-  SetEdit<Owner>{list_owners(removed, -1), list_owners(added, 1)}.ApplyTo(owners_);
+  const std::vector<Owner> removed_owners = list_owners(removed, -1);
+  const std::vector<Owner> added_owners = list_owners(added, 1);
+  distinct_hash_count_ += CountAbsentHashes(added_owners);
+  owners_.Update(removed_owners, added_owners);
+  distinct_hash_count_ -= CountAbsentHashes(removed_owners);
+
+  const auto list_claims = [](std::span<const Port* const> ports) {
+    std::vector<Claim> claims;
+    for (const Port* const port : ports) {
+      for (const AddressClaim& claim : port->claims) {
+        claims.push_back({port->network, claim.address, claim.epoch, port->id, port});
+      }
+    }
+    return claims;
+  };
+  SetEdit<Claim>{list_claims(removed), list_claims(added)}.ApplyTo(claims_);
+}
+
+size_t AddressIndex::CountAbsentHashes(std::span<const Owner> owners) const {
+  size_t count = 0;
+  for (size_t index = 0; index < owners.size(); ++index) {
+    const uint64_t hash = owners[index].hash;
+    if (index > 0 && owners[index - 1].hash == hash) continue;
+    const Owner* const nearest = owners_.FindNearest(hash);
+    if (nearest == nullptr || nearest->hash != hash) ++count;
+  }
+  return count;
+}
+
+AddressIndex::Match AddressIndex::FindLongestMatch(NetworkId network, const IpAddress& address) const {
+  const IpPrefix single_address{address, static_cast<uint8_t>(GetBitCount(address.family))};
+  if (const Port* const port = FindOwner(network, single_address)) return {port, single_address};
+  for (const auto& [length, count] : prefix_counts_) {
+    if (length >= single_address.length) continue;
+    const IpPrefix prefix = IpPrefix::FromAddress(address, length);
+    if (const Port* const port = FindOwner(network, prefix)) return {port, prefix};
+  }
+  return {};
 }
 
 const Port* AddressIndex::FindOwner(NetworkId network, const IpPrefix& prefix) const {
   const uint64_t hash = HashPrefix(network, prefix);
-  const auto is_owner = [&](const Port& port) {
-    return port.network == network && std::ranges::find(port.addresses, prefix) != port.addresses.end();
-  };
   const Owner* const last = owners_.FindNearest(hash);
   if (last == nullptr || last->hash != hash) return nullptr;
-  if (is_owner(*last->port)) return last->port;
+  if (HasPrefix(*last->port, network, prefix)) return last->port;
   const Port* receiver = nullptr;  // Two prefixes have this hash.
   owners_.VisitFrom({hash, nullptr}, [&](const Owner& owner) {
-    if (owner.hash == hash && is_owner(*owner.port)) receiver = owner.port;
+    if (owner.hash == hash && HasPrefix(*owner.port, network, prefix)) receiver = owner.port;
     return owner.hash == hash;
   });
   return receiver;

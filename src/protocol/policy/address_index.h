@@ -1,11 +1,15 @@
 // Which of a tenant's ports receives the packets for an address.
 //
-// Allowed address pairs let several ports own one address. All of them may send from it. Packets to it go to the owner
-// with the longest prefix, then to a bound and enabled port, then to the lowest port number: the choice depends only on
-// the policy, so all switches at one epoch agree.
+// Allowed address pairs let several ports own one address. All of them may send from it. Its *active owner* is one of
+// those with the longest prefix: the bound and enabled one with the latest claim, else with the lowest port number. The
+// choice depends only on the policy, so all switches at one epoch agree.
+//
+// A port that was never bound owns nothing: it only reserves its addresses. One that was bound keeps them, so that
+// unbinding a VM does not divert its packets to the owner of a shorter prefix.
 #pragma once
 
 #include <functional>
+#include <tuple>
 
 #include "absl/container/btree_map.h"
 #include "protocol/policy/model.h"
@@ -15,6 +19,11 @@ namespace epochwall::policy {
 
 inline bool IsActive(const Port& port) { return !port.disabled && port.host_number != HostNumber{}; }
 
+// Whether `port`, which may be null, can be sent packets for `address`.
+inline bool CanReceive(const Port* port, const IpAddress& address) {
+  return port != nullptr && IsActive(*port) && port->OwnsAddress(address);
+}
+
 // Of the longest of the port's prefixes that contains `address`, or -1.
 int GetMatchLength(const Port& port, const IpAddress& address);
 
@@ -22,7 +31,12 @@ class AddressIndex {
  public:
   static constexpr size_t kMaxListedOwnerCount = 16;
 
+  // The active owner. If no owner of the longest prefix is bound and enabled, one that is not.
   const Port* Find(NetworkId network, const IpAddress& address) const;
+  // Whether `port` has the longest prefix for `address`, and no other port has that prefix.
+  bool IsSoleOwner(const Port& port, const IpAddress& address) const;
+  // False only if every address has at most one owner.
+  bool HasSharedAddresses() const { return !prefix_counts_.empty() || distinct_hash_count_ != owners_.size(); }
   // Up to `max_count` bound and enabled owners other than `excluded`, by descending prefix length.
   std::vector<PortId> ListOtherOwners(NetworkId network, const IpAddress& address, PortId excluded,
                                       size_t max_count = kMaxListedOwnerCount) const;
@@ -40,9 +54,34 @@ class AddressIndex {
     const Port* port;  // Null, below all others, in a key to search from.
   };
 
+  // An address's latest claim comes first.
+  struct Claim {
+    bool operator<(const Claim& other) const {
+      return std::tie(network, address, other.epoch, port_id) <
+             std::tie(other.network, other.address, epoch, other.port_id);
+    }
+
+    NetworkId network{};
+    IpAddress address;
+    Epoch epoch = 0;
+    PortId port_id{};
+    const Port* port = nullptr;
+  };
+
+  // The longest owned prefix that contains an address, and its first owner if claims are disregarded.
+  struct Match {
+    const Port* port = nullptr;
+    IpPrefix prefix;
+  };
+
+  // How many distinct hashes of the sorted `owners` are not in `owners_`.
+  size_t CountAbsentHashes(std::span<const Owner> owners) const;
+  Match FindLongestMatch(NetworkId network, const IpAddress& address) const;
   const Port* FindOwner(NetworkId network, const IpPrefix& prefix) const;
 
   PersistentSet<Owner, NoSummary, 32> owners_;
+  size_t distinct_hash_count_ = 0;  // In `owners_`.
+  PersistentSet<Claim, NoSummary, 16> claims_;
   // How many owned prefixes, other than single addresses, have each length. Longest first.
   absl::btree_map<uint8_t, uint32_t, std::greater<>> prefix_counts_;
 };

@@ -62,6 +62,11 @@ std::shared_ptr<Port> DecodePort(const proto::Port& message) {
     const IpAddress& address = port.addresses.emplace_back(DecodePrefix("port.addresses", bytes)).address;
     if (address.family == IpFamily::kV4 && port.first_v4_address == 0) port.first_v4_address = address.low;
   }
+  for (const proto::AddressClaim& claim : message.claims()) {
+    const std::optional<IpAddress> address = IpAddress::Decode(claim.address());
+    if (!address) throw InvalidDelta(fmt::format("port.claims.address has {} bytes", claim.address().size()));
+    port.claims.push_back({*address, claim.epoch()});
+  }
   if (!message.previous_hosts().empty()) port.previous_host = HostNumber{message.previous_hosts(0)};
   port.security_groups.reserve(message.security_groups_size());
   for (const uint64_t number : message.security_groups()) {
@@ -281,6 +286,11 @@ void EncodePort(const Port& port, proto::Port& message) {
   for (const IpPrefix& prefix : port.addresses) message.add_addresses(prefix.Encode());
   for (const SecurityGroupId group : port.security_groups) message.add_security_groups(ToNumber(group));
   if (port.previous_host != HostNumber{}) message.add_previous_hosts(ToNumber(port.previous_host));
+  for (const AddressClaim& claim : port.claims) {
+    proto::AddressClaim& encoded = *message.add_claims();
+    encoded.set_address(claim.address.Encode());
+    encoded.set_epoch(claim.epoch);
+  }
   message.set_udp_address(EncodeEndpoint(port.udp_address));
   message.set_fingerprint(port.fingerprint);
   message.set_project_fingerprint(port.project_fingerprint);

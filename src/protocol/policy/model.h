@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <stdexcept>
 #include <string>
+#include <vector>
 
 #include "absl/container/inlined_vector.h"
 #include "common/ids.h"
@@ -38,6 +39,13 @@ constexpr uint64_t GetSecurityGroupBit(SecurityGroupId group) {
   return uint64_t{1} << (ToNumber(group) * kFibonacciMultiplier >> 58);
 }
 
+struct AddressClaim {
+  bool operator==(const AddressClaim&) const = default;
+
+  IpAddress address;
+  Epoch epoch = 0;
+};
+
 // A large tenant's ports do not fit the cache, so all that a verdict reads of an IPv4 port is in the first 56 bytes.
 struct Port {
   bool OwnsAddress(const IpAddress& address) const {
@@ -61,6 +69,7 @@ struct Port {
   HostNumber previous_host{};  // Keeps holding the tenant, to redirect late packets.
   uint64_t fingerprint = 0;
   uint64_t project_fingerprint = 0;
+  std::vector<AddressClaim> claims;
 };
 
 enum class Direction : uint8_t { kIngress, kEgress };

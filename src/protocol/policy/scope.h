@@ -46,9 +46,17 @@ class Scope {
   }
   // 0 selects the default.
   uint32_t connections_per_host() const { return connections_per_host_; }
-  // The port that receives packets for `address`, or null. AddressIndex says which of several owners that is.
+  // The active owner of `address`, or null. See AddressIndex.
   const Port* FindPortByAddress(NetworkId network, const IpAddress& address) const {
     return address_index_.Find(network, address);
+  }
+  bool IsSoleOwner(const Port& port, const IpAddress& address) const {
+    return address_index_.IsSoleOwner(port, address);
+  }
+  bool HasSharedAddresses() const { return address_index_.HasSharedAddresses(); }
+  // Whether a bound and enabled port other than `excluded` owns `address`, by a prefix of any length.
+  bool HasOtherOwner(NetworkId network, const IpAddress& address, PortId excluded) const {
+    return !ListOtherOwners(network, address, excluded, 1).empty();
   }
   std::vector<PortId> ListOtherOwners(NetworkId network, const IpAddress& address, PortId excluded,
                                       size_t max_count = AddressIndex::kMaxListedOwnerCount) const {

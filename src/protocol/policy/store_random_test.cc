@@ -139,6 +139,11 @@ class Generator {
     }
     for (uint64_t count = Draw(5); count > 0; --count) port.add_security_groups(1 + Draw(3));
     for (uint64_t count = Draw(3); count > 0; --count) port.add_previous_hosts(1 + Draw(2 * kHostCount));
+    for (uint64_t count = Draw(2) * Draw(60); count > 0; --count) {
+      proto::AddressClaim& claim = *port.add_claims();
+      claim.set_address(DrawAddress(DrawFamily()).Encode());
+      claim.set_epoch(1 + Draw(5));
+    }
     port.set_disabled(Draw(20) == 0);
     port.set_port_security_disabled(Draw(10) == 0);
     return change;
@@ -213,6 +218,18 @@ uint64_t FindReceiver(const Store& store, const Probe& probe) {
   return port ? ToNumber(port->id) : 0;
 }
 
+uint64_t FindSoleOwner(const Store& store, const Probe& probe) {
+  uint64_t sum = 0;  // Two sole owners give a sum that is no port's number.
+  if (const Scope* const tenant = store.FindScope(ScopeId{probe.tenant})) {
+    tenant->ports().VisitAll([&](const auto& entry) {
+      const Port& port = *entry.second;
+      if (port.network != NetworkId{1} || !tenant->IsSoleOwner(port, probe.flow.responder_address)) return;
+      sum += ToNumber(port.id);
+    });
+  }
+  return sum;
+}
+
 Deltas ExportAll(const Store& store) {
   Deltas deltas;
   for (const ScopeId id : store.ListScopes()) *deltas.Add() = store.ExportScope(id);
@@ -239,7 +256,7 @@ TEST_P(RandomHistoryTest, VerdictsMatchAndChangeOnlyWithLastChange) {
   Store store;
   std::vector<Probe> probes(100);
   for (Probe& probe : probes) probe = generator_.MakeProbe();
-  std::vector<std::pair<Verdict, uint64_t>> previous(probes.size());
+  std::vector<std::tuple<Verdict, uint64_t, uint64_t>> previous(probes.size());
   for (Epoch epoch = 1; epoch <= kEpochCount; ++epoch) {
     const Deltas deltas = MakeDeltas(epoch);
     store.Apply(epoch, deltas);
@@ -250,8 +267,12 @@ TEST_P(RandomHistoryTest, VerdictsMatchAndChangeOnlyWithLastChange) {
       const uint64_t receiver = FindReceiver(store, probe);
       ASSERT_EQ(verdict, reference_.ComputeVerdict(probe.initiator, probe.responder, probe.flow)) << "epoch " << epoch;
       ASSERT_EQ(receiver, reference_.FindReceiver(probe.tenant, 1, probe.flow.responder_address)) << "epoch " << epoch;
+      const uint64_t sole_owner = FindSoleOwner(store, probe);
+      ASSERT_EQ(sole_owner, reference_.FindSoleOwner(probe.tenant, 1, probe.flow.responder_address))
+          << "epoch " << epoch;
 
-      const auto [old_verdict, old_receiver] = std::exchange(previous[index], {verdict, receiver});
+      const auto [old_verdict, old_receiver, old_sole_owner] =
+          std::exchange(previous[index], {verdict, receiver, sole_owner});
       const Scope* const tenant = store.FindScope(ScopeId{probe.tenant});
       if (!tenant || probe.responder / 100 != probe.tenant) continue;
       const auto is_invalidated = [&](uint64_t number) {
@@ -260,7 +281,7 @@ TEST_P(RandomHistoryTest, VerdictsMatchAndChangeOnlyWithLastChange) {
       };
       if (is_invalidated(probe.initiator) && is_invalidated(probe.responder)) continue;
       ASSERT_TRUE(verdict == old_verdict || old_verdict.reason == VerdictReason::kPortMissing) << "epoch " << epoch;
-      ASSERT_TRUE(receiver == old_receiver || old_receiver == 0) << "epoch " << epoch;
+      ASSERT_TRUE((receiver == old_receiver && sole_owner == old_sole_owner) || old_receiver == 0) << "epoch " << epoch;
     }
   }
 }

@@ -46,15 +46,15 @@ void PageStore::RaiseFormatVersion() {
 PageNumber PageStore::AllocatePage(uint32_t tag) {
   const std::lock_guard lock(mutex_);
   PageNumber page = 0;
-  if (free_pages_.empty()) {
+  // A storage without room for a freed page may have reserved new ones.
+  if (!free_pages_.empty() && AllocateZeroed(free_pages_.back())) {
+    page = free_pages_.back();
+    free_pages_.pop_back();
+  } else {
     do {
       if (!AllocateZeroed(page_count())) return 0;
       page = header_->page_count++;
     } while (IsReserved(page));
-  } else {
-    page = free_pages_.back();
-    if (!AllocateZeroed(page)) return 0;
-    free_pages_.pop_back();
   }
   OrderStores();
   *LocateTag(page) = tag;

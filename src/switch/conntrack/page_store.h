@@ -23,6 +23,7 @@ class PageStore {
  public:
   static constexpr size_t kPageSize = Storage::kPageSize;
   static constexpr uint32_t kFreeTag = 0;
+  static constexpr uint32_t kDeletionTag = UINT32_MAX - 5;
   static constexpr uint32_t kPortRowTag = UINT32_MAX - 4;
   static constexpr uint32_t kUpdateLogTag = UINT32_MAX - 3;
   static constexpr uint32_t kRouteTag = UINT32_MAX - 2;

@@ -14,7 +14,7 @@ using sequencer::StoreWriteResult;
 // One restore must not use up the 512 generations whose epochs are exact as doubles.
 constexpr uint64_t kMaxGenerationStep = 64;
 
-constexpr uint32_t kBackupFormatVersion = 3;  // See docs/formats.md, "Versions".
+constexpr uint32_t kBackupFormatVersion = 4;  // See docs/formats.md, "Versions".
 constexpr size_t kChecksumBytes = 32;
 constexpr size_t kChunkBytes = size_t{256} << 10;
 constexpr uint64_t kMaxChunkOffset = uint64_t{1} << (kGenerationShift - 1);
@@ -178,16 +178,17 @@ RestoredCatalog StoreArchiver::Restore(const proto::Backup& backup, const Restor
   return restored;
 }
 
-// A controller of version 0.1.0 could not read the restored store. Its heartbeats show that it runs.
+// A controller before release 0.3.0 could not read the restored store. Its heartbeats show that it runs.
 void StoreArchiver::RefuseOutdatedController(const proto::StoreHead& head) {
   constexpr Duration kHeartbeatTimeout = 2s;
-  if (head.format_version() != 1) return;
+  if (head.format_version() == 0 || head.format_version() >= sequencer::kCompatibleStoreFormatVersion) return;
   loop_.RunFor(kHeartbeatTimeout);
   const proto::StoreHead later_head = ParseStoredHead(FetchHead());
-  if (later_head.format_version() != 1 || later_head.sequence() == head.sequence()) return;
-  throw CommandError(ExitCode::kFailure,
-                     "the active controller runs version 0.1.0, which cannot read a restored store, so nothing was "
-                     "restored. Upgrade the controllers first, or use that version's `restore`");
+  if (later_head.format_version() != head.format_version() || later_head.sequence() == head.sequence()) return;
+  throw CommandError(
+      ExitCode::kFailure,
+      "the active controller runs a release before 0.3.0, which cannot read a restored store, so nothing was "
+      "restored. Upgrade the controllers first, or use that version's `restore`");
 }
 
 // Until its next heartbeat the previous controller accepts edits, whose outcome it then cannot tell. It may not be

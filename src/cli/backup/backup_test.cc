@@ -83,7 +83,7 @@ TEST(BackupTest, RestoreIntoAnEmptyStoreWritesTheCompatibleVersion) {
   EventLoop loop;
   LoopStore store(loop);
   MakeArchiver(loop, store).Restore(DecodeBackup(ReadFile(kVersion1File)), {});
-  EXPECT_EQ(sequencer::Head::Parse(store.ReadHead(), "cluster").fields.format_version(), 2);
+  EXPECT_EQ(sequencer::Head::Parse(store.ReadHead(), "cluster").fields.format_version(), 3);
 }
 
 TEST(BackupTest, BoundPortsOfVersion1GetPlacements) {
@@ -124,7 +124,7 @@ TEST(BackupTest, AnyDamageIsDetected) {
 
 TEST(BackupTest, NewerVersionIsRefused) {
   proto::Backup backup = DecodeBackup(ReadFile(kVersion1File));
-  backup.set_format_version(4);
+  backup.set_format_version(5);
   EXPECT_THROW(DecodeBackup(EncodeBackup(backup)), std::invalid_argument);
 }
 

@@ -28,6 +28,9 @@ void ApplyChange(FleetState& state, uint64_t scope, const proto::Change& change)
     case proto::Change::kPutRelaySet:
       state.relays = change.put_relay_set();
       return;
+    case proto::Change::kPutClusterVersion:
+      state.cluster_version = change.put_cluster_version();
+      return;
     case proto::Change::kPutHolders:
       state.host_placements[scope] = change.put_holders();
       return;

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "control/api/catalog.h"
+#include "protocol/policy/cluster_version.h"
 
 namespace epochwall::backup {
 
@@ -32,6 +33,7 @@ struct FleetState {
   Epoch epoch = 0;
   std::string source;  // For messages.
   std::optional<proto::RelaySet> relays;
+  uint32_t cluster_version = policy::kPreviousClusterVersion;
   // All by number.
   std::map<uint64_t, proto::Host> hosts;
   std::map<uint64_t, PortBinding> ports;

@@ -5,7 +5,9 @@
 #include "cli/backup/restored_history.h"
 #include "cli/backup/restored_keys.h"
 #include "cli/backup/restored_tokens.h"
+#include "common/command_error.h"
 #include "common/crypto.h"
+#include "control/api/store/cluster_version_row.h"
 
 namespace epochwall::backup {
 namespace {
@@ -27,6 +29,7 @@ class CatalogBuilder {
     VisitBackupRows(&CatalogBuilder::ReadSavedRow);
     MergeFleet();
     ChooseRelays();
+    ChooseClusterVersion();
     MergeTokens(keeps_tokens);
     if (IsForeign()) RecordImport();
     VisitBackupRows(&CatalogBuilder::LoadSavedRow);
@@ -204,6 +207,19 @@ class CatalogBuilder {
     std::vector<std::string> names;
     for (const proto::Relay& relay : relays.relays()) names.push_back(relay.name());
     AddListNote(result_.notes, keeps_relays ? "Relays, which stay" : "Relays, from this cluster directory", names);
+  }
+
+  // The version describes the installed programs, which a restore does not change.
+  void ChooseClusterVersion() {
+    const uint32_t saved_version = result_.catalog.GetClusterVersion();
+    if (saved_version < live_.fleet.cluster_version) {
+      result_.catalog.LoadRow(MakeKey(RowType::kClusterVersion),
+                              api::EncodeClusterVersion(live_.fleet.cluster_version));
+    } else if (saved_version > live_.fleet.cluster_version && IsForeign() && live_.fleet.epoch != 0) {
+      throw CommandError(ExitCode::kFailure, fmt::format("the backup has cluster version {} and this cluster {}, so "
+                                                         "nothing was restored. Finish the upgrade first",
+                                                         saved_version, live_.fleet.cluster_version));
+    }
   }
 
   void MergeTokens(bool keeps_tokens) {

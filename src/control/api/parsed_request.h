@@ -57,17 +57,15 @@ class ParsedRequest : public HttpRequest {
   const json::value& GetJsonBody(json::value& storage) const;
   // Whether an execution that ended with `status` is not the request's answer, but the start of its steps.
   bool StartsDeletionInSteps(int status) const {
-    const bool allows_steps =
-        method == "DELETE" || (allows_update_steps && method == "PUT" && target.starts_with("/v2.0/networks/"));
+    const bool allows_steps = method == "DELETE" || (method == "PUT" && target.starts_with("/v2.0/networks/"));
     return allows_steps && status == 413 && deletion_phase == DeletionPhase::kAtomic;
   }
 
   // The token's project, or 0, as the controller that received it knows. Only for sharing links fairly.
   TenantId sender{};
   DeletionPhase deletion_phase = DeletionPhase::kAtomic;
-  bool allows_update_steps = true;  // False while a controller of 0.2.0, which would ignore them, may take over.
-  bool is_resumed = false;          // See Edit::MarkResumed().
-  std::string resumed_key;          // Of the interrupted request. See IdempotencyKey::ParseIfUnused().
+  bool is_resumed = false;  // See Edit::MarkResumed().
+  std::string resumed_key;  // Of the interrupted request. See IdempotencyKey::ParseIfUnused().
   // For a keyed request that is decided outside the catalog. With either, the catalog replays the key's response if it
   // has one, and executes nothing.
   bool is_key_lookup = false;

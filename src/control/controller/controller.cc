@@ -9,6 +9,7 @@
 #include "control/api/request/api_error.h"
 #include "control/controller/fleet_endpoints.h"
 #include "control/controller/health_endpoint.h"
+#include "control/controller/upgrade_endpoint.h"
 #include "control/inspection/endpoints.h"
 
 namespace epochwall::controller {
@@ -76,6 +77,7 @@ Controller::Controller(Daemon& daemon)
                     "https://" + peer.api_address());
   }
   sequencer_.AddExtension(MakeFleetEndpoints(sequencer_.log()));
+  sequencer_.AddExtension(MakeUpgradeEndpoint(sequencer_.log()));
   sequencer_.AddExtension(inspection::MakeEndpoints(sequencer_, [this](std::function<void()> task) {
     daemon_.loop().Post([this, task = std::move(task)] {
       task();

@@ -29,7 +29,7 @@ class ForwardingClient {
 
   bool IsOpen() const { return state_ == State::kOpen; }
   bool IsSilent() const;
-  // The newest that the peer reads. 0 until it has sent a heartbeat on this link, and for version 0.2.0.
+  // The newest that the peer reads. 0 until it has sent a heartbeat on this link.
   uint32_t store_format_version() const { return store_format_version_; }
   // Only while open.
   void Send(const SharedRequest& request, Callback callback);

@@ -21,7 +21,7 @@ class RequestRouter {
   // Runs periodically. A call when the active controller changes saves the wait.
   void RetryRequests();
   bool IsControllerSilent(const std::string& name) const;
-  // Whether a peer has not announced kStoreFormatVersion. An unreachable one may be of version 0.2.0.
+  // Whether a peer has not announced kStoreFormatVersion. An unreachable one may be outdated.
   bool HasOutdatedController() const;
 
  private:

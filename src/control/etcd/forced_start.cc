@@ -72,7 +72,7 @@ bool WriteHistoryLoss(Client& client, const Member& member) {
   } else if (replication::IsHeadDamaged(stored->kvs(0).value()) || !head.ParseFromString(stored->kvs(0).value())) {
     return true;  // That stops edits until a restore too.
   }
-  head.set_format_version(std::max(head.format_version(), sequencer::kStoreFormatVersion));
+  head.set_format_version(std::max(head.format_version(), sequencer::kCompatibleStoreFormatVersion));
   head.set_sequence(head.sequence() + 1);
   head.mutable_history_loss()->set_is_forced(true);
   rpc::PutRequest write;

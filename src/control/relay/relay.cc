@@ -11,6 +11,8 @@ namespace epochwall::relay {
 
 using replication::LinkId;
 
+constexpr char kOutdatedNodeRefusal[] = "the cluster has been upgraded; install release " EPOCHWALL_VERSION " here";
+
 Relay::Relay(const Options& options, replication::LinkTransport& transport)
     : cluster_id_(options.cluster_id),
       name_(options.name),
@@ -46,14 +48,23 @@ void Relay::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
     bytes = decompressed_bytes;
   }
   std::string refusal = HandleAcceptedMessage(now, link, state, bytes);
-  if (refusal.empty()) return;
-  // The link stays open, so that the reason arrives, until the peer closes it or it times out.
-  state.is_refused = true;
+  if (!refusal.empty()) RefuseLink(link, std::move(refusal));
+}
+
+// The link stays open, so that the reason arrives, until the peer closes it or it times out.
+void Relay::RefuseLink(LinkId link, std::string reason) {
+  accepted_links_.at(link).is_refused = true;
   ++refusal_count_;
   ReleaseLink(link);
   proto::ControlMessage message;
-  message.set_refusal(std::move(refusal));
+  message.set_refusal(std::move(reason));
   replication::SendMessage(transport_, link, message);
+}
+
+void Relay::RefuseOutdatedLinks() {
+  while (!outdated_links_.empty() && replica_.store().GetClusterVersion() == policy::kClusterVersion) {
+    RefuseLink(*outdated_links_.begin(), kOutdatedNodeRefusal);
+  }
 }
 
 void Relay::HandleClose(Instant now, LinkId link) {
@@ -62,6 +73,7 @@ void Relay::HandleClose(Instant now, LinkId link) {
 }
 
 Instant Relay::Poll(Instant now) {
+  RefuseOutdatedLinks();
   const Instant next_link_deadline = peers_.Poll(now);
   if (now >= next_round_) StartRound(now);
   const Instant next_demanded_round = StartRoundOnDemand(now);
@@ -159,6 +171,10 @@ std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& pee
   }
   if (hello.cluster_id() != cluster_id_) {
     return fmt::format("cluster_id '{}' is not the relay's, '{}'", hello.cluster_id(), cluster_id_);
+  }
+  if (hello.max_cluster_version() < policy::kClusterVersion) {
+    if (replica_.store().GetClusterVersion() == policy::kClusterVersion) return kOutdatedNodeRefusal;
+    outdated_links_.insert(link);
   }
   if (hello.is_hedge()) {
     if (!LeafTransport::IsChannel(link)) return "only a channel of a leaf may set is_hedge";
@@ -318,6 +334,7 @@ void Relay::UpdatePeers() {
 
 void Relay::ReleaseLink(LinkId link) {
   controller_links_.erase(link);
+  outdated_links_.erase(link);
   proxy_.RemoveLink(link);
   sender_.RemoveLink(link);
   log_server_.RemoveLink(link);
@@ -342,6 +359,11 @@ void Relay::StartRound(Instant now) {
   *message.mutable_head_request() = quorum_leases_.StartRound(now);
   peers_.Broadcast(message);
   if (!quorum_leases_.NeedsWriteBasedLease(now)) message.clear_head_request();
+  message.set_max_cluster_version(policy::kClusterVersion);
+  for (const LinkId link : outdated_links_) {
+    if (const PeerIdentity& peer = accepted_links_.at(link).peer; peer.role == kLeafRole)
+      message.add_outdated_leaves(peer.name);
+  }
   switches_.AddNewReports(message);
   SendHostMessages(std::move(message));
   next_round_ = now + lease::kQuorumLeaseInterval;

@@ -60,6 +60,8 @@ class Relay final : public replication::LinkEndpoint {
 
   std::string HandleAcceptedMessage(Instant now, replication::LinkId link, AcceptedLink& state, std::string_view bytes);
   std::string HandleHello(Instant now, replication::LinkId link, const PeerIdentity& peer, const proto::Hello& hello);
+  void RefuseLink(replication::LinkId link, std::string reason);
+  void RefuseOutdatedLinks();
   void SendPong(Instant now, replication::LinkId link, bool is_leaf);
   void HandleControllerMessage(Instant now, replication::LinkId link, proto::ControlMessage& message);
   // What a controller sends for the switches, directly or through a proxy.
@@ -101,6 +103,7 @@ class Relay final : public replication::LinkEndpoint {
 
   absl::node_hash_map<replication::LinkId, AcceptedLink> accepted_links_;
   std::set<replication::LinkId> controller_links_;
+  std::set<replication::LinkId> outdated_links_;  // From nodes of the previous release.
   std::optional<Instant> start_time_;
   bool awaits_switches_ = switch_reconnect_time_ > Duration::zero();
   Instant next_round_ = Instant::min();

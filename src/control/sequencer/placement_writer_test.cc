@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
-#include "common/files.h"
 #include "tests/fixtures/api/catalog_client.h"
 #include "tests/fixtures/relay/virtual_cluster.h"
+#include "tests/fixtures/sequencer/version1_store.h"
 #include "tests/fixtures/sequencer/virtual_control_plane.h"
 
 namespace epochwall::sequencer {
@@ -13,31 +13,11 @@ using ::testing::ElementsAre;
 using ::testing::IsEmpty;
 using ::testing::SizeIs;
 
-// Starts from a version 1 store whose rows are those of a backup that version 0.1.0 wrote; never regenerate it. It has
-// three hosts. Port $10 is on host-0, $11 was migrated from there to host-1, and $12 was unbound.
 class PlacementWriterTest : public testing::VirtualControlPlane {
  protected:
-  void LoadVersion1Store() {
-    constexpr size_t kChecksumBytes = 32;
-    const std::string bytes = ReadFile("src/cli/backup/testdata/backup-v1-ports.bin");
-    proto::Backup backup;
-    ASSERT_TRUE(backup.ParseFromString(bytes.substr(0, bytes.size() - kChecksumBytes)));
-    proto::StoreHead head;
-    for (const proto::CheckpointChunk& chunk : backup.chunks()) {
-      const KeyValue stored = AppendChunk(*head.mutable_checkpoint(), chunk);
-      store.values[stored.key] = stored.value;
-    }
-    head.set_format_version(1);
-    head.set_cluster_id("cluster");
-    head.set_epoch(backup.epoch());
-    head.set_end_chunk_index(backup.chunks_size());
-    head.mutable_checkpoint()->set_epoch(backup.epoch());
-    store.values[kHeadKey] = head.SerializeAsString();
-  }
-
   void SetUp() override {
     spdlog::set_level(spdlog::level::err);
-    LoadVersion1Store();
+    testing::LoadVersion1Store(store.values);
     StartAll();
     for (uint64_t index = 0; index < 3; ++index) {
       auto& node = network.GetNode(fmt::format("switch-{}", index), "switch");
@@ -45,7 +25,7 @@ class PlacementWriterTest : public testing::VirtualControlPlane {
                                                      index};
       node.SetEndpoint(&switches_.emplace_back(options, node).subscriber);
     }
-    RunFor(100ms);
+    RunFor(1s);  // One epoch adds the placements, and the next raises the cluster version.
     for (const policy::Host* host : switches_[0].store.ListHosts()) hosts_.push_back(host->number);
     port_ = switches_[0].store.ListPortsOnHost(hosts_[0]).at(0)->id;
   }
@@ -75,7 +55,7 @@ TEST_F(PlacementWriterTest, Version1StoreGetsARecordForEachBoundPortOnce) {
     ASSERT_THAT(held.ListPlacedPorts(), ElementsAre(port.id));
     EXPECT_EQ(port.binding, policy::kInitialBinding);
     EXPECT_EQ(held.FindPlacement(port.id),
-              (policy::Placement{port.tenant->id(), hosts_[index], policy::kInitialBinding, GetStoredEpoch()}));
+              (policy::Placement{port.tenant->id(), hosts_[index], policy::kInitialBinding, GetStoredEpoch() - 1}));
   }
   const Epoch epoch = GetStoredEpoch();
   controllers[GetActiveIndex()].reset();

@@ -337,6 +337,7 @@ void ReplicatedLog::WriteMetrics(MetricsWriter& writer) const {
   writer.AddGauge("controller_active", "1 on the active controller", is_active_);
   writer.AddGauge("controller_out_of_space", "1 while etcd refuses writes for lack of space",
                   store_health_.is_out_of_space);
+  writer.AddGauge("controller_cluster_version", "The cluster version", replicator_.store().GetClusterVersion());
   writer.AddGauge("controller_store_format_version", "The format version of the store", head.format_version());
   writer.AddGauge("controller_epoch", "The newest durable epoch in the catalog", replica_.position().epoch);
   writer.AddGauge("controller_checkpoint_epoch", "The epoch of the newest checkpoint", head.checkpoint().epoch());

@@ -48,7 +48,6 @@ Sequencer::Sequencer(const LogOptions& options, LogStore& store, replication::Li
                           }) {}
 
 void Sequencer::Submit(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request, Responder respond) {
-  request->allows_update_steps = log_.replica().head().fields.format_version() >= kStoreFormatVersion;
   ScheduledRequest scheduled{std::move(request), time};
   const bool is_key_access = scheduled.request->is_key_lookup || scheduled.request->response_to_store;
   if (!extensions_.empty() && !is_key_access && scheduled.request->target.starts_with("/v1/")) {
@@ -118,8 +117,9 @@ Instant Sequencer::Poll(Instant now) {
   const Instant resumption_deadline = transition_resumer_.Poll(now);
   scheduler_.RunTurn(now);
   const Instant placement_deadline = placement_writer_.Poll(now);
+  const Instant upgrade_deadline = upgrade_monitor_.Poll(now);
   const Instant deadline = std::min(placement_deadline, log_.Poll(now));
-  return std::min({deadline, resumption_deadline, scheduler_.Poll(now)});
+  return std::min({deadline, upgrade_deadline, resumption_deadline, scheduler_.Poll(now)});
 }
 
 void Sequencer::FinishExecution(const api::RequestTime& time, const HttpRequest& request, api::Execution execution,

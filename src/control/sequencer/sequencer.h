@@ -11,6 +11,7 @@
 #include "control/sequencer/placement_writer.h"
 #include "control/sequencer/request_scheduler.h"
 #include "control/sequencer/transition_resumer.h"
+#include "control/sequencer/upgrade_monitor.h"
 
 namespace epochwall::sequencer {
 
@@ -60,6 +61,7 @@ class Sequencer final : public replication::LinkEndpoint {
   Executor& executor_;
   ReplicatedLog log_;
   PlacementWriter placement_writer_{log_};
+  UpgradeMonitor upgrade_monitor_{log_};
   RequestScheduler scheduler_;
   TransitionResumer transition_resumer_;
   std::vector<Extension> extensions_;

@@ -27,8 +27,7 @@ Head Head::Parse(std::string bytes, const std::string& cluster_id) {
 }
 
 Head Head::Serialize(proto::StoreHead fields, bool has_outdated_controller) {
-  // A controller of 0.2.0 would issue epochs despite a history_loss.
-  const bool stays_compatible = has_outdated_controller && !fields.has_history_loss() && fields.format_version() != 0 &&
+  const bool stays_compatible = has_outdated_controller && fields.format_version() != 0 &&
                                 fields.format_version() <= kCompatibleStoreFormatVersion;
   fields.set_format_version(stays_compatible ? kCompatibleStoreFormatVersion : kStoreFormatVersion);
   std::string bytes = replication::EncodeHead(fields);

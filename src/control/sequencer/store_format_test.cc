@@ -31,23 +31,21 @@ TEST_F(StoreFormatTest, NewerVersionIsRefused) {
   store.values[kHeadKey] = head.SerializeAsString();
   const auto original_values = store.values;
   StartAll();
-  EXPECT_THAT(controllers[0]->sequencer.log().DescribeProblem(network.now()), ::testing::HasSubstr("format_version 4"));
+  EXPECT_THAT(controllers[0]->sequencer.log().DescribeProblem(network.now()), ::testing::HasSubstr("format_version 5"));
   EXPECT_EQ(store.values, original_values);
 }
 
-TEST(HeadTest, Version2IsKeptOnlyForAnOutdatedControllerThatCanUseTheStore) {
-  const auto get_written_version = [](uint32_t version, bool has_outdated_controller, bool has_history_loss = false) {
+TEST(HeadTest, Version3IsKeptOnlyForAnOutdatedControllerThatCanUseTheStore) {
+  const auto get_written_version = [](uint32_t version, bool has_outdated_controller) {
     proto::StoreHead head;
     head.set_format_version(version);
-    if (has_history_loss) head.mutable_history_loss()->set_epoch(1);
     return Head::Serialize(head, has_outdated_controller).fields.format_version();
   };
-  EXPECT_EQ(get_written_version(1, true), 2);
-  EXPECT_EQ(get_written_version(2, true), 2);
-  EXPECT_EQ(get_written_version(2, false), 3);
-  EXPECT_EQ(get_written_version(2, true, true), 3);
-  EXPECT_EQ(get_written_version(0, true), 3);
+  EXPECT_EQ(get_written_version(1, true), 3);
   EXPECT_EQ(get_written_version(3, true), 3);
+  EXPECT_EQ(get_written_version(3, false), 4);
+  EXPECT_EQ(get_written_version(0, true), 4);
+  EXPECT_EQ(get_written_version(4, true), 4);
 }
 
 }  // namespace

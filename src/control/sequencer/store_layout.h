@@ -11,9 +11,9 @@
 namespace epochwall::sequencer {
 
 // See docs/formats.md, "Versions".
-inline constexpr uint32_t kStoreFormatVersion = 3;
-// The newest that a controller of 0.2.0 reads. It is written until every controller has been upgraded.
-inline constexpr uint32_t kCompatibleStoreFormatVersion = 2;
+inline constexpr uint32_t kStoreFormatVersion = 4;
+// The newest that a controller of 0.3.0 reads. It is written until every controller has been upgraded.
+inline constexpr uint32_t kCompatibleStoreFormatVersion = 3;
 
 // Keys that are numbered without gaps.
 struct KeySeries {

@@ -22,8 +22,12 @@ HostStatus HostDirectory::GetStatus(Instant now, const std::string& host_id) con
   const auto found = reports_.find(host_id);
   if (found == reports_.end()) return {};
   const proto::SwitchReport& report = found->second.report;
-  return {std::min(report.applied_epoch(), committed_epoch_), IsReachable(now, host_id), report.connection_count(),
-          found->second.relay_name, found->second.received_at};
+  return {std::min(report.applied_epoch(), committed_epoch_),
+          IsReachable(now, host_id),
+          report.connection_count(),
+          found->second.relay_name,
+          found->second.received_at,
+          report.max_cluster_version()};
 }
 
 void HostDirectory::CheckEnforcement(Instant now, Epoch epoch, bool waits, EnforcementCallback callback) {

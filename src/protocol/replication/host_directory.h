@@ -22,6 +22,7 @@ struct HostStatus {
   uint64_t connection_count = 0;
   std::string relay_name;  // The last relay that reported it.
   Instant report_time = Instant::min();
+  uint32_t max_cluster_version = 0;
 };
 
 struct Enforcement {

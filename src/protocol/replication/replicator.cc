@@ -215,6 +215,9 @@ std::vector<RelayStatus> Replicator::ListRelayStatuses(Instant now) const {
     const bool has_head = follower != followers_.end() && follower->second.head;
     statuses.push_back({peer.relay.name(), has_head && now < peer.deadline,
                         has_head ? std::min(follower->second.head->epoch, committed_epoch_) : 0});
+    if (!has_head) continue;
+    statuses.back().max_cluster_version = follower->second.max_cluster_version;
+    statuses.back().outdated_leaves = follower->second.outdated_leaves;
   }
   return statuses;
 }
@@ -259,6 +262,10 @@ void Replicator::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   if (message->has_head()) {
     follower.head = DecodePosition(message->head());
     follower.awaits_switches = message->awaits_switches();
+  }
+  if (message->max_cluster_version() != 0) {
+    follower.max_cluster_version = message->max_cluster_version();
+    follower.outdated_leaves.assign(message->outdated_leaves().begin(), message->outdated_leaves().end());
   }
   if (message->has_unmatched_switch()) {
     const proto::SwitchPosition& reported = message->unmatched_switch();

@@ -23,6 +23,8 @@ struct RelayStatus {
   std::string name;
   bool is_reachable = false;
   Epoch head_epoch = 0;
+  uint32_t max_cluster_version = 0;
+  std::vector<std::string> outdated_leaves;
 };
 
 // A relay or a switch whose position the controller's history lacks.
@@ -108,6 +110,8 @@ class Replicator final : public LinkEndpoint {
     std::optional<Position> head;
     std::optional<HistoryWitness> unmatched_switch;  // As of the relay's history, which may be behind.
     bool awaits_switches = false;
+    uint32_t max_cluster_version = 0;
+    std::vector<std::string> outdated_leaves;
     Instant heard_at = Instant::min();
     bool has_diverged_log = false;  // Found by asking a relay that is ahead for its records.
     bool has_trimmed_log = false;   // Likewise: it no longer has the record that follows the head.

@@ -1,9 +1,8 @@
-"""The upgrade from version 0.2.0: its etcd store, backups, cluster directory, policy caches and connection tables."""
+"""The upgrade from version 0.3.0: its etcd store, backups, cluster directory, policy caches and connection tables."""
 
 import time
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
 
 import pytest
 
@@ -11,6 +10,7 @@ from support.cluster import Cluster
 from support.connection import Connection, open_replicated_connection
 from support.programs import BUILD_DIRECTORY
 from support.traffic import Traffic, edit_continuously
+from support.upgrade import assert_contains, list_resources
 from support.vm import Tenant
 from support.vm_pair import VmPair
 from support.waiting import wait_until
@@ -19,10 +19,6 @@ from support.waiting import wait_until
 @pytest.fixture
 def cluster(start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> Cluster:
     return start_cluster(5, "--leaves", 1, build_directory=previous_build_directory)
-
-
-def list_resources(tenant: Tenant) -> list[Any]:
-    return [tenant.api.call("GET", f"/v2.0/{path}") for path in ("networks", "subnets", "ports", "security-groups")]
 
 
 def open_revoked_pair(tenant: Tenant, client_host_index: int, server_host_index: int) -> VmPair:
@@ -55,7 +51,7 @@ def test_one_node_at_a_time_loses_no_packet(cluster: Cluster, tenant: Tenant) ->
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_a_stopped_cluster_resumes_whole(cluster: Cluster, tenant: Tenant, is_killed: bool) -> None:
     pairs = [open_revoked_pair(tenant, 0, index) for index in (0, 1)]
-    expected_state = list_resources(tenant), tenant.api.call("GET", "/v1/history")
+    expected_resources, expected_history = list_resources(tenant), tenant.api.call("GET", "/v1/history")["history"]
     if is_killed:
         cluster.kill_nodes(*cluster.get_node_names("etcd", "relay", "controller", "leaf", "switch"))
     else:
@@ -63,7 +59,8 @@ def test_a_stopped_cluster_resumes_whole(cluster: Cluster, tenant: Tenant, is_ki
 
     cluster.build_directory = BUILD_DIRECTORY
     cluster.start()
-    assert (list_resources(tenant), tenant.api.call("GET", "/v1/history")) == expected_state
+    assert_contains(list_resources(tenant), expected_resources)
+    assert_contains(tenant.api.call("GET", "/v1/history")["history"], expected_history)
     for pair in pairs:
         pair.assert_orientations_kept()
         Connection(pair.client, pair.server).open()
@@ -78,7 +75,7 @@ def test_an_earlier_backup_is_restored(cluster: Cluster, tenant: Tenant, tmp_pat
     cluster.run_command("node", "restart")
     tenant.create_security_group("discarded")
     cluster.run_command("restore", tmp_path / "backup")
-    assert list_resources(tenant) == expected_resources
+    assert_contains(list_resources(tenant), expected_resources)
     pair.allowed[0].wait_until_flowing()
     pair.assert_orientations_kept()
 
@@ -97,7 +94,7 @@ def test_the_store_changes_its_version_with_the_last_controller(
     cluster.kill_nodes("controller-2")
     cluster.run_command("restore", tmp_path / "backup")
     network = cluster.admin.create_resource("network")
-    assert fetch_store_version(cluster, "controller-0") == 2
+    assert fetch_store_version(cluster, "controller-0") == 3
 
     cluster.kill_nodes("controller-0", "controller-1")
     previous_cluster.start_nodes("controller-2")
@@ -105,13 +102,13 @@ def test_the_store_changes_its_version_with_the_last_controller(
     cluster.admin.create_resource("network")
     cluster.start_nodes("controller-0", "controller-1")
     cluster.run_command("node", "restart", "controller-2")
-    wait_until(lambda: fetch_store_version(cluster, "controller-0") == 3, "the store has version 3")
+    wait_until(lambda: fetch_store_version(cluster, "controller-0") == 4, "the store has version 4")
 
     cluster.kill_nodes("controller-2")
     previous_cluster.start_nodes("controller-2")
-    wait_until(lambda: "etcd holds format_version 3" in cluster.read_log("controller-2"), "0.2.0 refuses the store")
+    wait_until(lambda: "etcd holds format_version 4" in cluster.read_log("controller-2"), "0.3.0 refuses the store")
     result = previous_cluster.run_command("restore", tmp_path / "backup", check=False)
-    assert result.returncode != 0 and "format_version is 3" in result.stderr
+    assert result.returncode != 0 and "format_version is 4" in result.stderr
     assert cluster.admin.get_resource("network", network["id"]) == network
 
 

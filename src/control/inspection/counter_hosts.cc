@@ -14,7 +14,7 @@ bool IsOutdated(const Inspection& inspection, HostNumber host) {
 
 HostIds ListOutdatedHosts(const Inspection& inspection) {
   replication::Replicator& replicator = inspection.replicator();
-  const Instant now = BootClock::now();
+  const Instant now = inspection.ReadTime();
   HostIds hosts;
   for (const policy::Host* const host : replicator.store().ListHosts()) {
     if (IsOutdated(inspection, host->number) && replicator.hosts().GetStatus(now, host->host_id).is_reachable) {

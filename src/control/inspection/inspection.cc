@@ -144,8 +144,7 @@ void Inspection::SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::
   RunDetached(
       is_large, [payload, query = std::move(query)] { *payload = query.SerializeAsString(); },
       [this, hosts, payload, timeout, options, receive = std::move(receive)] {
-        replicator().hosts().SendQuery(BootClock::now(), {.host_ids = hosts}, std::move(*payload), timeout, receive,
-                                       options);
+        replicator().hosts().SendQuery(ReadTime(), {.host_ids = hosts}, std::move(*payload), timeout, receive, options);
       });
 }
 
@@ -213,7 +212,7 @@ void Inspection::RunCharged(absl::FunctionRef<void()> task) {
     environment_->cpu_limiter.Charge(caller_.tenant, (GetThreadCpuTime() - start) / 1us);
     is_charging_ = false;
   };
-  sequencer::RunOrFail(BootClock::now(), respond_, task);
+  sequencer::RunOrFail(ReadTime(), respond_, task);
 }
 
 void Inspection::Schedule(std::function<void()> task) {

@@ -55,6 +55,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   replication::Replicator& replicator() const { return environment_->sequencer.log().replicator(); }
 
   std::map<HostNumber, CountedTenants>& counted_tenants() const { return environment_->counted_tenants; }
+  Instant ReadTime() const { return environment_->sequencer.executor().ReadTime(); }
 
   // These return nothing if the query parameter is absent, and throw api::ApiError if it is invalid.
   std::optional<uint8_t> FindProtocol() const;
@@ -85,7 +86,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
 
   // Adds `unanswered_hosts` to `body`, and then `more_fields`: serialized JSON that starts with a comma.
   void Respond(json::object body, const Answers& answers, std::string_view more_fields = "") const;
-  void Respond(HttpResponse response) const { respond_(BootClock::now(), std::move(response)); }
+  void Respond(HttpResponse response) const { respond_(ReadTime(), std::move(response)); }
 
  private:
   void HandleResult(replication::QueryResult result, proto::SwitchQuery::KindCase kind,

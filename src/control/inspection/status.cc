@@ -66,7 +66,7 @@ void DescribeStatus(Inspection& inspection) {
   inspection.SendQuery(inspection.SelectHosts({}), query, [&inspection](const Answers& answers) {
     StatusReport report(inspection.replicator().committed_epoch());
     for (const auto& [host_id, reason] : answers.failures) {
-      const replication::HostStatus status = inspection.replicator().hosts().GetStatus(BootClock::now(), host_id);
+      const replication::HostStatus status = inspection.replicator().hosts().GetStatus(inspection.ReadTime(), host_id);
       report.AddProblem(host_id, "unreachable",
                         fmt::format("is down or cut off ({}); last seen at epoch {}", reason, status.applied_epoch));
     }

@@ -1,1 +1,1 @@
-epochwall_component(policy DEPENDS epochwall_common)
+epochwall_component(policy DEPENDS epochwall_common TEST_SHARD_COUNT 4)

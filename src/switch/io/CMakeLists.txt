@@ -1,1 +1,1 @@
-epochwall_component(io DEPENDS epochwall_pipeline)
+epochwall_component(io DEPENDS epochwall_pipeline TEST_SHARD_COUNT 4)

@@ -25,9 +25,9 @@ constexpr size_t kPortItemsPerUpdate = 500;
 FanOut::FanOut(Kind kind, replication::Replica& replica, LeafTransport& transport, replication::FragmentSender& sender)
     : kind_(kind), replica_(replica), transport_(transport), sender_(sender), update_limiter_(kRelayLimiter) {}
 
-void FanOut::AddStream(Instant now, LinkId link, const proto::Subscription& subscription, bool supports_placements) {
-  Stream& stream = *(streams_[link] = std::make_unique<Stream>(
-                         Stream{.link = link, .state = SwitchStream(subscription, supports_placements, overlaps_)}));
+void FanOut::AddStream(Instant now, LinkId link, const proto::Subscription& subscription) {
+  Stream& stream = *(
+      streams_[link] = std::make_unique<Stream>(Stream{.link = link, .state = SwitchStream(subscription, overlaps_)}));
   links_by_host_id_[subscription.host_id()] = link;
   IndexHost(stream);
   MarkStream(now, stream);

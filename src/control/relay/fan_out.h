@@ -34,8 +34,7 @@ class FanOut {
   FanOut(Kind kind, replication::Replica& replica, LeafTransport& transport, replication::FragmentSender& sender);
 
   // A host has at most one stream.
-  void AddStream(Instant now, replication::LinkId link, const proto::Subscription& subscription,
-                 bool supports_placements);
+  void AddStream(Instant now, replication::LinkId link, const proto::Subscription& subscription);
   void RemoveStream(replication::LinkId link);
   // Returns LinkId::kNone if the host has no stream.
   replication::LinkId FindLink(const std::string& host_id) const;

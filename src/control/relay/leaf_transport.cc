@@ -19,7 +19,7 @@ size_t LeafTransport::SendAndCountBytes(LinkId link, std::string_view message) {
   if (found == channels_.end()) return 0;
   LeafState& leaf = *found->second.leaf;
   const uint64_t channel = found->second.number;
-  if (leaf.reads_chunked_messages && message.size() >= kMinChunkedMessageBytes) {
+  if (message.size() >= kMinChunkedMessageBytes) {
     return PrepareBatch(leaf).AddChunkedMessage(channel, chunk_encoder_.EncodeMessage(message, leaf.sent_chunk_ids));
   }
   return PrepareBatch(leaf).AddMessage(channel, message).suffix().size();
@@ -75,7 +75,6 @@ std::vector<LinkId> LeafTransport::RemoveLeaf(LinkId leaf_link) {
 bool LeafTransport::DispatchFrames(Instant now, LinkId leaf_link, const proto::ControlMessage& batch,
                                    replication::LinkEndpoint& endpoint) {
   LeafState& leaf = leaves_.at(leaf_link);
-  leaf.reads_chunked_messages |= batch.reads_chunked_messages();
   if (batch.batch_ack()) PrepareBatch(leaf).AddBatchAck();
   auto& links = leaf.links_by_channel;
   std::string message;

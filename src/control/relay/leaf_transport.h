@@ -49,7 +49,6 @@ class LeafTransport final : public replication::LinkTransport {
     absl::flat_hash_map<uint64_t, replication::LinkId> links_by_channel;
     ChannelBatch batch;
     bool is_unflushed = false;
-    bool reads_chunked_messages = false;
     ChunkEncoder::ChunkIds sent_chunk_ids;
   };
   struct Channel {

@@ -12,26 +12,6 @@ constexpr uint64_t kPort = 2000;
 constexpr uint64_t kRule = 3000;
 constexpr Duration kHop = VirtualNetwork::kDelay;
 
-// Changes the version in a Subscriber's Hello.
-class VersionedTransport final : public replication::LinkTransport {
- public:
-  VersionedTransport(replication::LinkTransport& transport, uint32_t version)
-      : transport_(transport), version_(version) {}
-
-  replication::LinkId Connect(const proto::Relay& relay) override { return transport_.Connect(relay); }
-  void Close(replication::LinkId link) override { transport_.Close(link); }
-  void Send(replication::LinkId link, std::string_view bytes) override {
-    proto::ControlMessage message;
-    ASSERT_TRUE(message.ParseFromString(std::string(bytes)));
-    if (message.has_hello()) message.mutable_hello()->set_protocol_version(version_);
-    replication::SendMessage(transport_, link, message);
-  }
-
- private:
-  replication::LinkTransport& transport_;
-  uint32_t version_;
-};
-
 // The port is on host 1, whose holder is host 4.
 class PlacementTest : public VirtualCluster {
  protected:
@@ -137,19 +117,6 @@ TEST_F(PlacementTest, IsolatedRelayGrantsALeaseButNoStartEpoch) {
   network.Heal();
   RunFor(1s);
   EXPECT_EQ(started.start_epoch, epoch);
-}
-
-TEST_F(PlacementTest, Version1SwitchGetsEditsWithoutPlacements) {
-  VirtualNetwork::Node& node = network.GetNode("switch-2");
-  VersionedTransport transport(node, 1);
-  switches[2] =
-      std::make_unique<FakeSwitch>(replication::Subscriber::Options{"cluster", "host-2", configured_relays}, transport);
-  node.SetEndpoint(&switches[2]->subscriber);
-  MovePort(2);
-  const Epoch epoch = Append({PutRule(kTenant, kRule, 1)});
-  RunFor(10 * kHop);
-  EXPECT_EQ(switches[2]->store.applied_epoch(), epoch);
-  EXPECT_THAT(switches[2]->store.ListScopes(), ::testing::ElementsAre(ScopeId::kCluster, TenantId{kTenant}));
 }
 
 }  // namespace

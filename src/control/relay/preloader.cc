@@ -57,7 +57,7 @@ Preloader::Selection Preloader::SelectPendingScopes(const replication::PolicyHis
   }
   std::erase_if(omitted_scopes, [&](ScopeId scope) { return tenants_by_group.contains(scope); });
   Selection selection;
-  if (reads_partial_groups_) selection.partial_groups = overlaps.BuildPartialGroups(policy, tenants_by_group);
+  selection.partial_groups = overlaps.BuildPartialGroups(policy, tenants_by_group);
   for (const auto& [group, group_overlaps] : selection.partial_groups) omitted_scopes.push_back(group);
   std::ranges::sort(omitted_scopes);
   std::ranges::copy_if(required_scopes, std::back_inserter(selection.pending_scopes), [&](ScopeId scope) {
@@ -81,7 +81,6 @@ bool Preloader::HasWork() const {
 
 // A tenant follows its shared groups, which the update that installs it would otherwise have to carry.
 ScopeId Preloader::SelectNextScope(const policy::Store& store) const {
-  if (!can_suspend_ && !transfers_.empty()) return transfers_.begin()->first;
   return std::ranges::min(pending_scopes_, {}, [&](ScopeId scope) {
     return std::pair(NamesAnyGroup(store, scope, pending_scopes_), GetItemCount(store, scope));
   });

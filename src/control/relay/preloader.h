@@ -20,9 +20,7 @@ class Preloader {
   };
 
   explicit Preloader(const proto::Subscription& subscription)
-      : min_item_count_(subscription.min_preload_item_count()),
-        can_suspend_(subscription.can_suspend_preloads()),
-        reads_partial_groups_(subscription.reads_partial_groups()) {}
+      : min_item_count_(subscription.min_preload_item_count()) {}
 
   // Of the scopes that the switch must hold, those that the next update leaves out or sends in part. Both lists are
   // sorted. A tenant is never held without the shared groups that its rules name, whole or partial.
@@ -31,7 +29,6 @@ class Preloader {
   // Follows the update, and ends the preload of a scope that is no longer pending.
   void SetPendingScopes(std::vector<ScopeId> scopes);
   const std::vector<ScopeId>& pending_scopes() const { return pending_scopes_; }
-  bool can_suspend() const { return can_suspend_; }
 
   bool HasWork() const;
   // Does a bounded slice of work. Returns a serialized ControlMessage, empty while the snapshot is being exported.
@@ -56,8 +53,6 @@ class Preloader {
   static void ExtendTransfer(const replication::PolicyHistory& policy, ScopeId scope, Transfer& transfer);
 
   size_t min_item_count_;  // 0 never preloads.
-  bool can_suspend_;
-  bool reads_partial_groups_;
   std::vector<ScopeId> pending_scopes_;
   std::map<ScopeId, Transfer> transfers_;
   uint64_t last_id_ = 0;

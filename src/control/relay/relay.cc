@@ -165,8 +165,8 @@ std::string Relay::HandleAcceptedMessage(Instant now, LinkId link, AcceptedLink&
 }
 
 std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& peer, const proto::Hello& hello) {
-  if (hello.protocol_version() == 0 || hello.protocol_version() > replication::kProtocolVersion) {
-    return fmt::format("protocol_version {} is not among the relay's, 1 to {}", hello.protocol_version(),
+  if (hello.protocol_version() != replication::kProtocolVersion) {
+    return fmt::format("protocol_version {} is not the relay's, {}", hello.protocol_version(),
                        replication::kProtocolVersion);
   }
   if (hello.cluster_id() != cluster_id_) {

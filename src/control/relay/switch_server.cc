@@ -32,8 +32,7 @@ SwitchServer::SwitchServer(replication::Replica& replica, const QuorumLeaseFinde
       hedges_(FanOut::Kind::kHedges, replica, transport, sender) {}
 
 void SwitchServer::AddSwitch(LinkId link, std::string certificate_name, const proto::Hello& hello) {
-  sessions_[link] = {.supports_placements = hello.protocol_version() > 1,
-                     .certificate_name = std::move(certificate_name),
+  sessions_[link] = {.certificate_name = std::move(certificate_name),
                      .position = replication::DecodePosition(hello.position())};
 }
 
@@ -41,7 +40,7 @@ void SwitchServer::AddHedge(Instant now, LinkId link, const std::string& certifi
   proto::Subscription subscription;
   subscription.set_host_id(GetHostIdOfSwitch(certificate_name));
   hedges_.RemoveStream(hedges_.FindLink(subscription.host_id()));
-  hedges_.AddStream(now, link, subscription, true);
+  hedges_.AddStream(now, link, subscription);
 }
 
 void SwitchServer::RemoveSwitch(LinkId link) {
@@ -209,7 +208,7 @@ std::string SwitchServer::StartStream(Instant now, LinkId link, Session& session
   if (!session.waiting_subscription || !quorum_leases_.FindGrant(now)) return "";
   const LinkId previous_link = fan_out_.FindLink(session.report.host_id());
   if (previous_link != LinkId::kNone) RemoveSwitch(previous_link);
-  fan_out_.AddStream(now, link, *std::exchange(session.waiting_subscription, nullptr), session.supports_placements);
+  fan_out_.AddStream(now, link, *std::exchange(session.waiting_subscription, nullptr));
   return "";
 }
 

@@ -56,7 +56,6 @@ class SwitchServer {
 
  private:
   struct Session {
-    bool supports_placements = false;
     bool has_new_report = false;
     bool is_verified = false;  // The replica's history includes `position`.
     std::unique_ptr<proto::Subscription> waiting_subscription;

@@ -15,9 +15,8 @@ constexpr size_t kWindowBytes = size_t{1} << 20;
 
 }  // namespace
 
-SwitchStream::SwitchStream(const proto::Subscription& subscription, bool supports_placements, OverlapCache& overlaps)
-    : supports_placements_(supports_placements),
-      sent_epoch_(subscription.position().epoch()),
+SwitchStream::SwitchStream(const proto::Subscription& subscription, OverlapCache& overlaps)
+    : sent_epoch_(subscription.position().epoch()),
       preloader_(subscription),
       overlaps_(overlaps),
       host_id_(subscription.host_id()),
@@ -129,7 +128,6 @@ void SwitchStream::AppendPartialGroups(const PartialGroups& groups, absl::Cord& 
 void SwitchStream::AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch,
                                     proto::PolicyUpdate& update) {
   const proto::PendingDeltas previous = std::exchange(pending_deltas_, {});
-  if (!preloader_.can_suspend()) return;                                     // A switch of 0.2.0 ignores PendingDeltas.
   if (preloader_.pending_scopes().size() == partial_groups_.size()) return;  // No port waits for those.
   const policy::Host* const host = replica.store().FindHostById(host_id_);
   std::optional<proto::PendingDeltas> pending =
@@ -141,7 +139,7 @@ void SwitchStream::AddPendingDeltas(const replication::Replica& replica, Epoch c
 
 SwitchStream::Listing SwitchStream::ListDeltas(const replication::Replica& replica, bool sends_watermark,
                                                DeltaUpdate& update) {
-  if (!has_current_scopes_ || !supports_placements_ || !preloader_.pending_scopes().empty()) {
+  if (!has_current_scopes_ || !preloader_.pending_scopes().empty()) {
     return Listing::kNeedsBuildUpdate;
   }
   update.deltas.clear();
@@ -198,7 +196,6 @@ std::vector<ScopeId> SwitchStream::ListScopes(const replication::Replica& replic
   const policy::Host* host = replica.store().FindHostById(host_id_);
   std::vector<ScopeId> scopes;
   if (host != nullptr) scopes = replica.store().ListScopesOfHost(host->number);
-  if (!supports_placements_) std::erase_if(scopes, [&](ScopeId id) { return replica.store().IsPlacementScope(id); });
   scopes.insert(scopes.begin(), ScopeId::kCluster);
   return scopes;
 }

@@ -20,7 +20,7 @@ namespace epochwall::relay {
 
 class SwitchStream {
  public:
-  SwitchStream(const proto::Subscription& subscription, bool supports_placements, OverlapCache& overlaps);
+  SwitchStream(const proto::Subscription& subscription, OverlapCache& overlaps);
 
   // False while the switch is diverged from `replica`, or ahead of it with no loadable scope, or has yet to report a
   // window's worth of updates.
@@ -62,7 +62,6 @@ class SwitchStream {
   // Returns whether the switch must report that update.
   bool RecordUpdate(Epoch epoch, size_t byte_count);
 
-  bool supports_placements_;
   bool has_started_ = false;
   bool has_current_scopes_ = false;
   bool needs_report_ = false;

@@ -6,11 +6,21 @@
 
 namespace epochwall::model {
 
+// A deferred holder's TCP entry counts only until the table that deferred it has read or overridden it, or has ended.
+bool World::IsVoid(int port, int holder) const {
+  const Placement& placement = GetPlacement(port);
+  if (!is_tcp_ || !placement.deferred_by[holder]) return false;
+  const Table& table = hosts_[placement.host].partitions[port].table;
+  if (table.binding != placement.binding) return true;
+  return holder != placement.host &&
+         (table.writer != placement.deferred_by[holder] || table.has_created_entry || table.streams[holder].is_read);
+}
+
 std::vector<Entry> World::ListCopies(int port) const {
   std::vector<Entry> copies;
   for (int host = 0; host < host_count_; ++host) {
     const Partition& partition = hosts_[host].partitions[port];
-    if (IsListed(partition, GetPlacement(port), host)) copies.push_back(partition.entry);
+    if (IsListed(partition, GetPlacement(port), host) && !IsVoid(port, host)) copies.push_back(partition.entry);
   }
   return copies;
 }
@@ -23,7 +33,8 @@ EntryStatus World::GetCopyStatus(int port) const {
   return status;
 }
 
-// Only a wipe or the delisting of an unread holder excuses the loss of an entry.
+// Only a wipe, a reboot, the delisting of an unread holder or the end of a table that has deferred one excuses the loss
+// of an entry.
 void World::ObserveFault(bool may_lose_entries) {
   for (const int port : {0, 1}) {
     Retention& retention = oracle_.retentions[port];
@@ -92,7 +103,8 @@ void World::ObserveDelivery(const Message& packet, Value required_openers, bool 
 void World::ObserveSameHostDelivery(int port) {
   const Placement& placement = GetPlacement(port);
   int holder_count = 0;
-  for (int host = 0; host < host_count_; ++host) holder_count += host != placement.host && placement.listed_since[host];
+  for (int host = 0; host < host_count_; ++host)
+    holder_count += host != placement.host && placement.listed_since[host] && !placement.deferred_by[host];
   Retention& retention = oracle_.retentions[port];
   retention.must_survive_wipe = holder_count > 0 && retention.status == kConfirmed && !retention.has_seen_fault;
 }

@@ -54,7 +54,8 @@ World::Outcome World::ForwardPacket(Message packet) {
   } else if (!is_tcp_ && !entry.opener && CreateEntry(host, port, {GetOpener(port), kTentative}) == Outcome::kWait) {
     return Outcome::kWait;
   }
-  if (!entry.opener && !IsRestored(table) && !(is_tcp_ && variant_ == kTcpInRestore)) return Outcome::kWait;
+  const bool is_restored = packet.kind == kSyn ? CanCreateEntry(table) : IsRestored(table);
+  if (!entry.opener && !is_restored && !(is_tcp_ && variant_ == kTcpInRestore)) return Outcome::kWait;
   const Partition& peer = GetVmPartition(1 - port);
   if (variant_ == kAskPeer && is_tcp_ && packet.kind == kData && !entry.opener && peer.entry.opener &&
       peer.table.binding == GetPlacement(1 - port).binding) {
@@ -152,9 +153,10 @@ void World::ReceivePacket(const Message& packet) {
     return;
   }
   if ((packet.kind == kSynAck || packet.kind == kRefusal) && matches_note) table.sent_isn = 0;
-  // During a restore only a TCP sender's confirmed entry decides alone.
-  const bool decides_alone =
-      (remote.status == kConfirmed && (is_tcp_ || variant_ == kUdpInRestore)) || (is_tcp_ && variant_ == kTcpInRestore);
+  // During a restore only a SYN or a TCP sender's confirmed entry decides alone.
+  const bool decides_alone = packet.kind == kSyn ||
+                             (remote.status == kConfirmed && (is_tcp_ || variant_ == kUdpInRestore)) ||
+                             (is_tcp_ && variant_ == kTcpInRestore);
   if (!local.opener && !IsRestored(table) && !decides_alone) return;
 
   if (remote.status == kTentative && local.opener == sender) {

@@ -19,7 +19,7 @@ using ByPort = std::array<T, 2>;
 inline constexpr Value kBothOpeners = 3;
 constexpr Value GetOpener(int port) { return 1 << port; }
 
-// All fields but `host` are epochs, or 0.
+// All fields but `host` and `deferred_by` are epochs, or 0.
 struct Placement {
   bool operator==(const Placement&) const = default;
 
@@ -27,6 +27,7 @@ struct Placement {
   Value binding = 0;
   ByHost<Value> listed_since{};  // Of the effective holders.
   Value epoch = 0;               // Of the last change.
+  ByHost<Value> deferred_by{};   // The only Table::writer for which that holder's TCP entry is valid.
 };
 
 struct Policy {
@@ -55,12 +56,15 @@ struct Stream {
   Value is_acknowledged = false;
   Value stored_openers = 0;  // What the holder may still store.
   Entry pushed;
+  Value deferred_by = 0;  // Always 0 for UDP.
 };
 
 // What a partition has only while its port is bound to the host.
 struct Table {
   Value binding = 0;
-  Value placement_epoch = 0;  // Of the committed placement that the streams follow.
+  Value placement_epoch = 0;        // Of the committed placement that the streams follow.
+  Value writer = 0;                 // Unique to this table.
+  Value has_created_entry = false;  // The entry, or its tombstone, overrides a deferred holder's.
   Value is_entry_unreplicated = false;
   // The notes of SYNs.
   Value sent_isn = 0;

@@ -12,8 +12,15 @@ bool World::IsRestored(const Table& table) {
          std::ranges::all_of(table.streams, [](const Stream& stream) { return !stream.listing || stream.is_read; });
 }
 
+bool World::CanCreateEntry(const Table& table) {
+  return table.placement_epoch && std::ranges::all_of(table.streams, [](const Stream& stream) {
+           return !stream.listing || stream.is_read || stream.deferred_by;
+         });
+}
+
 bool World::HasTombstone(const Table& table, Value openers) {
-  return std::ranges::any_of(table.streams, [&](const Stream& stream) { return stream.stored_openers & openers; });
+  return std::ranges::any_of(
+      table.streams, [&](const Stream& stream) { return !stream.deferred_by && (stream.stored_openers & openers); });
 }
 
 // Whether `host` has been the port's host or holder ever since it last updated `partition`.
@@ -26,12 +33,23 @@ bool World::IsListed(const Partition& partition, const Placement& placement, int
 // A restored entry counts as replicated.
 bool World::IsReplicated(Partition& partition) {
   Table& table = partition.table;
-  const auto acknowledged_count = std::ranges::count_if(
-      table.streams, [&](const Stream& stream) { return stream.is_acknowledged && stream.pushed == partition.entry; });
-  if (acknowledged_count >= std::min<ptrdiff_t>(2, std::ranges::count_if(table.streams, &Stream::listing))) {
+  const auto is_counted = [](const Stream& stream) { return stream.listing && !stream.deferred_by; };
+  const auto acknowledged_count = std::ranges::count_if(table.streams, [&](const Stream& stream) {
+    return is_counted(stream) && stream.is_acknowledged && stream.pushed == partition.entry;
+  });
+  if (acknowledged_count >= std::min<ptrdiff_t>(2, std::ranges::count_if(table.streams, is_counted))) {
     table.is_entry_unreplicated = false;
   }
   return !table.is_entry_unreplicated;
+}
+
+// A holder follows every applied epoch. The port's host waits for the commit, since its successor, or the previous
+// host's, may start earlier.
+bool World::IsInEffect(int port, const Placement& placement) const {
+  if (placement.epoch <= committed_epoch_ || variant_ == kUncommittedPlacement) return true;
+  return variant_ == kUncommittedBinding && placement.epoch == placement.binding &&
+         log_[placement.binding - 1].placements[port].epoch <= committed_epoch_ &&
+         placement.binding != boot_epochs_[port];
 }
 
 void World::ApplyEpoch(int host, Value epoch) {
@@ -51,15 +69,17 @@ void World::ApplyPlacement(int host, int port, const Placement& placement) {
   if (table.binding != binding) {
     partition = {variant_ == kSkipHandover && table.binding ? Entry{} : partition.entry, partition.listing, {binding}};
     if (variant_ == kImportFile && !hosts_[host].applied_epoch) partition.entry = hosts_[host].files[port];
+    if (binding) table.writer = ++last_id_;
+    if (binding && is_tcp_ && placement.deferred_by[host] && variant_ != kKeepDeferredReplica) partition.entry = {};
   }
   if (!binding) partition.listing = placement.listed_since[host];
-  // A holder follows every applied epoch. The port's host waits for the commit, since its successor may start earlier.
-  if (!binding || (placement.epoch > committed_epoch_ && variant_ != kUncommittedPlacement)) return;
+  if (!binding || !IsInEffect(port, placement)) return;
   table.placement_epoch = placement.epoch;
   for (int holder = 0; holder < host_count_; ++holder) {
     const Value since = holder != host ? placement.listed_since[holder] : 0;
     const bool had_other_writer = since < binding || since <= hosts_[host].start_epoch || variant_ == kStaleStartEpoch;
     if (table.streams[holder].listing != since) table.streams[holder] = {since, !had_other_writer};
+    if (is_tcp_ || variant_ == kDeferUdp) table.streams[holder].deferred_by = placement.deferred_by[holder];
   }
 }
 
@@ -116,14 +136,19 @@ void World::ReceiveAtOwner(const Message& message) {
   Stream& stream = partition.table.streams[message.holder];
   if (message.kind == kSnapshot) {
     if (!stream.nonce || stream.token || (message.nonce != stream.nonce && variant_ != kNoNonce)) return;
-    if (!stream.is_read && message.entry.status > partition.entry.status) partition.entry = message.entry;
+    const bool is_valid = !stream.deferred_by || !is_tcp_ ||
+                          (variant_ != kDeferralAbandons &&
+                           (stream.deferred_by == partition.table.writer || variant_ == kSharedDeferral) &&
+                           (!partition.table.has_created_entry || variant_ == kNoDeferredTombstone));
+    if (!stream.is_read && is_valid && message.entry.status > partition.entry.status) partition.entry = message.entry;
     stream = {.listing = stream.listing,
               .is_read = true,
               .nonce = stream.nonce,
               .token = message.token,
               .is_acknowledged = true,
               .stored_openers = message.entry.opener,
-              .pushed = message.entry};
+              .pushed = message.entry,
+              .deferred_by = stream.deferred_by};
   } else if (message.token == stream.token && message.kind == kRejection) {
     stream.token = stream.nonce = 0;
   } else if (message.token == stream.token && message.sequence == stream.sequence) {
@@ -145,9 +170,10 @@ World::Outcome World::CreateEntry(int host, int port, Entry entry) {
                            peer.table.binding == GetPlacement(1 - port).binding && IsRestored(peer.table) &&
                            peer.entry.opener != opposite && !HasTombstone(peer.table, opposite);
   if (!CanAdmit(host, entry.opener)) return Outcome::kDrop;
-  if (!IsRestored(partition.table) && variant_ != kSkipRestore && !peer_agrees) return Outcome::kWait;
+  if (!CanCreateEntry(partition.table) && variant_ != kSkipRestore && !peer_agrees) return Outcome::kWait;
   // Only a TCP handshake gets here with an entry.
   partition.entry = {};
+  partition.table.has_created_entry = true;
   partition.table.adopted_stamp = 0;
   Retention& retention = oracle_.retentions[port];
   // Of connected VMs, only the second SYN-ACK of a simultaneous open may replace an entry.

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <utility>
 
 namespace epochwall::model {
 
@@ -41,17 +42,56 @@ void World::Migrate(int port, int host) {
   ByPort<Placement> placements = log_.back().placements;
   Placement& placement = placements[port];
   if (placement.host == host) return;
+  ExpireLeasesBefore(boot_epochs_[port]);  // No VM boots and then migrates within one lease.
   exceptions_[port] = placement.listed_since;
-  if (!exceptions_[port][placement.host]) exceptions_[port][placement.host] = placement.binding;
+  const bool has_deferred_holder = placement.deferred_by != ByHost<Value>{};
+  if (std::exchange(placement.deferred_by[placement.host], 0) || !exceptions_[port][placement.host])
+    exceptions_[port][placement.host] = placement.binding;
   placement.host = vms_[port].host = host;
   placement.binding = GetHead() + 1;
   AppendPlacements(placements);
+  ObserveFault(/*may_lose_entries=*/has_deferred_holder);
+}
+
+// The operator declares it, so the port starts again without entries. The VM starts once that is committed and applied.
+void World::RebootVm(int port, int host) {
+  if (hosts_[host].is_cut_off || are_commits_stalled_) return;
+  std::erase_if(held_packets_, [&](const Message& packet) { return packet.port == port; });
+  ByPort<Placement> placements = log_.back().placements;
+  boot_epochs_[port] = GetHead() + 1;
+  vms_[port] = {static_cast<Value>(host)};
+  placements[port] = {vms_[port].host, boot_epochs_[port]};
+  exceptions_[port] = {};
+  AppendPlacements(placements);
+  ApplyEpoch(host, GetHead());
+  ObserveFault(/*may_lose_entries=*/true);
+}
+
+// At the request of the port's table, which must lose nothing. A request that outlives its table names no current one.
+void World::DeferHolder(int port, int holder) {
+  ByPort<Placement> placements = log_.back().placements;
+  Placement& placement = placements[port];
+  if (holder == placement.host || !placement.listed_since[holder] || placement.deferred_by[holder]) return;
+  if (variant_ != Variant::kEarlyDeferral) ExpireLeasesBefore(placement.binding);
+  const Table& table = hosts_[placement.host].partitions[port].table;
+  const bool is_current = table.binding == placement.binding;
+  exceptions_[port][holder] = placement.listed_since[holder];
+  placement.deferred_by[holder] = is_current ? table.writer : ++last_id_;
+  AppendPlacements(placements);
+  ObserveFault(/*may_lose_entries=*/!is_current);
 }
 
 void World::SetHolder(int port, int holder, bool is_listed) {
-  Value& since = exceptions_[port][holder] ? exceptions_[port][holder] : host_holders_[GetPlacement(port).host][holder];
-  since = is_listed ? GetHead() + 1 : 0;
-  AppendPlacements(log_.back().placements);
+  ByPort<Placement> placements = log_.back().placements;
+  Placement& placement = placements[port];
+  Value& exception = exceptions_[port][holder];
+  Value& host_listing = host_holders_[placement.host][holder];
+  // The host's own listing of that holder must not make a deferred replica valid again.
+  const bool was_deferred = std::exchange(placement.deferred_by[holder], 0);
+  const bool needs_new_listing =
+      host_listing && (was_deferred || std::max(host_listing, placement.binding) < exception);
+  (exception ? exception : host_listing) = is_listed || needs_new_listing ? GetHead() + 1 : 0;
+  AppendPlacements(placements);
 }
 
 void World::ExpireLeasesBefore(Value epoch) {
@@ -153,7 +193,23 @@ void World::RunAction(Action action, int port, unsigned argument) {
       Migrate(port, index);
       break;
     case kMoveVm:
-      if (host.partitions[port].table.binding) vm.host = index;
+      if (host.partitions[port].table.binding >= std::max<Value>(boot_epochs_[port], 1)) vm.host = index;
+      break;
+    case kDeferHolder:
+      DeferHolder(port, index);
+      break;
+    case kEvacuate:  // Like kReuseTuple, a sequence that random actions rarely form.
+      if (host.is_cut_off || GetPlacement(port).host == index) break;
+      hosts_[GetPlacement(port).host].is_cut_off = true;
+      Migrate(port, index);
+      RunUntilIdle();
+      for (int holder = 0; holder < host_count_; ++holder) {
+        if (hosts_[holder].is_cut_off) DeferHolder(port, holder);
+      }
+      if (argument / 8 % 2 != 0) RunAction(kReuseTuple, argument / 16 % 2);
+      break;
+    case kRebootVm:
+      RebootVm(port, index);
       break;
     case kToggleHolder: {  // Lists a holder, or delists one that may be unread.
       const bool was_listed = GetPlacement(port).listed_since[index];
@@ -235,6 +291,7 @@ uint64_t World::ComputeHash() {
   add_bytes(log_);
   add_bytes(host_holders_);
   add_bytes(exceptions_);
+  add_bytes(boot_epochs_);
   add_bytes(hosts_);
   add_bytes(vms_);
   add_bytes(held_packets_);

@@ -25,6 +25,8 @@ enum Action {
   kMoveVm,
   kToggleHolder,
   kReleaseHolder,
+  kDeferHolder,
+  kRebootVm,
   // and from here on no port.
   kWipe,
   kToggleCut,
@@ -33,6 +35,7 @@ enum Action {
   kToggleCommits,
   kReplay,
   // The exhaustive search omits the rest.
+  kEvacuate,
   kSendStraySynAck,
   kRefuse,
   kRestart,
@@ -75,6 +78,8 @@ class World {
   void AppendEpoch(Value allowed_openers);
   void AppendPlacements(ByPort<Placement> placements);
   void Migrate(int port, int host);
+  void RebootVm(int port, int host);
+  void DeferHolder(int port, int holder);
   void SetHolder(int port, int holder, bool is_listed);
   void ExpireLeasesBefore(Value epoch);
   void SendMessage(const Message& message);
@@ -83,9 +88,11 @@ class World {
 
   // storage.cc: partitions, placements and replication.
   static bool IsRestored(const Table& table);
+  static bool CanCreateEntry(const Table& table);
   static bool HasTombstone(const Table& table, Value openers);
   static bool IsListed(const Partition& partition, const Placement& placement, int host);
   static bool IsReplicated(Partition& partition);
+  bool IsInEffect(int port, const Placement& placement) const;
   void ApplyEpoch(int host, Value epoch);
   void ApplyPlacement(int host, int port, const Placement& placement);
   void SyncHolder(Value owner, Value port, Value holder);
@@ -112,6 +119,7 @@ class World {
   void ReceiveAtVm(int port, const Message& packet);
 
   // oracle.cc
+  bool IsVoid(int port, int holder) const;
   std::vector<Entry> ListCopies(int port) const;
   EntryStatus GetCopyStatus(int port) const;
   void ObserveFault(bool may_lose_entries);
@@ -137,6 +145,7 @@ class World {
   // At the head of the log, as starting epochs by holder.
   ByHost<ByHost<Value>> host_holders_{};
   ByPort<ByHost<Value>> exceptions_{};
+  ByPort<Value> boot_epochs_{};  // The VM does not run under an earlier binding.
 
   ByHost<Host> hosts_{};
   ByPort<Vm> vms_{};

@@ -38,9 +38,9 @@ def list_phases(calls: list[Json]) -> defaultdict[int, list[Phase]]:
     return phases
 
 
-def orient_phases(flow: Flow, phases: list[Phase]) -> list[Phase]:
-    """Returns `phases` with the verdicts of `flow`: rule edits concern only connections that the client opens."""
-    if flow.initiator != CLIENT:
+def orient_phases(flow: Flow, phases: list[Phase], initiator: int) -> list[Phase]:
+    """Returns the verdicts of `flow` if `initiator` opened it: rule edits concern only what the client opens."""
+    if initiator != CLIENT:
         is_replaced = flow.pair.mechanism is Mechanism.REPLACEMENT
         phases = [phase._replace(allowed=flow.pair.allows_opposite_direction and (phase.allowed or not is_replaced))
                   for phase in phases]

@@ -8,7 +8,8 @@ from .checker import check_record
 from .connection_state import list_holder_shortages
 from .failure_table import FailureTable
 from .packets import Kind, Marker
-from .plan import CLIENT, FORBIDDEN_PORT, SERVER, TCP, UDP, Flow, Mechanism, Parameters, Plan, Variant
+from .plan import (CLIENT, FORBIDDEN_PORT, REUSED_UDP_CLIENT_PORT, SERVER, TCP, UDP, Flow, Mechanism, Parameters, Plan,
+                   Variant)
 from .record import Fault, Json, Packet, PacketLog, Record
 from .report import Allowances
 from .traffic_checks import NO_ENTRY, REPLACED
@@ -334,6 +335,27 @@ def test_datagram_that_may_follow_its_deletion_is_not_judged(stall_seconds: floa
     record.packet_logs[0].ticks = [tick / 10 for tick in range(20 * DURATION)
                                    if not send_time < tick / 10 < send_time + stall_seconds]
     assert list_violations(record) == violations
+
+
+@pytest.mark.parametrize("is_denied", [False, True])
+def test_flow_after_a_stalled_recorders_datagram_is_judged_where_both_directions_agree(is_denied: bool) -> None:
+    first, second = next(
+        flows[:2] for pair in PLAN.pairs if pair.mechanism is Mechanism.ALLOW_RULE and pair is not DENIED_FLOW.pair
+        and pair.allows_opposite_direction != is_denied
+        and len(flows := [flow for flow in PLAN.flows
+                          if flow.pair is pair and flow.client_port == REUSED_UDP_CLIENT_PORT]) > 1)
+    record, send_time = make_record(), first.end_time - 0.1
+    if is_denied:
+        record.calls.append(make_call("edit", 0.1, epoch=101, key="early", gate=first.pair.gate,
+                                      state={"allowed": False, "replicas": [0, 0]}))
+        get_call(record, "history")["epochs"].append(101)
+    for deletion_time in (first.start_time - 1, first.end_time + 1):
+        add_deletion(record, first, deletion_time, True)
+    add_packet(record, first, send_time, False, Kind.OPEN)
+    add_packet(record, second, second.start_time + 0.1, is_denied, Kind.OPEN)
+    record.packet_logs[0].ticks = [tick / 10 for tick in range(20 * DURATION)
+                                   if not send_time < tick / 10 < send_time + 1.5]
+    assert list_violations(record) == ["denied_packet_delivered" if is_denied else "allowed_packet_lost"]
 
 
 @pytest.mark.parametrize("kind, send_time, is_unsent", [

@@ -1,6 +1,7 @@
 """Judges what the VMs sent and received against the acknowledged edits and the faults."""
 import bisect
 from collections import defaultdict
+from functools import partial
 
 from .connection_state import ConnectionHistory, HolderLog, PortHistory
 from .deletions import DeletionLog
@@ -25,14 +26,16 @@ RECENT_OPEN_SECONDS = 0.01
 class FlowChecker:
     def __init__(self, flow: Flow, phases: list[Phase], sent: list[tuple[Packet, float]], received: list[Packet],
                  ports: list[PortHistory], tuple_open_time: float, reversal_time: float, deletions: DeletionLog,
-                 table: FailureTable, report: Report) -> None:
+                 table: FailureTable, report: Report, assumed_initiator: int | None = None) -> None:
         """`sent` pairs each packet with a time by which it had certainly left the VM.
 
         `tuple_open_time` is when any connection on the tuple first sent a SYN-ACK.
         `reversal_time` is when a later connection on the tuple, in the opposite direction, first sent a SYN-ACK.
+        `assumed_initiator` is set if an earlier datagram may have opened the flow, from either side.
         """
         self._flow = flow
-        self._phases = orient_phases(flow, phases)
+        self._phases = orient_phases(flow, phases, flow.initiator if assumed_initiator is None else assumed_initiator)
+        self._may_be_open = assumed_initiator is not None
         self._sent = sent
         self._received = received
         self._ports = ports
@@ -56,8 +59,9 @@ class FlowChecker:
             if self._is_deleted(marker.send_time):
                 self._add_violation("deleted_connection_passed", packet)
             open_time = marker.send_time if self._flow.protocol == TCP and marker.kind == Kind.OPEN else first_send_time
-            if any(self._table.must_refuse(host, open_time, packet.time) and not self._may_use_old_entry(host, packet)
-                   for host in (packet.host, marker.host)):
+            if not self._may_be_open and any(
+                    self._table.must_refuse(host, open_time, packet.time) and not self._may_use_old_entry(host, packet)
+                    for host in (packet.host, marker.host)):
                 self._add_violation("cut_off_host_admitted", packet)
             phase = self._find_phase(packet.time + self._error)
             if not phase.allowed and packet.time > phase.submit_time and not excuse:
@@ -88,7 +92,7 @@ class FlowChecker:
             elif not self._is_forbidden and start_time - self._error < phase.effective_time:
                 self._report.packet_classes[IN_TRANSITION] += 1
             elif not phase.allowed or self._is_forbidden:
-                if not self._is_forbidden and self._find_orientation_excuse(packet):
+                if not self._is_forbidden and (self._may_be_open or self._find_orientation_excuse(packet)):
                     self._report.packet_classes["that a limit allowed to pass"] += 1
                 else:
                     self._count_packet(MUST_DROP, packet, phase)
@@ -294,23 +298,38 @@ def check_traffic(record: Record, table: FailureTable, report: Report) -> None:
         tuple_key = flow.pair.index, flow.client_port
         may_be_reopened = has_late_datagram.get(tuple_key, False)
         reuse_time = deletions.get_reuse_time(flow)
-        late_markers = {packet.marker for packet, send_time in sent[flow.index] if send_time > reuse_time}
+        timely_markers = {packet.marker for packet in received[flow.index]
+                          if packet.time + table.clock_error < reuse_time}
+        late_markers = {packet.marker for packet, send_time in sent[flow.index]
+                        if send_time > reuse_time} - timely_markers
         has_late_datagram[tuple_key] = bool(late_markers)
-        if may_be_reopened or deletions.may_continue_predecessor(flow):
-            # Its direction is unknown, so every packet counts as excused.
-            report.packet_classes[UNDELETED] += len(sent[flow.index])
-            report.excuses.update(f"packets {UNDELETED}" for _ in sent[flow.index])
+        tuple_flows = flows_by_tuple[tuple_key]
+        make_checker = partial(
+            FlowChecker, flow, phases[flow.pair.gate], ports=ports[flow.pair.index],
+            tuple_open_time=min(accept_times[other.index] for other in tuple_flows),
+            reversal_time=min((accept_times[other.index] for other in tuple_flows
+                               if other.index > flow.index and other.initiator != flow.initiator), default=INFINITY),
+            deletions=deletions, table=table, report=report)
+        # Where the initiator is unknown, what both would deny must not arrive, and what both would allow must.
+        # Without `allows_opposite_direction`, only the client's earlier datagram can have opened the flow.
+        laxer_side, stricter_side = (
+            (SERVER, CLIENT) if flow.pair.allows_opposite_direction else (CLIENT, flow.initiator))
+        flow_sent, flow_received = sent[flow.index], received[flow.index]
+        if deletions.may_continue_predecessor(flow):  # The deletion may still take effect, so no loss is judged.
+            make_checker(flow_sent, flow_received, assumed_initiator=laxer_side).check_deliveries()
+            report.packet_classes[UNDELETED] += len(flow_sent)
+            report.excuses.update(f"packets {UNDELETED}" for _ in flow_sent)
             continue
         if late_markers:  # Each may have opened a new flow, in either direction.
+            make_checker(flow_sent, [packet for packet in flow_received if packet.marker in late_markers],
+                         assumed_initiator=laxer_side).check_deliveries()
             report.packet_classes[SENT_LATE] += len(late_markers)
             report.excuses[f"packets {SENT_LATE}"] += len(late_markers)
-            sent[flow.index] = [item for item in sent[flow.index] if item[0].marker not in late_markers]
-            received[flow.index] = [packet for packet in received[flow.index] if packet.marker not in late_markers]
-        tuple_flows = flows_by_tuple[tuple_key]
-        tuple_open_time = min(accept_times[other.index] for other in tuple_flows)
-        reversal_time = min((accept_times[other.index] for other in tuple_flows
-                             if other.index > flow.index and other.initiator != flow.initiator), default=INFINITY)
-        checker = FlowChecker(flow, phases[flow.pair.gate], sent[flow.index], received[flow.index],
-                              ports[flow.pair.index], tuple_open_time, reversal_time, deletions, table, report)
-        checker.check_deliveries()
-        checker.check_losses(logs_by_host)
+            flow_sent = [item for item in flow_sent if item[0].marker not in late_markers]
+            flow_received = [packet for packet in flow_received if packet.marker not in late_markers]
+        delivery_checker = loss_checker = make_checker(flow_sent, flow_received)
+        if may_be_reopened:
+            delivery_checker = make_checker(flow_sent, flow_received, assumed_initiator=laxer_side)
+            loss_checker = make_checker(flow_sent, flow_received, assumed_initiator=stricter_side)
+        delivery_checker.check_deliveries()
+        loss_checker.check_losses(logs_by_host)

@@ -13,7 +13,7 @@ import pytest
 from support.api import Json
 from support.cluster import Cluster
 from support.connection import Connection
-from support.floods import create_interleaved_ports, is_isolated_after_a_first_flood, open_flow
+from support.floods import create_interleaved_ports, is_isolated_after_a_first_flood, open_flow, receive_backlog
 from support.namespace_vm import AttachVm
 from support.vm import Tenant
 from support.waiting import wait_until
@@ -83,7 +83,8 @@ def test_flood_costs_a_neighbour_no_packet(tenant: Tenant, paused_switch: str, l
             victim.client.send(victim_packet)
     assert all(victim.server.is_received(victim_packet) for victim_packet in expected)
     wait_until(lambda: fetch_kernel_drop_count() > first_kernel_drop_count, "the flooder's own queue has overflowed")
-    wait_until(lambda: fetch_overflow_count(tenant) > first_overflow_count, "that overflow is charged")
+    receive_backlog(flood, flood.client.send)  # The reader charges an overflow before it reads on.
+    assert fetch_overflow_count(tenant) > first_overflow_count
     assert fetch_overflow_count(neighbour) == 0
 
 

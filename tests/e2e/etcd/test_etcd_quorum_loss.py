@@ -2,7 +2,9 @@
 
 import shutil
 import subprocess
+import time
 from collections.abc import Callable
+from datetime import datetime
 from pathlib import Path
 
 import pytest
@@ -85,10 +87,12 @@ def test_recovery_is_refused_without_the_relays_log(start_cluster: Callable[...,
     wait_for_promotion(cluster, "etcd-1")
     wait_for_refusal(cluster, "ETCD_FORCE_NEW_CLUSTER")
     cluster.run_command("backup", tmp_path / "backup")
+    start_time = int(time.time())
     cluster.run_command("restore", tmp_path / "backup")
     restored = cluster.admin.get_resource("network", network["id"])
-    assert restored.pop("updated_at") >= network.pop("updated_at")  # The restore may have reverted a lost edit.
-    assert restored == network
+    # The restore stamps it, because it may have reverted a lost edit.
+    assert start_time <= datetime.fromisoformat(restored["updated_at"]).timestamp() <= time.time()
+    assert restored == network | {"updated_at": restored["updated_at"]}
     cluster.kill_nodes("etcd-2")
     assert cluster.admin.create_resource("network")["epoch"] >> 44 == 1
 

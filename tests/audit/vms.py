@@ -1,4 +1,5 @@
 """The VMs of one machine. They record each packet before they send it, and the kernel's time of each receipt."""
+import contextlib
 import hashlib
 import heapq
 import socket
@@ -12,7 +13,7 @@ from .packets import Kind, Marker, ParsedPacket, build_packet, parse_packet
 from .plan import CLIENT, ICMP, SEGMENT_BYTES, SEQUENCE_MASK, SERVER, TCP, Ending, Flow, Plan, Variant, get_link_address
 from .record import NO_MARKER, EntryType, pack_entry
 
-SO_TIMESTAMPNS, SO_RXQ_OVFL = 35, 40
+SO_RCVBUFFORCE, SO_TIMESTAMPNS, SO_RXQ_OVFL = 33, 35, 40
 LOOP_INTERVAL = 0.005
 DRAIN_SECONDS = 3
 REPLICA_DELAY = 2
@@ -135,6 +136,8 @@ class Recorder:
         link = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
         for option, value in ((socket.SO_RCVBUF, 4 << 20), (SO_TIMESTAMPNS, 1), (SO_RXQ_OVFL, 1)):
             link.setsockopt(socket.SOL_SOCKET, option, value)
+        with contextlib.suppress(PermissionError):  # Without CAP_NET_ADMIN, net.core.rmem_max limits the size.
+            link.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 4 << 20)
         link.bind(get_link_address(host))
         return link
 

@@ -348,7 +348,10 @@ int64_t Stream::GetAcknowledgedByteCount() const {
 }
 
 Acceptor::Acceptor(EventLoop& loop, Endpoint address, std::function<void(FileDescriptor)> on_accept)
-    : socket_(Listen(address)),
+    : Acceptor(loop, Listen(address), std::move(on_accept)) {}
+
+Acceptor::Acceptor(EventLoop& loop, FileDescriptor socket, std::function<void(FileDescriptor)> on_accept)
+    : socket_(std::move(socket)),
       on_accept_(std::move(on_accept)),
       retry_timer_(loop),
       watcher_(loop, socket_.get(), [this] { AcceptNext(); }) {}
@@ -360,15 +363,19 @@ Endpoint Acceptor::GetLocalEndpoint() const {
   return Endpoint::FromSocketAddress(address);
 }
 
-void Acceptor::AcceptNext() {
+bool Acceptor::AcceptNext() {
   FileDescriptor socket(accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (socket.is_open()) return on_accept_(std::move(socket));
+  if (socket.is_open()) {
+    on_accept_(std::move(socket));
+    return true;
+  }
   const error_code error = GetSystemError();
-  if (error == asio::error::would_block || error == asio::error::connection_aborted) return;
+  if (error == asio::error::would_block || error == asio::error::connection_aborted) return false;
   // Typically out of descriptors; retrying at once would spin.
-  spdlog::warn("cannot accept on {}: {}", GetLocalEndpoint().ToString(), error.message());
+  spdlog::warn("cannot accept a connection: {}", error.message());
   watcher_.Suspend();
   retry_timer_.StartAfter(100ms, [this] { watcher_.Resume(); });
+  return false;
 }
 
 }  // namespace epochwall

@@ -104,12 +104,15 @@ class Acceptor {
  public:
   // Throws if `address` cannot be bound.
   Acceptor(EventLoop& loop, Endpoint address, std::function<void(FileDescriptor)> on_accept);
+  // `socket` is listening and non-blocking.
+  Acceptor(EventLoop& loop, FileDescriptor socket, std::function<void(FileDescriptor)> on_accept);
 
+  // Returns false if it has accepted no connection.
+  bool AcceptNext();
   Endpoint GetLocalEndpoint() const;
+  const FileDescriptor& socket() const { return socket_; }
 
  private:
-  void AcceptNext();
-
   FileDescriptor socket_;
   std::function<void(FileDescriptor)> on_accept_;
   Timer retry_timer_;

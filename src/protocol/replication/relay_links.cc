@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "common/logging.h"
 #include "protocol/lease/timings.h"
 
 namespace epochwall::replication {
@@ -19,7 +20,10 @@ std::optional<proto::ControlMessage> RelayLinks::DecodeMessage(Instant now, Link
   const auto peer = std::ranges::find(peers_, link, &Peer::link);
   if (peer == peers_.end()) return std::nullopt;
   std::optional<proto::ControlMessage> message = peer->decoder.Decode(transport_, link, bytes);
-  peer->refusal = message ? message->refusal() : "malformed control message";
+  std::string refusal = message ? message->refusal() : "malformed control message";
+  if (!refusal.empty() && refusal != peer->refusal)
+    spdlog::warn("{} refuses the link: {}", peer->relay.name(), refusal);
+  peer->refusal = std::move(refusal);
   peer->deadline = now + lease::kRelayLinkTimeout;
   peer->has_answered = true;
   if (peer->refusal.empty()) return message;

@@ -38,14 +38,13 @@ AttachServer::AttachServer(EventLoop& loop, FileDescriptor listener, std::string
       tunnel_address_(tunnel_address),
       store_(store),
       ports_(ports),
-      listener_(std::move(listener)),
-      listener_watcher_(loop, listener_.get(), [this] { AcceptConnections(); }) {
-  AcceptConnections();
+      acceptor_(loop, std::move(listener), std::bind_front(&AttachServer::HandleConnection, this)) {
+  for (int count = 0; count < SOMAXCONN && acceptor_.AcceptNext(); ++count) continue;
   ScheduleNotices();
 }
 
 void AttachServer::ExportState(proto::AttachmentState& state, DescriptorList& descriptors) const {
-  state.set_listener_descriptor(descriptors.Add(listener_));
+  state.set_listener_descriptor(descriptors.Add(listener()));
   for (const Holder& holder : holders_) {
     const auto device = ports_.ShareDevice(holder.port);
     proto::AttachmentState::Holder& encoded = *state.add_holders();
@@ -81,13 +80,9 @@ void AttachServer::ImportHolder(const proto::AttachmentState::Holder& encoded, L
   if (!queues.empty()) ports_.Attach(port, std::move(queues));
 }
 
-void AttachServer::AcceptConnections() {
-  for (int count = 0; count < SOMAXCONN; ++count) {
-    FileDescriptor socket = AcceptLocally(listener_);
-    const std::optional<uid_t> user = GetPeerUser(socket);
-    if (user != 0 && user != geteuid()) return;
-    HandleReadable(AddHolder(std::move(socket)));
-  }
+void AttachServer::HandleConnection(FileDescriptor socket) {
+  const std::optional<uid_t> user = GetPeerUser(socket);
+  if (user == 0 || user == geteuid()) HandleReadable(AddHolder(std::move(socket)));
 }
 
 AttachServer::HolderList::iterator AttachServer::AddHolder(FileDescriptor socket) {

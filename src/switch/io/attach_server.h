@@ -10,8 +10,8 @@
 
 #include <list>
 
-#include "common/event_loop.h"
 #include "common/local_socket.h"
+#include "common/stream.h"
 #include "proto/handover.pb.h"
 #include "protocol/policy/store.h"
 #include "switch/io/attach_socket.h"
@@ -32,7 +32,7 @@ class AttachServer {
 
   void ExportState(proto::AttachmentState& state, DescriptorList& descriptors) const;
   void ImportHolders(const proto::AttachmentState& state, LocalMessage& message);
-  const FileDescriptor& listener() const { return listener_; }
+  const FileDescriptor& listener() const { return acceptor_.socket(); }
 
  private:
   struct Holder {
@@ -46,7 +46,7 @@ class AttachServer {
   using HolderList = std::list<Holder>;
 
   void ImportHolder(const proto::AttachmentState::Holder& encoded, LocalMessage& message);
-  void AcceptConnections();
+  void HandleConnection(FileDescriptor socket);
   HolderList::iterator AddHolder(FileDescriptor socket);
   void HandleReadable(HolderList::iterator holder);
   void AcceptOffer(HolderList::iterator holder, const proto::TunOffer& offer, std::vector<FileDescriptor> queues);
@@ -64,8 +64,7 @@ class AttachServer {
   const Endpoint tunnel_address_;
   const policy::Store& store_;
   TunPorts& ports_;
-  FileDescriptor listener_;
-  ReadWatcher listener_watcher_;
+  Acceptor acceptor_;
   HolderList holders_;
   Timer notice_timer_{loop_};
   bool are_notices_scheduled_ = false;

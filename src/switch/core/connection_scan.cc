@@ -72,13 +72,8 @@ class ListingScan final : public ConnectionScan {
 
 class DeletionScan final : public ConnectionScan {
  public:
-  DeletionScan(const proto::DeletionQuery& query, const policy::Store& store, bool is_restoring,
-               std::shared_ptr<DeletionCounts> counts)
-      : matcher_(query.filter()),
-        initiator_host_{query.initiator_host()},
-        store_(store),
-        is_restoring_(is_restoring),
-        counts_(std::move(counts)) {}
+  DeletionScan(const proto::DeletionQuery& query, const policy::Store& store, bool is_restoring)
+      : matcher_(query.filter()), initiator_host_{query.initiator_host()}, store_(store), is_restoring_(is_restoring) {}
 
   bool IsDeletion() const override { return true; }
 
@@ -92,15 +87,11 @@ class DeletionScan final : public ConnectionScan {
     current.admission = {};
     current.verdict = {verdict.IsAllowed(), store_.applied_epoch(), verdict.egress_rule, verdict.ingress_rule};
     if (!matcher_.Matches(current)) return false;
-    // A tentative entry that the other end's has overridden is the responder's end of that connection.
-    ++(connection.is_initiator_local && connection.is_listed ? counts_->initiator_count : counts_->responder_count);
     return true;
   }
 
   void MoveResultTo(proto::SwitchAnswer& answer) override {
     proto::DeletionAnswer& result = *answer.mutable_deletion();
-    result.set_initiator_count(counts_->initiator_count);
-    result.set_responder_count(counts_->responder_count);
     result.set_was_restoring(is_restoring_);
   }
 
@@ -109,7 +100,6 @@ class DeletionScan final : public ConnectionScan {
   const HostNumber initiator_host_;
   const policy::Store& store_;
   const bool is_restoring_;
-  const std::shared_ptr<DeletionCounts> counts_;
 };
 
 class DryRunScan final : public ConnectionScan {
@@ -168,8 +158,8 @@ std::unique_ptr<ConnectionScan> MakeListingScan(const proto::ConnectionQuery& qu
 }
 
 std::unique_ptr<ConnectionScan> MakeDeletionScan(const proto::DeletionQuery& query, const policy::Store& store,
-                                                 bool is_restoring, std::shared_ptr<DeletionCounts> counts) {
-  return std::make_unique<DeletionScan>(query, store, is_restoring, std::move(counts));
+                                                 bool is_restoring) {
+  return std::make_unique<DeletionScan>(query, store, is_restoring);
 }
 
 std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Preview current_policy, policy::Preview edited_policy,

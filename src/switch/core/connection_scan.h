@@ -5,7 +5,6 @@
 
 #include "proto/query.pb.h"
 #include "protocol/policy/preview.h"
-#include "switch/core/query_registry.h"
 #include "switch/pipeline/reports.h"
 
 namespace epochwall::vswitch {
@@ -26,9 +25,9 @@ class ConnectionScan {
 
 // Throws std::invalid_argument for a bad filter.
 std::unique_ptr<ConnectionScan> MakeListingScan(const proto::ConnectionQuery& query);
-// Likewise. `store` must outlive the scan. It adds to `counts`, and answers with the totals.
+// Likewise. `store` must outlive the scan.
 std::unique_ptr<ConnectionScan> MakeDeletionScan(const proto::DeletionQuery& query, const policy::Store& store,
-                                                 bool is_restoring, std::shared_ptr<DeletionCounts> counts);
+                                                 bool is_restoring);
 // `edited_policy` is the policy after the edit.
 std::unique_ptr<ConnectionScan> MakeDryRunScan(policy::Preview current_policy, policy::Preview edited_policy,
                                                uint32_t sample_limit);

@@ -5,30 +5,22 @@
 // announcement, on its own clock. The controller outwaits that time for a switch that then falls silent.
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <functional>
 #include <map>
-#include <memory>
-#include <optional>
 #include <string>
 
-#include "common/clock.h"
+#include "switch/core/deletion_records.h"
 
 namespace epochwall::vswitch {
-
-// The ends that the attempts of one API request have deleted. The query queue reads them while a later attempt runs.
-struct DeletionCounts {
-  std::atomic<uint64_t> initiator_count = 0;
-  std::atomic<uint64_t> responder_count = 0;
-};
 
 // A `query_id` names one copy of a query, and a `nonce` is that of proto::SwitchQuery.
 class QueryRegistry {
  public:
   using AnswerSender = std::function<void(uint64_t query_id, std::string payload)>;
 
-  explicit QueryRegistry(AnswerSender send_answer) : send_answer_(std::move(send_answer)) {}
+  QueryRegistry(conntrack::PageStore& pages, AnswerSender send_answer)
+      : records_(pages), send_answer_(std::move(send_answer)) {}
 
   // Returns false if the query must not run, because it gets the answer of an earlier copy.
   bool AddQuery(uint64_t query_id, uint64_t nonce);
@@ -36,25 +28,19 @@ class QueryRegistry {
   void SendAnswer(uint64_t query_id, std::string payload);
 
   void AnnounceDeletion(Instant now, uint64_t nonce);
-  // In the past unless the deletion was announced to this process.
+  // In the past unless the deletion was announced, and has not been answered.
   Instant GetDeletionDeadline(uint64_t nonce) const;
   // A failover loses an attempt's answer, so the next attempt with the same `request_id` continues its counts.
-  std::shared_ptr<DeletionCounts> GetOrAddDeletionCounts(Instant now, uint64_t request_id);
+  DeletionCounts& GetOrAddDeletionCounts(Instant now, uint64_t request_id);
+  DeletionCounts GetDeletionCounts(uint64_t request_id) const;
 
  private:
-  struct Deletion {
-    Instant deadline;
-    std::optional<std::string> answer;
-  };
-
+  DeletionRecords records_;
   AnswerSender send_answer_;
-  std::map<uint64_t, uint64_t> running_nonces_;    // By the first copy's query_id.
-  std::map<uint64_t, uint64_t> latest_query_ids_;  // By nonce.
-  std::map<uint64_t, Deletion> deletions_;         // By nonce.
-  std::deque<uint64_t> announced_nonces_;          // Oldest first.
-
-  std::map<uint64_t, std::shared_ptr<DeletionCounts>> deletion_counts_;  // By request_id.
-  std::deque<std::pair<Instant, uint64_t>> count_expiries_;              // With the request_id, oldest first.
+  std::map<uint64_t, uint64_t> running_nonces_;               // By the first copy's query_id.
+  std::map<uint64_t, uint64_t> latest_query_ids_;             // By nonce.
+  std::map<uint64_t, std::string> deletion_answers_;          // By nonce.
+  std::deque<std::pair<Instant, uint64_t>> answer_expiries_;  // With the nonce.
 };
 
 }  // namespace epochwall::vswitch

@@ -165,8 +165,10 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
       return std::nullopt;
     case proto::SwitchQuery::kDeletion:
       if (query.tenant() == 0) throw std::invalid_argument("a deletion needs a tenant");
-      running.scan = MakeDeletionScan(query.deletion(), dependencies_.store, is_restoring,
-                                      registry_.GetOrAddDeletionCounts(now, query.deletion().request_id()));
+      running.scan = MakeDeletionScan(query.deletion(), dependencies_.store, is_restoring);
+      running.request_id = query.deletion().request_id();
+      if (running.request_id != 0)
+        registry_.GetOrAddDeletionCounts(now, running.request_id);  // Replaces expired counts.
       running.deadline = registry_.GetDeletionDeadline(query.nonce());
       AddScan(std::move(running));
       return std::nullopt;
@@ -332,6 +334,7 @@ bool QueryService::PollDeletion(Instant now, PendingDeletion& deletion) {
 }
 
 void QueryService::AnswerScan(const std::shared_ptr<RunningScan>& running, bool is_unacknowledged) {
+  if (running->request_id != 0) running->deleted_ends = registry_.GetDeletionCounts(running->request_id);
   std::set<std::string> unverified_hosts;
   for (const PortId id : running->verifier.unverified_initiators()) {
     const policy::Port* const port = dependencies_.store.FindPort(id);
@@ -340,7 +343,12 @@ void QueryService::AnswerScan(const std::shared_ptr<RunningScan>& running, bool 
   auto fill_answer = [running, is_unacknowledged, hosts = std::move(unverified_hosts)](proto::SwitchAnswer& answer) {
     std::exchange(running->scan, nullptr)->MoveResultTo(answer);
     answer.set_was_restoring(running->was_restoring);
-    if (is_unacknowledged) answer.mutable_deletion()->set_is_unacknowledged(true);
+    if (answer.has_deletion()) {
+      proto::DeletionAnswer& deletion = *answer.mutable_deletion();
+      deletion.set_initiator_count(running->deleted_ends.initiator_count);
+      deletion.set_responder_count(running->deleted_ends.responder_count);
+      deletion.set_is_unacknowledged(is_unacknowledged);
+    }
     answer.mutable_unverified_hosts()->Assign(hosts.begin(), hosts.end());
   };
   FinishLargeQuery(running->query_id, running->tenant, std::move(fill_answer));
@@ -357,7 +365,12 @@ bool QueryService::ScanNextSlot(Instant now, RunningScan& running) {
   bool has_visited = false;
   const auto should_delete = [&](const datapath::ConnectionView& connection) {
     has_visited = true;
-    return running.scan->ShouldDelete(connection);
+    if (!running.scan->ShouldDelete(connection)) return false;
+    DeletionCounts& counts =
+        running.request_id != 0 ? registry_.GetOrAddDeletionCounts(now, running.request_id) : running.deleted_ends;
+    // A tentative entry that the other end's has overridden is the responder's end of that connection.
+    ++(connection.is_initiator_local && connection.is_listed ? counts.initiator_count : counts.responder_count);
+    return true;
   };
   const auto visit = [&](const datapath::ConnectionView& connection) {
     has_visited = true;

@@ -50,6 +50,8 @@ class QueryService {
     datapath::ScanCursor cursor;
     bool was_restoring = false;
     Instant deadline = Instant::max();
+    uint64_t request_id = 0;  // Of a deletion whose attempts share their counts.
+    DeletionCounts deleted_ends;
     ListingVerifier verifier;
     bool is_scanned = false;
   };
@@ -96,7 +98,7 @@ class QueryService {
 
   const std::string host_id_;
   const Dependencies dependencies_;
-  QueryRegistry registry_{dependencies_.send_answer};
+  QueryRegistry registry_{dependencies_.datapath.GetPages(), dependencies_.send_answer};
   QueryScheduler scheduler_;
   std::map<TenantId, size_t> large_query_counts_;
   std::vector<PendingDeletion> pending_deletions_;

@@ -25,6 +25,7 @@ constexpr Instant kNow{1h};
 class QueryServiceTest : public testing::Test, public Environment, public datapath::Output {
  protected:
   QueryServiceTest() {
+    RestartService();
     proto::Change change;
     change.mutable_put_host()->set_number(kHost);
     change.mutable_put_host()->set_host_id("host");
@@ -35,6 +36,16 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
     datapath_.SetStartEpoch({kNow}, 1);
     AddTenant(kLargeTenant, kLargeConnectionCount);
     AddTenant(kSmallTenant, 3);
+  }
+
+  void RestartService() {
+    service_.emplace("host", QueryService::Dependencies{store_, datapath_, paths_, *this,
+                                                        [](Instant) { return proto::StatusAnswer(); },
+                                                        [this](uint64_t query_id, const std::string& payload) {
+                                                          EXPECT_FALSE(answers_.contains(query_id));
+                                                          answers_[query_id].ParseFromString(payload);
+                                                          answered_query_ids_.push_back(query_id);
+                                                        }});
   }
 
   WallTime GetWallTime() override { return wall_time_ += clock_step_; }
@@ -74,14 +85,14 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
   }
 
   uint64_t Start(const proto::SwitchQuery& query) {
-    service_.StartQuery(++last_query_id_, query.SerializeAsString());
+    service_->StartQuery(++last_query_id_, query.SerializeAsString());
     return last_query_id_;
   }
 
   void RunUntilIdle(Instant now) {
-    for (slice_count_ = 0; service_.HasWork() || service_.GetNextDeadline() <= now || !completions_.empty();
+    for (slice_count_ = 0; service_->HasWork() || service_->GetNextDeadline() <= now || !completions_.empty();
          ++slice_count_) {
-      service_.RunSlice(now);
+      service_->RunSlice(now);
       for (const auto& finish : std::exchange(completions_, {})) finish(now);
     }
   }
@@ -123,13 +134,7 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
                                *this,
                                {kNow, WallTime(1h)}};
   PathQueries paths_{store_, datapath_, *this};
-  QueryService service_{"host",
-                        {store_, datapath_, paths_, *this, [](Instant) { return proto::StatusAnswer(); },
-                         [this](uint64_t query_id, const std::string& payload) {
-                           EXPECT_FALSE(answers_.contains(query_id));
-                           answers_[query_id].ParseFromString(payload);
-                           answered_query_ids_.push_back(query_id);
-                         }}};
+  std::optional<QueryService> service_;
 };
 
 TEST_F(QueryServiceTest, ListingCountsEachConnectionOnceInSeveralSlices) {
@@ -150,10 +155,10 @@ TEST_F(QueryServiceTest, DeletionAndItsRepetitionReportASilentHolder) {
   query.mutable_deletion();
   for (const Instant start_time : {kNow, kNow + 3s}) {
     const uint64_t query_id = Start(query);
-    while (service_.HasWork()) service_.RunSlice(start_time);
+    while (service_->HasWork()) service_->RunSlice(start_time);
     ASSERT_TRUE(completions_.empty());
-    EXPECT_LE(service_.GetNextDeadline(), start_time + 50ms);
-    service_.RunSlice(start_time + 2s);
+    EXPECT_LE(service_->GetNextDeadline(), start_time + 50ms);
+    service_->RunSlice(start_time + 2s);
     for (const auto& finish : std::exchange(completions_, {})) finish(start_time + 2s);
     EXPECT_TRUE(answers_.at(query_id).deletion().is_unacknowledged());
   }
@@ -170,6 +175,18 @@ TEST_F(QueryServiceTest, AttemptsOfOneDeletionRequestShareTheirCounts) {
   EXPECT_EQ(count_deleted_ends(8), 0);
   EXPECT_EQ(count_deleted_ends(0), 0);
   EXPECT_EQ(count_deleted_ends(7), 3);
+  RestartService();
+  EXPECT_EQ(count_deleted_ends(7), 3);
+}
+
+TEST_F(QueryServiceTest, AnnouncedDeletionRunsOnceDespiteRestarts) {
+  const proto::SwitchQuery query = AnnounceDeletion(1);
+  const proto::SwitchQuery late_query = AnnounceDeletion(2);
+  RestartService();
+  EXPECT_EQ(Ask(query).deletion().initiator_count(), 3);
+  RestartService();
+  EXPECT_FALSE(Ask(query).error().empty());
+  EXPECT_FALSE(Ask(late_query, kNow + replication::kDeletionLifetime).error().empty());
 }
 
 TEST_F(QueryServiceTest, DeletionOfBlockedConnectionsWaitsForTheEditThatAllowsThem) {
@@ -274,7 +291,7 @@ TEST_F(QueryServiceTest, DryRunOmitsConnectionsThatAConcurrentEditAllows) {
   *query.mutable_dry_run()->mutable_deltas() =
       MakeDeltas(kSmallTenant, {policy::testing::PutRule(kSmallTenant + 5, kSmallTenant, proto::Rule::EGRESS)});
   const uint64_t query_id = Start(query);
-  service_.RunSlice(kNow);
+  service_->RunSlice(kNow);
   ASSERT_EQ(completions_.size(), 1);  // The policy is copied, and the scan has yet to begin.
   Apply(MakeDeltas(kSmallTenant, {policy::testing::PutRule(kSmallTenant + 4, kSmallTenant, proto::Rule::INGRESS)}));
   RunUntilIdle(kNow);

@@ -25,7 +25,6 @@ def wait_for_connection_count(tenant: Tenant, host_id: str, expected_count: int)
     wait_until(has_expected_count, f"{host_id} lists {expected_count} connections")
 
 
-@known_issue
 def test_a_retried_deletion_keeps_its_counts_after_a_switch_restart(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)
     tenant = Tenant(cluster)
@@ -45,7 +44,7 @@ def test_a_retried_deletion_keeps_its_counts_after_a_switch_restart(start_cluste
     if "Idempotent-Replayed" in retry.headers:
         pytest.skip("the first attempt stored its response before the failover")
     assert retry.status == 200, retry.body
-    check_promise(retry.body["initiator_count"] == 1, f"the retry omits the first attempt's deletion: {retry.body}")
+    assert retry.body["initiator_count"] == 1, f"the retry omits the first attempt's deletion: {retry.body}"
 
 
 @known_issue

@@ -174,7 +174,7 @@ void UpdateLog::FreeCachedPages(Instant now, bool is_cache_current) {
   if (reusable_page_count_ > 0 || page_numbers_.size() <= kBasePageCount) return;
   bool lacks_room = false;
   if (now >= next_room_check_time_) {
-    lacks_room = !storage_.HasSpareRoom(0);
+    lacks_room = !storage_.HasSpareRoom(page_numbers_.size() * PageStore::kPageSize * kSpareRoomDivisor / 2);
     if (!lacks_room) next_room_check_time_ = now + kRoomCheckInterval;
   }
   for (size_t byte_count = 0; byte_count < kSliceBytes; byte_count += PageStore::kPageSize) {

@@ -25,6 +25,10 @@ namespace fs = std::filesystem;
 // Each can add two of the 65,530 mappings that a process may have.
 constexpr size_t kMaxPrivateMappingCount = 8192;
 
+// 2,000 switches on one machine reserve 2 GiB, but together never more than an eighth of the file system.
+constexpr size_t kMaxReserveSize = size_t{1} << 20;
+constexpr size_t kReserveDivisor = 8;
+
 struct Header {
   std::array<char, 8> magic = {'E', 'W', 'S', 'E', 'G', 'M', 'T', '\n'};
   uint32_t version = 1;
@@ -122,6 +126,7 @@ bool SharedSegment::Allocate(size_t offset, size_t size) {
     std::raise(SIGBUS);
   }
   if (IsPersistent() && !CallFallocate(file_, 0, kHeaderSize + offset, size)) {
+    if (offset < size_ && size_ + size <= reserve_end_) return false;  // The caller takes a new page instead.
     Invalidate(std::generic_category().message(errno));
     has_abandoned_file_ = true;
   }
@@ -133,14 +138,26 @@ bool SharedSegment::Allocate(size_t offset, size_t size) {
   }
   // The rest is zero already. Its page faults then happen outside the caller's lock, which all workers share.
   if (offset < size_) std::ranges::fill(GetBytes().subspan(offset, std::min(size, size_ - offset)), 0);
-  size_ = std::max(size_, offset + size);
+  size_ = std::max(size_.load(), offset + size);
   return true;
 }
 
 bool SharedSegment::HasSpareRoom(size_t size) const {
   struct statvfs status{};
   return IsPersistent() && fstatvfs(file_.get(), &status) == 0 &&
-         (status.f_blocks == 0 || status.f_bavail >= status.f_blocks / 2 + size / status.f_frsize);
+         (status.f_blocks == 0 || status.f_bavail * status.f_frsize >=
+                                      std::min(status.f_blocks / 2 * status.f_frsize + size, size * segment_count_));
+}
+
+void SharedSegment::RefillReserve(size_t segment_count) {
+  segment_count_ = segment_count;
+  const size_t start = size_;
+  struct statvfs status{};
+  if (reserve_end_ >= start + kMaxReserveSize || !IsPersistent() || fstatvfs(file_.get(), &status) != 0) return;
+  const size_t share =
+      status.f_blocks == 0 ? SIZE_MAX : status.f_blocks * status.f_frsize / kReserveDivisor / segment_count;
+  const size_t size = std::min({kMaxReserveSize, share / kPageSize * kPageSize, max_size_ - start});
+  if (CallFallocate(file_, FALLOC_FL_KEEP_SIZE, kHeaderSize + start, size)) reserve_end_ = start + size;
 }
 
 void SharedSegment::Release(size_t offset, size_t size) {
@@ -201,6 +218,7 @@ void SharedSegment::MovePages(FileDescriptor file, PageFilter is_allocated) {
   file_ = std::move(file);
   has_abandoned_file_ = false;
   private_mapping_count_ = 0;
+  reserve_end_ = 0;
 }
 
 FileDescriptor SharedSegment::LockFile(Duration timeout) const {
@@ -224,7 +242,7 @@ void SharedSegment::CheckToken() {
   if (previous_path.empty() || is_copy || !ContainsToken(token_path_, header)) header = ResetFile(file_, token_path_);
   WriteHeader(file_, header, token_path_);
   RefreshSize();
-  max_size_ = std::max(max_size_, size_);
+  max_size_ = std::max(max_size_, size_.load());
 }
 
 uint8_t* SharedSegment::MapMemory(const FileDescriptor& file) const {

@@ -6,9 +6,10 @@
 // a wipe, from a moved one. No switch removes another's segment: a state_dir that seems deleted may have been moved,
 // or be in another mount namespace.
 //
-// Pages are allocated before they are used, because a store to a page for which tmpfs has no room raises SIGBUS. If
-// that or anything else fails, the segment and the token are deleted and the table grows in private memory until
-// Recreate succeeds. See journal/shared-segment.md.
+// Pages are allocated before they are used, because a store to a page for which tmpfs has no room raises SIGBUS. A
+// reserve of them follows the file's end, so another program that fills the file system does not end the table at once.
+// If that is used up or anything else fails, the segment and the token are deleted and the table grows in private
+// memory until Recreate succeeds. See journal/shared-segment.md.
 #pragma once
 
 #include <atomic>
@@ -36,13 +37,16 @@ class SharedSegment final : public conntrack::Storage {
   std::span<uint8_t> GetBytes() override { return {mapping_ + kHeaderSize, size_}; }
   size_t GetMaxSize() const override { return max_size_; }
   bool Allocate(size_t offset, size_t size) override;
-  // True if half of the file system stays free.
+  // True if half of the file system stays free, or if it has `size` free bytes for each segment.
   bool HasSpareRoom(size_t size) const override;
   void Release(size_t offset, size_t size) override;
 
   // GetBytes at its maximum size.
   std::span<uint8_t> GetMapping() const { return {mapping_ + kHeaderSize, max_size_}; }
   void RefreshSize();
+  // Does nothing if the file system, which `segment_count` switches share, has no room. Other threads may call Allocate
+  // meanwhile.
+  void RefillReserve(size_t segment_count);
   const FileDescriptor& file() const { return file_; }
   // False once the table is in private memory.
   bool IsPersistent() const { return file_.is_open() && !has_abandoned_file_; }
@@ -67,7 +71,9 @@ class SharedSegment final : public conntrack::Storage {
   FileDescriptor file_;
   std::atomic<bool> has_abandoned_file_ = false;  // It is deleted, but still mapped.
   size_t private_mapping_count_ = 0;              // An upper bound on those that split the abandoned file's mapping.
-  size_t size_ = 0;
+  std::atomic<size_t> size_ = 0;
+  std::atomic<size_t> reserve_end_ = 0;  // The pages from `size_` to this offset are allocated.
+  size_t segment_count_ = 1;
   size_t max_size_;
   uint8_t* mapping_ = nullptr;
 };

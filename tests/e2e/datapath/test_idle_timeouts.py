@@ -27,6 +27,7 @@ def test_linux_reconnects_to_a_server_in_time_wait_after_the_entries_expired(ten
 
 def test_denied_stream_stays_blocked_while_silent_flows_expire(cluster: Cluster, tenant: Tenant) -> None:
     def get_allocated_bytes() -> list[int]:
+        time.sleep(2)  # Each switch refills its reserve once a second.
         return [cluster.get_segment_path(name).stat().st_blocks * 512 for name in cluster.get_node_names("switch")]
 
     streaming_pairs = [VmPair(tenant, 0, server_host_index).open_connections() for server_host_index in (0, 1)]

@@ -1,4 +1,4 @@
-"""Known issues of a switch that restarts after /dev/shm had little free space."""
+"""A switch restarts after /dev/shm had little free space."""
 
 import ctypes
 import os
@@ -10,7 +10,6 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import open_replicated_connection
-from support.known_issues import check_promise, intermittent_known_issue, known_issue
 from support.network import PrivateNetwork
 from support.packets import build_fragments, build_udp
 from support.policy_cache import is_served_with_old_cache
@@ -46,17 +45,15 @@ def fill_shared_memory(mebibyte_count: int = 64) -> None:
         file.write(bytes(mebibyte_count << 20))  # A short write if less is free.
 
 
-@known_issue
 def test_a_cut_off_switch_serves_a_large_tenant_with_little_shared_memory(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     fill_shared_memory(mebibyte_count=40)
     is_served = is_served_with_old_cache(
         start_cluster(2), private_network,
         lambda tenant: tenant.api.create_resource("address_group", name="list", addresses=build_addresses(100_000)))
-    check_promise(is_served, "the connection stalled until switch-1 reached a relay")
+    assert is_served, "the connection stalled until switch-1 reached a relay"
 
 
-@intermittent_known_issue  # The segment may have a free page.
 def test_the_rest_of_a_datagram_survives_a_kill_with_full_shared_memory(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)
     tenant = Tenant(cluster)
@@ -73,10 +70,9 @@ def test_the_rest_of_a_datagram_survives_a_kill_with_full_shared_memory(start_cl
     cluster.start_nodes("switch-0")
     send_until_delivered(client, server, build_udp(*flow, b"after"))
     client.send(last_fragment)
-    check_promise(server.is_received(last_fragment, 2), "last_fragment was dropped")
+    assert server.is_received(last_fragment, 2), "last_fragment was dropped"
 
 
-@intermittent_known_issue
 def test_a_packet_is_not_overtaken_after_a_kill_with_full_shared_memory(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(5)
     tenant = Tenant(cluster)
@@ -91,4 +87,4 @@ def test_a_packet_is_not_overtaken_after_a_kill_with_full_shared_memory(start_cl
         FILLER_PATH.unlink()
         cluster.start_nodes("switch-2")
         cluster.wait_until_healthy("switch-2")
-    check_promise(not connection.server.is_received(first_packet, 5), "first_packet arrived after a later packet")
+    assert not connection.server.is_received(first_packet, 5), "first_packet arrived after a later packet"

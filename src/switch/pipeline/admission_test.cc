@@ -1,4 +1,5 @@
 // The second verdict for a frame that has waited for a slow VM.
+#include "switch/pipeline/deletion_log.h"
 #include "tests/fixtures/pipeline/test_fixture.h"
 
 namespace epochwall::datapath::testing {
@@ -60,6 +61,19 @@ TEST_P(AdmissionTest, OnlyADeletedConnectionsFrameIsRefusedAlthoughItsTupleReope
   EXPECT_EQ(Readmit(admission).refusal, DropReason::kNoConnection);
   EXPECT_TRUE(Readmit(kept).expiry);
   EXPECT_TRUE(Readmit(reopened).expiry);
+}
+
+TEST(DeletionLogTest, EachOfManyDeletionsIsKeptUntilItsFramesAreTooOld) {
+  DeletionLog log;
+  Instant now{};
+  for (uint64_t round = 1; round < 30; ++round) {
+    for (uint64_t remote = 1; remote < 5000; ++remote) log.RecordDeletion(PortId{round}, PortId{remote}, {});
+    EXPECT_FALSE(log.MayBeDeleted({.port = PortId{round}, .remote_port = PortId{5000}}));
+    log.EraseExpired(now += 1s);
+    const PortId oldest_port{round - std::min<uint64_t>(round - 1, kMaxAdmissionAge / 1s)};
+    EXPECT_TRUE(log.MayBeDeleted({.port = oldest_port, .remote_port = PortId{1}}));
+  }
+  EXPECT_FALSE(log.MayBeDeleted({.port = PortId{1}, .remote_port = PortId{1}}));
 }
 
 }  // namespace

@@ -3,45 +3,31 @@
 #include "absl/hash/hash.h"
 
 namespace epochwall::datapath {
-namespace {
-
-constexpr size_t kMaxDeletionCountPerPort = 3500;
-
-}  // namespace
-
-DeletionLog::PortDeletions& DeletionLog::StartRecord(PortId port) {
-  ++sequence_;
-  PortDeletions& deletions = ports_[port];
-  deletions.expiry.reset();
-  return deletions;
-}
 
 void DeletionLog::RecordDeletion(PortId port, PortId remote_port, const conntrack::Key& key) {
-  PortDeletions& deletions = StartRecord(port);
-  deletions.sequences[absl::HashOf(remote_port, key)] = sequence_;
-  if (deletions.sequences.size() <= kMaxDeletionCountPerPort) return;
-  deletions.sequences.clear();
-  deletions.overflow_sequence = sequence_;
+  current_[absl::HashOf(port, remote_port, key)] = ++sequence_;
 }
 
-void DeletionLog::RecordScan(PortId port) {
-  PortDeletions& deletions = StartRecord(port);
-  deletions.scan_sequence = sequence_;
+void DeletionLog::RecordScan(PortId port) { current_[absl::HashOf(port)] = ++sequence_; }
+
+uint64_t DeletionLog::FindSequence(uint64_t hash) const {
+  for (const Sequences* sequences : {&current_, &previous_}) {
+    if (const auto found = sequences->find(hash); found != sequences->end()) return found->second;
+  }
+  return 0;
 }
 
 bool DeletionLog::MayBeDeleted(const Admission& admission) const {
-  const auto port = ports_.find(admission.port);
-  if (port == ports_.end()) return false;
-  const PortDeletions& deletions = port->second;
-  const auto found = deletions.sequences.find(absl::HashOf(admission.remote_port, admission.key));
   return admission.deletion_sequence <
-         std::max({deletions.overflow_sequence, admission.has_entry ? 0 : deletions.scan_sequence,
-                   found != deletions.sequences.end() ? found->second : 0});
+         std::max(FindSequence(absl::HashOf(admission.port, admission.remote_port, admission.key)),
+                  admission.has_entry ? 0 : FindSequence(absl::HashOf(admission.port)));
 }
 
 void DeletionLog::EraseExpired(Instant now) {
-  for (auto& [port, deletions] : ports_) deletions.expiry = deletions.expiry.value_or(now + 2 * kMaxAdmissionAge);
-  absl::erase_if(ports_, [&](const auto& item) { return item.second.expiry <= now; });
+  if (!previous_expiry_) previous_expiry_ = now + kMaxAdmissionAge;
+  if (now < *previous_expiry_) return;
+  previous_ = std::exchange(current_, {});
+  previous_expiry_.reset();
 }
 
 }  // namespace epochwall::datapath

@@ -1,8 +1,9 @@
 // The connections that were recently deleted from one shard's ports. The table cannot show whether a queued frame's
-// connection is among them, because its 5-tuple may have opened again.
+// connection is among them, because its 5-tuple may have opened again. Each takes about 20 bytes, until no frame that
+// precedes its deletion may be written any more.
 #pragma once
 
-#include "absl/container/flat_hash_map.h"
+#include "absl/container/btree_map.h"
 #include "switch/pipeline/admission.h"
 
 namespace epochwall::datapath {
@@ -19,17 +20,15 @@ class DeletionLog {
   uint64_t sequence() const { return sequence_; }
 
  private:
-  struct PortDeletions {
-    absl::flat_hash_map<uint64_t, uint64_t> sequences;  // By the connection's hash.
-    uint64_t overflow_sequence = 0;                     // `sequences` lacks the deletions up to this one.
-    uint64_t scan_sequence = 0;
-    std::optional<Instant> expiry;  // Set by the first EraseExpired after the last record.
-  };
+  // By the hash of a connection, or of a scanned port. A hash map would stall the shard while it grows.
+  using Sequences = absl::btree_map<uint64_t, uint64_t>;
 
-  PortDeletions& StartRecord(PortId port);
+  uint64_t FindSequence(uint64_t hash) const;
 
   uint64_t sequence_ = 0;
-  absl::flat_hash_map<PortId, PortDeletions> ports_;
+  Sequences current_;
+  Sequences previous_;
+  std::optional<Instant> previous_expiry_;  // Set by the first EraseExpired after the rotation.
 };
 
 }  // namespace epochwall::datapath

@@ -6,9 +6,8 @@
 
 namespace epochwall {
 
-// In a switch's state_dir: the token of its segment, and the table of release 0.1.0.
+// In a switch's state_dir: the token of its segment.
 inline constexpr char kTokenFileName[] = "token";
-inline constexpr char kStateFileName[] = "connections";
 
 // Part of /healthz while the table would not outlive the process. `node restart` looks for it, also in older switches.
 inline constexpr char kPrivateTableProblem[] =

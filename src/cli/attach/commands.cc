@@ -26,7 +26,7 @@ struct AttachOptions {
 };
 
 struct PortDescription {
-  std::string id;  // Empty from a controller before version 0.3.0.
+  std::string id;
   std::string project_id;
   std::string host_id;
   PortId number{};
@@ -95,7 +95,7 @@ void AttachPort(const AttachOptions& options) {
   TunDevice device(options.namespace_name, port.number, port.id);
   device.Configure(port.settings);
   const SharedNamespace shared_namespace(device, port.settings, std::bind_front(IsPortServed, options));
-  const uint64_t fingerprint = port.id.empty() ? 0 : api::ComputePortFingerprint(port.project_id, port.id);
+  const uint64_t fingerprint = api::ComputePortFingerprint(port.project_id, port.id);
   DeviceHolder holder(device, TrustedUsers(directory ? directory->path() : ""), port.number, fingerprint,
                       port.tunnel_address, port.epoch);
   holder.LendToSwitch();

@@ -132,7 +132,7 @@ void StopAndStartNodes(const NodeList& nodes, Duration timeout, const NodeList& 
 bool IsWipedByRestart(const Node& node) {
   const auto has_file = [&](const char* name) { return fs::exists(fs::path(node.state_dir()) / name); };
   return node.role() == kSwitchRole && IsRunningNode(node) &&
-         ((!has_file(kTokenFileName) && !has_file(kStateFileName)) ||
+         (!has_file(kTokenFileName) ||
           FetchProblems({&node}, NodeCondition::kHealthy).front().find(kPrivateTableProblem) != std::string::npos);
 }
 

@@ -41,7 +41,6 @@ Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
       standby_(options_.cluster_id, transport),
       updates_({options_.position, options_.scopes, options_.partial_groups}) {
   if (options_.relays.empty()) throw std::invalid_argument("relays must not be empty");
-  if (options_.needs_snapshots) updates_.DiscardUpdates();
   SortByPreference(options_.host_id, options_.leaves);
   options_.leaves.resize(std::min(options_.leaves.size(), kMaxLeafCount));
   SetRelays(std::move(options_.relays));
@@ -110,7 +109,9 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
   std::optional<proto::ControlMessage> message =
       found->second.decoder.Decode(transport_, link, bytes, options_.max_decoded_size);
   if (!message || !message->refusal().empty()) {
-    last_refusal_ = found->second.relay.name() + ": " + (message ? message->refusal() : "malformed control message");
+    const std::string reason = message ? message->refusal() : "malformed control message";
+    if (!last_refusal_.ends_with(reason)) spdlog::warn("{} refuses the link: {}", found->second.relay.name(), reason);
+    last_refusal_ = found->second.relay.name() + ": " + reason;
     return CloseLink(now, link);
   }
   if (message->restarts_session()) return RestartSession(now, link);

@@ -66,7 +66,6 @@ class Subscriber final : public LinkEndpoint {
     // In bytes. The update of a larger message has deferred deltas.
     size_t max_decoded_size = SIZE_MAX;
     bool needs_start_epoch = false;
-    bool needs_snapshots = false;       // The first update replaces all of `scopes`.
     size_t min_preload_item_count = 0;  // As in proto::Subscription.
     std::vector<proto::Relay> leaves;
     proto::PendingDeltas pending_deltas;  // As of `position`.

@@ -14,7 +14,7 @@
 namespace epochwall::vswitch {
 namespace {
 
-constexpr int kFormatVersion = 3;  // See docs/formats.md, "Versions".
+constexpr int kFormatVersion = 4;  // See docs/formats.md, "Versions".
 constexpr size_t kMinCompactionBytes = size_t{64} << 10;
 constexpr size_t kExportSliceBytes = size_t{256} << 10;  // An unencoded slice is ten times as large.
 
@@ -135,20 +135,17 @@ void AppendCachedFields(const proto::PolicyUpdate& update, std::string& output) 
 PolicyCache::PolicyCache(CacheFile& file, std::string_view cluster_id, std::string_view host_id)
     : file_(file),
       header_(FormatHeader(kFormatVersion, cluster_id, host_id)),
-      version2_header_(FormatHeader(2, cluster_id, host_id)),
-      version1_header_(FormatHeader(1, cluster_id, host_id)) {}
+      previous_header_(FormatHeader(kFormatVersion - 1, cluster_id, host_id)) {}
 
 std::optional<proto::PolicyUpdate> PolicyCache::Load() {
   const std::string bytes = file_.Read();
-  Contents contents = Parse(bytes, version2_header_);
-  has_version2_header_ = !contents.updates.empty();
-  if (!has_version2_header_) contents = Parse(bytes, header_);
+  Contents contents = Parse(bytes, previous_header_);
+  has_previous_header_ = !contents.updates.empty();
+  if (!has_previous_header_) contents = Parse(bytes, header_);
   std::optional<proto::PolicyUpdate> update = MergeUpdates(contents.updates);
   if (!update) {
     Clear();
-    update = MergeUpdates(Parse(bytes, version1_header_).updates);
-    needs_snapshots_ = update.has_value();
-    return update;
+    return std::nullopt;
   }
   if (contents.valid_size == bytes.size()) {
     written_size_ = bytes.size();
@@ -174,7 +171,7 @@ std::optional<proto::PolicyUpdate> PolicyCache::LoadAppended() {
 
 void PolicyCache::Clear() {
   written_size_ = base_size_ = checksum_ = 0;
-  has_version2_header_ = false;
+  has_previous_header_ = false;
   unwritten_ = std::string();
   AddRecord([&](std::string& output) { output += header_; });
 }
@@ -192,7 +189,7 @@ bool PolicyCache::Append(const proto::PolicyUpdate& update) {
 bool PolicyCache::Flush() {
   if (is_lost_ || is_rebuilding_) return false;
   const size_t size = written_size_ + unwritten_.size();
-  const bool needs_compaction = has_version2_header_ || size > base_size_ + GetCompactionThreshold(header_, base_size_);
+  const bool needs_compaction = has_previous_header_ || size > base_size_ + GetCompactionThreshold(header_, base_size_);
   if (needs_compaction && !Compact()) {
     is_lost_ = true;
     return false;
@@ -210,7 +207,7 @@ void PolicyCache::VerifyFile() {
     is_lost_ = !Compact();
     return;
   }
-  const Contents contents = Parse(file_.Read(), has_version2_header_ ? version2_header_ : header_);
+  const Contents contents = Parse(file_.Read(), has_previous_header_ ? previous_header_ : header_);
   is_lost_ = contents.valid_size != written_size_ || contents.checksum != checksum_;
 }
 

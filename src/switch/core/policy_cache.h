@@ -49,9 +49,6 @@ class PolicyCache {
   std::optional<proto::PolicyUpdate> LoadAppended();
   // Covers every record.
   uint32_t checksum() const { return checksum_; }
-  // Whether Load found format version 1, whose writer dropped ports' bindings. The next Append starts a new file, so it
-  // must have a snapshot of every scope.
-  bool needs_snapshots() const { return needs_snapshots_; }
   // Starts again from the empty policy, for a caller that could not apply what Load returned.
   void Clear();
   // Returns false if the file is now behind; a later call catches up.
@@ -80,11 +77,9 @@ class PolicyCache {
 
   CacheFile& file_;
   std::string header_;
-  std::string version2_header_;
-  std::string version1_header_;
-  bool has_version2_header_ = false;  // The next Flush replaces the file.
-  bool needs_snapshots_ = false;
-  size_t written_size_ = 0;  // The cache is this prefix of the file followed by `unwritten_`.
+  std::string previous_header_;
+  bool has_previous_header_ = false;  // The next Flush replaces the file.
+  size_t written_size_ = 0;           // The cache is this prefix of the file followed by `unwritten_`.
   std::string unwritten_;
   size_t base_size_ = 0;
   uint32_t checksum_ = 0;

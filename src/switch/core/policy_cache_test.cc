@@ -104,36 +104,18 @@ std::string EncodeCacheFile(int version, const proto::PolicyUpdate& update) {
   return contents;
 }
 
-TEST_F(PolicyCacheTest, Version2IsLoadedAndReplacedByTheNextAppend) {
+TEST_F(PolicyCacheTest, PreviousVersionIsLoadedAndReplacedByTheNextAppend) {
   AppendEpoch();
   proto::PolicyUpdate snapshots;
   snapshots.mutable_position()->set_epoch(1);
   *snapshots.add_deltas() = store_.ExportScope(ScopeId{kTenant});
-  file_.contents = EncodeCacheFile(2, snapshots);
+  file_.contents = EncodeCacheFile(3, snapshots);
   EXPECT_TRUE(cache_.emplace(file_, "cluster", "host").Load());
-  EXPECT_FALSE(cache_->needs_snapshots());
   cache_->VerifyFile();
   EXPECT_FALSE(cache_->is_lost());
   AppendEpoch();
-  EXPECT_NE(file_.contents.find("epochwall policy cache 3"), std::string::npos);
+  EXPECT_NE(file_.contents.find("epochwall policy cache 4"), std::string::npos);
   EXPECT_EQ(LoadEpoch(file_.contents), 2);
-}
-
-TEST_F(PolicyCacheTest, Version1IsLoadedAndKeptUntilSnapshotsReplaceIt) {
-  AppendEpoch();
-  proto::PolicyUpdate snapshots;
-  snapshots.mutable_position()->set_epoch(1);
-  *snapshots.add_deltas() = store_.ExportScope(ScopeId{kTenant});
-  file_.contents = EncodeCacheFile(1, snapshots);
-  for (int start_count = 0; start_count < 2; ++start_count) {
-    EXPECT_EQ(LoadEpoch(file_.contents), 1);
-    EXPECT_TRUE(cache_.emplace(file_, "cluster", "host").Load());
-    EXPECT_TRUE(cache_->needs_snapshots());
-  }
-  ASSERT_TRUE(cache_->Append(snapshots));
-  EXPECT_EQ(LoadEpoch(file_.contents), 1);
-  cache_.emplace(file_, "cluster", "host").Load();
-  EXPECT_FALSE(cache_->needs_snapshots());
 }
 
 TEST_F(PolicyCacheTest, RecordAfterAMissingOneIsIgnored) {

@@ -60,8 +60,8 @@ SwitchCore::SwitchCore(Instant now, const Options& options, const Dependencies& 
 }
 
 replication::Position SwitchCore::ReplayUpdateLog(Instant now) {
-  // A cache of version 1 takes only snapshots, and a handover has advanced the position past the cache's.
-  if (policy_->cache.needs_snapshots() || policy_->position != policy_->loaded_position) return policy_->position;
+  // A handover has advanced the position past the cache's.
+  if (policy_->position != policy_->loaded_position) return policy_->position;
   const ExclusiveAccess access(datapath_);
   update_log_.ReplayUpdates([&](proto::PolicyUpdate update) {
     const Epoch epoch = update.position().epoch();
@@ -95,7 +95,6 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .fallback_relays = options.relays,
           .max_decoded_size = kBytesPerChange * options.max_inline_update_size,
           .needs_start_epoch = datapath_.NeedsStartEpoch(),
-          .needs_snapshots = policy_->cache.needs_snapshots(),
           .min_preload_item_count = options.min_preload_item_count,
           .leaves = options.leaves,
           .pending_deltas = policy_->pending_deltas,

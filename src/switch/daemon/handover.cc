@@ -23,7 +23,12 @@ constexpr Duration kOfferTimeout = 5s;
 constexpr Duration kStateTimeout = 30s;
 constexpr Duration kExitTimeout = 1s;
 constexpr Duration kProgressTimeout = 5 * HandoverClient::kProgressInterval;
-constexpr Duration kAcceptRetryDelay = 100ms;
+constexpr Duration kBacklogTimeout = 5s;
+constexpr int kVersion = 3;  // See docs/formats.md, "Versions".
+
+std::string FormatIdentity(int version, std::string_view identity) {
+  return fmt::format("handover {}, {}", version, identity);
+}
 
 std::string GetSocketName(Endpoint tunnel_address) { return "epochwall/handover/" + tunnel_address.ToString(); }
 
@@ -49,16 +54,9 @@ FileDescriptor HandoverServer::Listen(Endpoint tunnel_address) { return ListenLo
 HandoverServer::HandoverServer(EventLoop& loop, FileDescriptor listener, Owner& owner)
     : loop_(loop),
       owner_(owner),
-      listener_(std::move(listener)),
-      listener_watcher_(loop, listener_.get(), [this] { AcceptSuccessor(); }),
-      accept_timer_(loop) {}
+      acceptor_(loop, std::move(listener), std::bind_front(&HandoverServer::AcceptSuccessor, this)) {}
 
-void HandoverServer::AcceptSuccessor() {
-  FileDescriptor socket = AcceptLocally(listener_);
-  if (!socket.is_open()) {  // After EMFILE the listener stays readable.
-    listener_watcher_.Suspend();
-    return accept_timer_.StartAfter(kAcceptRetryDelay, [this] { listener_watcher_.Resume(); });
-  }
+void HandoverServer::AcceptSuccessor(FileDescriptor socket) {
   const std::optional<ucred> peer = GetPeerCredentials(socket);
   if (!peer || peer->uid != geteuid()) return;
   successor_.reset();  // The new offer restarts the tracking of changed pages.
@@ -91,8 +89,7 @@ void HandoverServer::SendState() {
   proto::HandoverState state;
   DescriptorList descriptors;
   state.set_token_descriptor(descriptors.Add(token));
-  state.set_listener_descriptor(descriptors.Add(listener_));
-  state.set_expects_progress(true);
+  state.set_listener_descriptor(descriptors.Add(acceptor_.socket()));
   if (!token.is_open() || !owner_.ExportState(state, descriptors)) return successor_.reset();
   const FileDescriptor& socket = successor_->socket;
   const std::string bytes = state.SerializeAsString();
@@ -101,7 +98,11 @@ void HandoverServer::SendState() {
       BootClock::now() + kClaimTimeout + bytes.size() * 10ns + CountChangedPages(state) * kClaimTimeoutPerChangedPage;
   const bool is_sent = SendLocalMessage(socket, bytes, descriptors, deadline);
   const bool is_answered = is_sent && WaitUntilReadable(socket, deadline);
-  if (!TakeToken(token)) return WaitForDismissal();
+  if (!TakeToken(token)) {
+    if (!state.backlog_tenants().empty())
+      SendLocalMessage(socket, owner_.ExportBacklog(), {}, BootClock::now() + kBacklogTimeout);
+    return WaitForDismissal();
+  }
   if (!is_answered) spdlog::warn("a successor did not take over before the timeout; forwarding continues");
   if (!is_sent) successor_.reset();
 }
@@ -113,15 +114,14 @@ void HandoverServer::WaitForDismissal() {
     if (progress.ParseFromString(message->bytes) && progress.is_complete())
       return owner_.ExitAfterHandover(successor_->process);
   }
-  // A failing successor logs its error after it has closed the socket. One of 0.2.0 closes it when it is complete, and
-  // ends this process after kExitTimeout.
+  // A failing successor logs its error after it has closed the socket.
   if (IsAtEndOfStream(successor_->socket)) WaitUntilReadable(successor_->process, BootClock::now() + kProgressTimeout);
   SignalProcess(successor_->process, SIGKILL);
   WaitUntilReadable(successor_->process, BootClock::now() + kProgressTimeout);
   owner_.RestartAfterHandover(progress.pid_file());
 }
 
-std::string FormatOfferIdentity(std::string_view identity) { return fmt::format("handover 2, {}", identity); }
+std::string FormatOfferIdentity(std::string_view identity) { return FormatIdentity(kVersion, identity); }
 
 HandoverClient::HandoverClient(Endpoint tunnel_address, std::string_view identity)
     : socket_(ConnectLocally(GetSocketName(tunnel_address))) {
@@ -131,7 +131,7 @@ HandoverClient::HandoverClient(Endpoint tunnel_address, std::string_view identit
   if (!message || !offer.ParseFromString(message->bytes)) {
     throw HandoverUnavailable("no switch of this user answers at @" + GetSocketName(tunnel_address));
   }
-  if (offer.identity() != FormatOfferIdentity(identity) && offer.identity() != identity) {
+  if (offer.identity() != FormatOfferIdentity(identity) && offer.identity() != FormatIdentity(kVersion - 1, identity)) {
     throw HandoverUnavailable(
         fmt::format("the running switch has '{}'; expected '{}'", offer.identity(), FormatOfferIdentity(identity)));
   }
@@ -154,7 +154,7 @@ HandoverClient::State HandoverClient::ClaimState(const std::function<void(const 
               ? "cannot receive the running switch's descriptors; check RLIMIT_NOFILE"
               : fmt::format("the running switch has not written its policy cache within {} s", kStateTimeout / 1s));
     }
-    expects_progress_ = state.fields.expects_progress();
+    awaits_backlog_ = !state.fields.backlog_tenants().empty();
     state.message = *std::move(message);
     const bool declines = count < kMaxDeclineCount && CountChangedPages(state.fields) > kMaxChangedPageCount &&
                           SendLocalMessage(socket_, kDeclineMessage, {}, deadline);
@@ -165,10 +165,14 @@ HandoverClient::State HandoverClient::ClaimState(const std::function<void(const 
       fmt::format("{} attempts to take over each took more than {} ms", kMaxClaimCount, kClaimTimeout / 1ms));
 }
 
+std::string HandoverClient::ReceiveBacklog() const {
+  return ReceiveLocalMessage(socket_, BootClock::now() + kBacklogTimeout).value_or(LocalMessage()).bytes;
+}
+
 void HandoverClient::ReportProgress(const std::string& pid_file) {
   proto::HandoverProgress progress;
   progress.set_pid_file(pid_file);
-  if (expects_progress_) SendLocalMessage(socket_, progress.SerializeAsString(), {}, Instant());
+  SendLocalMessage(socket_, progress.SerializeAsString(), {}, Instant());
 }
 
 void HandoverClient::DismissPredecessor(EventLoop& loop) {

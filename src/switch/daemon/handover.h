@@ -6,8 +6,9 @@
 //      leases and held packets, with a token that can be read only once.
 //   3. The successor catches up and reads the token. If it has died or takes too long, the running switch reads it.
 //      A successor that is far behind declines instead, catches up while the running switch forwards, and asks again.
-//   4. The successor forwards, writes the pid file and dismisses its predecessor. If it dies or hangs before that, the
-//      predecessor kills it and starts again, because its own index of the table is no longer current.
+//   4. The successor forwards, receives the writes that waited for slow VMs, writes the pid file and dismisses its
+//      predecessor. If it dies or hangs before that, the predecessor kills it and starts again, because its own index
+//      of the table is no longer current.
 //
 // The process that has read the token owns the table. So one system call decides, and a kill or a pause of either
 // process at any instant leaves at most one writer, with a current index. See journal/switch-handover.md.
@@ -19,6 +20,7 @@
 #include "common/event_loop.h"
 #include "common/ip_address.h"
 #include "common/local_socket.h"
+#include "common/stream.h"
 #include "proto/handover.pb.h"
 
 namespace epochwall::vswitch {
@@ -35,6 +37,8 @@ class HandoverServer {
     virtual void FlushCache(std::function<void()> on_flushed) = 0;
     // Returns false if the table can no longer be handed over. Must leave the switch able to continue.
     virtual bool ExportState(proto::HandoverState& state, DescriptorList& descriptors) = 0;
+    // Follows the loss of the token, so it must not touch the table. Returns a proto::TunBacklog.
+    virtual std::string ExportBacklog() = 0;
     // Ends the process without touching the table or the sockets, and passes a stop signal on to `successor`.
     virtual void ExitAfterHandover(const FileDescriptor& successor) = 0;
     // Likewise, but unless it has a stop signal, starts again with the same process ID, which it writes to `pid_file`
@@ -54,16 +58,14 @@ class HandoverServer {
     std::optional<ReadWatcher> watcher;
   };
 
-  void AcceptSuccessor();
+  void AcceptSuccessor(FileDescriptor socket);
   void ReceiveRequest();
   void SendState();
   void WaitForDismissal();
 
   EventLoop& loop_;
   Owner& owner_;
-  FileDescriptor listener_;
-  ReadWatcher listener_watcher_;
-  Timer accept_timer_;
+  Acceptor acceptor_;
   std::shared_ptr<Successor> successor_;  // The last one that connected.
 };
 
@@ -72,8 +74,7 @@ struct HandoverUnavailable : std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
-// `identity` is that of proto::KeptSockets, which a switch of 0.2.0 offers unchanged. Such a switch cannot read this
-// version's table, so it must not take over.
+// `identity` is that of proto::KeptSockets. The previous release refuses the result, because it cannot read the table.
 std::string FormatOfferIdentity(std::string_view identity);
 
 // The successor's end. Its calls block.
@@ -96,6 +97,10 @@ class HandoverClient {
   // Returns once this process owns the table. Calls `catch_up` before each attempt to read the token. After an
   // exception the predecessor, if it is alive, still owns the table.
   State ClaimState(const std::function<void(const proto::HandoverState&)>& catch_up);
+  // Whether ReceiveBacklog must follow ClaimState.
+  bool awaits_backlog() const { return awaits_backlog_; }
+  // May run on another thread. Returns a proto::TunBacklog, which is empty if the predecessor dies or hangs.
+  std::string ReceiveBacklog() const;
   // Call this before `pid_file` is written, and then every kProgressInterval until DismissPredecessor.
   void ReportProgress(const std::string& pid_file);
   // Tells the predecessor to exit, and runs `loop` until it has.
@@ -106,7 +111,7 @@ class HandoverClient {
   FileDescriptor predecessor_;
   FileDescriptor segment_;
   size_t max_segment_size_ = 0;
-  bool expects_progress_ = false;
+  bool awaits_backlog_ = false;
 };
 
 }  // namespace epochwall::vswitch

@@ -12,7 +12,6 @@
 #include "common/logging.h"
 #include "common/process.h"
 #include "common/segment_path.h"
-#include "switch/daemon/state_file_import.h"
 #include "switch/daemon/switch_metrics.h"
 #include "switch/io/tun_backlog.h"
 
@@ -27,7 +26,6 @@ std::vector<packet::TunnelKey> ReadTunnelKeys(const proto::SwitchConfig& config)
 // by the first poll after this delay instead, at the latest by a lease renewal.
 constexpr Duration kStorageDelay = 100ms;
 constexpr Duration kSegmentCheckInterval = 1s;
-constexpr Duration kImportPollInterval = 50ms;
 // Longer than a compaction.
 constexpr Duration kMaxCacheStallTime = 10s;
 // Well below the timeouts of the messages between switches, which wait too.
@@ -102,7 +100,6 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
       keeper_(daemon.loop(), MakeKeeperOptions()),
       cache_file_(GetStatePath(daemon, "policy")),
       links_(daemon.loop(), daemon.tls(), daemon.local_address()),
-      import_timer_(daemon.loop()),
       segment_check_timer_(daemon.loop()),
       poll_timer_(daemon.loop()) {
   arguments.takes_over ? TakeOver() : StartAlone();
@@ -122,7 +119,8 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
   });
   RegisterMonitoring();
   links_.Start(*this);
-  segment_check_timer_.StartPeriodic(kSegmentCheckInterval, [this] { RecreateSegmentIfLost(); });
+  MaintainSegment();
+  segment_check_timer_.StartPeriodic(kSegmentCheckInterval, [this] { MaintainSegment(); });
   if (arguments.takes_over) FinishTakeover(arguments.pid_file);
 }
 
@@ -133,7 +131,7 @@ void SwitchDaemon::Run() {
   if (signal_number != SIGINT) return keeper_.StopKeeper();
   proto::KeptSockets kept;
   core_->datapath().ExportPendingPackets(*kept.mutable_packets());
-  kept.set_tun_backlog(ExportTunBacklog(io_->tun_ports().slow_writers(), processors_.front()));
+  kept.set_tun_backlog(ExportTunBacklog(io_->tun_ports().slow_writers(), processors_.front(), kMaxBlockingBacklogSize));
   keeper_.StoreBeforeExit(std::move(kept));
 }
 
@@ -172,15 +170,10 @@ void SwitchDaemon::StartAlone() {
   FileDescriptor attach_listener =
       message ? message->TakeDescriptor(kept.attach_listener_descriptor()) : ListenForAttachments(tunnel_address);
 
-  SwitchCore::Options options = options_;
-  auto imported_entries = ReadStateFile(GetStatePath(daemon_, kStateFileName), GetStatePath(daemon_, kTokenFileName),
-                                        options_.datapath.cluster_id, options_.datapath.host_id);
-  if (imported_entries) options.datapath.imported_entries = std::move(*imported_entries);
   OpenSegment();
   cache_file_.RemoveTemporaryFiles();
-  core_.emplace(BootClock::now(), options, GetCoreDependencies());
+  core_.emplace(BootClock::now(), options_, GetCoreDependencies());
   malloc_trim(0);  // Loading frees about a third as much as the policy takes, which glibc would keep.
-  if (imported_entries) RemoveStateFileAfterImport();
   StartAttachServer(std::move(attach_listener));
   StartHandoverServer(HandoverServer::Listen(tunnel_address));
   if (!message || !kept.has_packets()) return;
@@ -211,6 +204,11 @@ void SwitchDaemon::RecreateSegmentIfLost() {
   is_offered_segment_current_ = false;
 }
 
+void SwitchDaemon::MaintainSegment() {
+  RecreateSegmentIfLost();
+  segment_->RefillReserve(std::max(daemon_.config().switch_().switches_on_machine(), 1U));
+}
+
 void SwitchDaemon::StartAttachServer(FileDescriptor listener) {
   attach_server_.emplace(daemon_.loop(), std::move(listener), options_.datapath.cluster_id,
                          options_.datapath.tunnel_address, core_->store(), io_->tun_ports());
@@ -219,14 +217,6 @@ void SwitchDaemon::StartAttachServer(FileDescriptor listener) {
 void SwitchDaemon::StartHandoverServer(FileDescriptor listener) {
   if (!listener.is_open()) return spdlog::warn("cannot listen for a successor, so a restart will lose packets");
   handover_server_.emplace(daemon_.loop(), std::move(listener), static_cast<HandoverServer::Owner&>(*this));
-}
-
-void SwitchDaemon::RemoveStateFileAfterImport() {
-  if (core_->datapath().GetStatus().has_pending_import) {
-    import_timer_.StartAfter(kImportPollInterval, [this] { RemoveStateFileAfterImport(); });
-  } else {
-    storage_thread_->Post([path = GetStatePath(daemon_, kStateFileName)] { RemoveStateFile(path); });
-  }
 }
 
 WorkerThread& SwitchDaemon::GetThread(BackgroundQueue queue) {

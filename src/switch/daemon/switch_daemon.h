@@ -49,6 +49,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   void MakeOffer(proto::HandoverOffer& offer, DescriptorList& descriptors) override;
   void FlushCache(std::function<void()> on_flushed) override;
   bool ExportState(proto::HandoverState& state, DescriptorList& descriptors) override;
+  std::string ExportBacklog() override;
   void ExitAfterHandover(const FileDescriptor& successor) override;
   void RestartAfterHandover(const std::string& pid_file) override;
 
@@ -58,6 +59,8 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   void FinishWorkerPass(size_t worker_index);
   void StartAlone();
   void TakeOver();
+  // Calls `on_received` on the loop.
+  void ReceiveBacklog(std::function<void()> on_received);
   void FinishTakeover(const std::filesystem::path& pid_file);
   void StopThreads();
   KeeperLink::Options MakeKeeperOptions();
@@ -65,9 +68,9 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   void OpenSegment(FileDescriptor shared_file = FileDescriptor(), size_t min_mapping_size = 0);
   SwitchCore::Dependencies GetCoreDependencies() { return {*segment_, cache_file_, *io_, links_, *this}; }
   void RecreateSegmentIfLost();
+  void MaintainSegment();
   void StartAttachServer(FileDescriptor listener);
   void StartHandoverServer(FileDescriptor listener);
-  void RemoveStateFileAfterImport();
   WorkerThread& GetThread(BackgroundQueue queue);
   void SchedulePoll(Instant deadline);
   void RegisterMonitoring();
@@ -94,7 +97,6 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   std::optional<HandoverServer> handover_server_;
   std::optional<HandoverClient> handover_client_;  // Until the predecessor has exited.
   std::vector<packet::TunnelKey> reloaded_keys_;
-  Timer import_timer_;
   uint64_t keys_fingerprint_ = 0;
   Timer segment_check_timer_;
   bool is_offered_segment_current_ = false;

@@ -69,10 +69,15 @@ bool SwitchDaemon::ExportState(proto::HandoverState& state, DescriptorList& desc
   if (keeper_.connection().is_open()) state.set_keeper_descriptor(descriptors.Add(keeper_.connection()));
   io_->ExportSockets(*state.mutable_sockets(), descriptors);
   state.set_fragment_classes(ExportFragmentClasses());
-  state.set_tun_backlog(ExportTunBacklog(io_->tun_ports().slow_writers(), processors_.front()));
+  for (const TenantId tenant : io_->tun_ports().slow_writers().ListBackloggedTenants())
+    state.add_backlog_tenants(ToNumber(tenant));
   attach_server_->ExportState(*state.mutable_attachments(), descriptors);
   core_->ExportState(BootClock::now(), *state.mutable_core());
-  return segment_->IsPersistent() && is_offered_segment_current_ && !core_->datapath().GetStatus().has_pending_import;
+  return segment_->IsPersistent() && is_offered_segment_current_;
+}
+
+std::string SwitchDaemon::ExportBacklog() {
+  return ExportTunBacklog(io_->tun_ports().slow_writers(), processors_.front(), kMaxBackgroundBacklogSize);
 }
 
 // The keeper holds the sockets meanwhile, as after a kill.
@@ -114,8 +119,7 @@ void SwitchDaemon::TakeOver() {
 
   auto [state, message, request_time] = client.ClaimState([&](const proto::HandoverState& offered) {
     RequireSpareDescriptors(options_.datapath.worker_count);
-    // A switch of 0.2.0 may never write its cache again, so it is stopped instead.
-    if (offered.expects_progress() && !offered.core().has_cache_checksum()) {
+    if (!offered.core().has_cache_checksum()) {
       throw std::runtime_error("the running switch cannot write its policy cache; check the file system of state_dir");
     }
     load_policy();
@@ -131,6 +135,8 @@ void SwitchDaemon::TakeOver() {
   OpenPacketIo(state.sockets(), &message);
   ImportFragmentClasses(state.fragment_classes());
   ImportTunBacklog(state.tun_backlog(), io_->tun_ports().slow_writers());
+  for (const uint64_t tenant : state.backlog_tenants())
+    io_->tun_ports().slow_writers().AwaitInheritedMessages(TenantId{tenant});
   SwitchCore::Options options = options_;
   options.datapath.prepared_index = index.get();
   core_.emplace(BootClock::now(), options, GetCoreDependencies(), std::move(policy));
@@ -141,6 +147,18 @@ void SwitchDaemon::TakeOver() {
   io_->Flush();
   RunInBackground(BackgroundQueue::kStorage, [index = std::move(index)] {}, {});
   spdlog::info("took over {:.1f} ms after the request", ToMilliseconds(BootClock::now() - request_time));
+}
+
+void SwitchDaemon::ReceiveBacklog(std::function<void()> on_received) {
+  if (!handover_client_->awaits_backlog()) return on_received();
+  RunInBackground(
+      BackgroundQueue::kQuery,
+      [this] { ImportTunBacklog(handover_client_->ReceiveBacklog(), io_->tun_ports().slow_writers()); },
+      [this, on_received = std::move(on_received)](Instant) {
+        const TunPorts& ports = io_->tun_ports();
+        ports.slow_writers().FinishInheritance([&](PortId port) { return ports.ShareDevice(port); });
+        on_received();
+      });
 }
 
 // Packets are forwarded meanwhile.
@@ -156,8 +174,12 @@ void SwitchDaemon::FinishTakeover(const std::filesystem::path& pid_file) try {
   }
   const auto is_written = std::make_shared<bool>(false);
   handover_client_->ReportProgress(pid_file);
-  RunInBackground(BackgroundQueue::kStorage, write_pid_file, [is_written](Instant) { *is_written = true; });
-  const auto is_done = [&] { return *is_written || GetReceivedStopSignal() != 0; };
+  const auto has_backlog = std::make_shared<bool>(false);
+  ReceiveBacklog([=, this] {
+    *has_backlog = true;
+    RunInBackground(BackgroundQueue::kStorage, write_pid_file, [is_written](Instant) { *is_written = true; });
+  });
+  const auto is_done = [&] { return *is_written || (*has_backlog && GetReceivedStopSignal() != 0); };
   while (!is_done()) {
     daemon_.loop().RunUntil(is_done, HandoverClient::kProgressInterval);
     handover_client_->ReportProgress(pid_file);

@@ -1,6 +1,7 @@
 #include "switch/io/slow_tun_writers.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/cpu_time.h"
 #include "common/logging.h"
@@ -28,8 +29,8 @@ constexpr Duration kSuspendTimeout = 250ms;
 // A message whose lease ends sooner gets a new one before its write.
 constexpr Duration kMinRemainingLeaseTime = 1s;
 constexpr Duration kVerdictRetryInterval = 1ms;
-// For the first lease after a pause or a restart. A writer waits at most once in kMaxAdmissionAge, because on a cut-off
-// host the later messages may have leases.
+// For the first lease after a pause or a restart. A writer waits in vain at most once in kMaxAdmissionAge, because on a
+// cut-off host the later messages may have leases.
 constexpr Duration kLeaseTimeout = 2s;
 // A worker moves its whole backlog here after a pause or a restart.
 constexpr size_t kMaxQueuedMessageCount = 32768;
@@ -81,17 +82,23 @@ void SlowTunWriters::SetProcessor(PacketProcessor* processor) {
 
 void SlowTunWriters::StartWriter(TenantId tenant, Duration write_time) {
   const std::lock_guard lock(mutex_);
+  GetOrStartWriter(tenant, write_time);
+}
+
+SlowTunWriters::Writer* SlowTunWriters::GetOrStartWriter(TenantId tenant, Duration write_time) {
   Writer& writer = writers_[tenant];
   writer.stop_time = std::max(writer.stop_time, GetStopTime(write_time));
-  if (writer.thread.joinable()) return;
+  if (writer.thread.joinable()) return &writer;
   try {
     writer.thread = std::jthread([this, tenant, &writer] { RunWriter(tenant, writer); });
     ++writer_count_;
     // A worker may still have frames from before that barrier. StartBarrier accesses the two atomics in reverse order.
     writer.last_barrier = last_barrier_;
+    return &writer;
   } catch (const std::system_error& error) {
     spdlog::error("cannot start a thread for the TUN devices of tenant {}: {}", ToNumber(tenant), error.what());
     writers_.erase(tenant);
+    return nullptr;
   }
 }
 
@@ -103,8 +110,7 @@ bool SlowTunWriters::TryEnqueue(TenantId tenant, absl::FunctionRef<Message()> ma
   if (found == writers_.end()) return false;
   Writer& writer = found->second;
   Message message = make_message();
-  DeviceQueue& queue =
-      writer.queues.try_emplace(message.device.get(), DeviceQueue{.virtual_time = writer.virtual_time}).first->second;
+  DeviceQueue& queue = writer.GetQueue(message.device.get());
   // A device that is below its equal share of a limit may exceed it.
   const size_t queue_count = writer.queues.size();
   if (std::min(writer.message_count, queue.messages.size() * queue_count) >= kMaxQueuedMessageCount ||
@@ -112,25 +118,31 @@ bool SlowTunWriters::TryEnqueue(TenantId tenant, absl::FunctionRef<Message()> ma
     FinishMessage(std::move(message));
     return true;
   }
-  ++writer.message_count;
-  writer.byte_count += message.bytes.size();
+  writer.AddMessage(queue, std::move(message));
+  return true;
+}
+
+void SlowTunWriters::Writer::AddMessage(DeviceQueue& queue, Message message) {
+  ++message_count;
+  byte_count += message.bytes.size();
   queue.byte_count += message.bytes.size();
   queue.messages.push_back(std::move(message));
-  writer.has_work.notify_one();
-  return true;
+  has_work.notify_one();
 }
 
 bool SlowTunWriters::TryReadmit(Writer& writer, Message& message) {
   const std::shared_lock lock(processor_mutex_);
+  std::optional<LeaseWait>& wait = writer.lease_wait;
   Instant expiry = Instant::max();
   for (const datapath::Admission& admission : message.admissions) {
     if (processor_ == nullptr) return false;
     const datapath::Readmission readmission = processor_->Readmit(admission);
     if (readmission.refusal == datapath::DropReason::kLeaseExpired) {
       const Instant now = BootClock::now();
-      if (now >= writer.lease_wait_time + datapath::kMaxAdmissionAge) writer.lease_wait_time = now;
-      if (now < writer.lease_wait_time + kLeaseTimeout) return false;
+      if (!wait || now >= wait->start_time + datapath::kMaxAdmissionAge) wait = LeaseWait{now, admission.epoch};
+      if (wait->retry_count++ < kLeaseTimeout / kVerdictRetryInterval) return false;
     }
+    if (readmission.expiry && wait && admission.epoch <= wait->epoch) wait.reset();
     if (readmission.refusal) {
       message.refusal = *readmission.refusal;
       message.lease_expiry = Instant::min();
@@ -148,17 +160,18 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
   DeliveryGuard guard;
   SlowWriteDetector detector;
   std::unique_lock lock(mutex_);
-  const auto has_work = [&] { return is_stopping_ || !writer.queues.empty(); };
+  const auto has_work = [&] { return is_stopping_ || writer.awaits_inherited_messages || !writer.queues.empty(); };
+  const auto may_write = [&] { return !is_suspended_ && !writer.awaits_inherited_messages; };
   while (writer.has_work.wait_for(lock, writer.stop_time - BootClock::now(), has_work) && !is_stopping_) {
-    if (is_suspended_) {
-      writer.has_work.wait(lock, [&] { return is_stopping_ || !is_suspended_; });
+    if (!may_write()) {
+      writer.has_work.wait(lock, [&] { return is_stopping_ || may_write(); });
       continue;
     }
     const auto next =
         std::ranges::min_element(writer.queues, {}, [](const auto& item) { return item.second.virtual_time; });
     DeviceQueue& queue = next->second;
     writer.virtual_time = queue.virtual_time;
-    Message& message = queue.messages.front();  // Other threads only append.
+    Message& message = queue.messages.front();  // Other threads only append meanwhile.
     const Instant start_time = BootClock::now();
     const bool needs_verdict =
         message.passed_barrier < writer.last_barrier || message.lease_expiry < start_time + kMinRemainingLeaseTime;
@@ -178,6 +191,9 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
         detector.StartWrite();
         message.result = WriteTunMessage(*message.device, message.flow_hash, {&buffer, 1}, guard, message.lease_expiry);
         write_time = detector.FinishWrite(tenant, message.packet_count);
+        // The process was paused past the lease just before the write, so the message needs a new verdict.
+        is_finished = message.result != SendResult::kVoided || std::exchange(message.was_voided, true);
+        if (!is_finished) message.result.reset();
       }
     }
     if (is_finished) message.device.reset();  // Closing a queue may block.
@@ -266,6 +282,37 @@ std::vector<SlowTunWriters::Backlog> SlowTunWriters::ListBacklogs() const {
   return backlogs;
 }
 
+std::vector<TenantId> SlowTunWriters::ListBackloggedTenants() const {
+  const std::lock_guard lock(mutex_);
+  std::vector<TenantId> tenants;
+  for (const auto& [tenant, writer] : writers_) {
+    if (!writer.queues.empty()) tenants.push_back(tenant);
+  }
+  return tenants;
+}
+
+void SlowTunWriters::AwaitInheritedMessages(TenantId tenant) {
+  const std::lock_guard lock(mutex_);
+  is_inheriting_ = true;
+  if (Writer* const writer = GetOrStartWriter(tenant, {})) writer->awaits_inherited_messages = true;
+}
+
+void SlowTunWriters::FinishInheritance(absl::FunctionRef<std::shared_ptr<const AttachedDevice>(PortId)> find_device) {
+  std::unique_lock lock(mutex_);
+  is_inheriting_ = false;
+  std::vector<PortId> ports;
+  std::ranges::copy(std::views::keys(inherited_messages_), std::back_inserter(ports));
+  lock.unlock();
+  for (const PortId port : ports) {
+    if (const auto device = find_device(port)) EnqueueInheritedMessages(device);
+  }
+  lock.lock();
+  for (auto& [tenant, writer] : writers_) {
+    writer.awaits_inherited_messages = false;
+    writer.has_work.notify_one();
+  }
+}
+
 void SlowTunWriters::AddInheritedMessage(PortId port, Message message) {
   const std::lock_guard lock(mutex_);
   inherited_messages_[port].push_back(std::move(message));
@@ -273,17 +320,22 @@ void SlowTunWriters::AddInheritedMessage(PortId port, Message message) {
 }
 
 void SlowTunWriters::EnqueueInheritedMessages(const std::shared_ptr<const AttachedDevice>& device) {
-  std::unique_lock lock(mutex_);
+  const std::lock_guard lock(mutex_);
+  if (is_inheriting_) return;  // FinishInheritance enqueues them all, in order.
   const auto messages = inherited_messages_.extract(device->port);
-  lock.unlock();
   if (!messages) return;
+  Writer* const writer = GetOrStartWriter(messages.mapped().front().tenant, {});
+  if (writer == nullptr) {
+    for (Message& message : messages.mapped()) FinishMessage(std::move(message));
+    return;
+  }
+  DeviceQueue& queue = writer->GetQueue(device.get());
+  const ptrdiff_t newer_count = writer->awaits_inherited_messages ? std::ssize(queue.messages) : 0;
   for (Message& message : messages.mapped()) {
     message.device = device;
-    StartWriter(message.tenant, {});
-    if (TryEnqueue(message.tenant, [&] { return std::move(message); })) continue;
-    const std::lock_guard finish_lock(mutex_);
-    FinishMessage(std::move(message));
+    writer->AddMessage(queue, std::move(message));
   }
+  std::ranges::rotate(queue.messages, queue.messages.begin() + newer_count);
 }
 
 void SlowTunWriters::ExpireInheritedMessages(Instant now) {

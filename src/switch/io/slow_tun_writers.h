@@ -64,6 +64,7 @@ class SlowTunWriters {
     Instant lease_expiry{};
     uint64_t passed_barrier = 0;  // The last delivery barrier that started before the packets were reserved.
     std::vector<datapath::Admission> admissions;
+    bool was_voided = false;
     std::optional<SendResult> result;
     datapath::DropReason refusal = datapath::DropReason::kReceiveOverflow;  // If `result` stays empty.
   };
@@ -87,6 +88,10 @@ class SlowTunWriters {
   void ResumeWrites();
   // Each tenant's messages whose writes have not started, its shortest queue first. Valid until ResumeWrites.
   std::vector<Backlog> ListBacklogs() const;
+  std::vector<TenantId> ListBackloggedTenants() const;
+  // Between these two, the tenant's new messages wait, because the previous process's will precede them.
+  void AwaitInheritedMessages(TenantId tenant);
+  void FinishInheritance(absl::FunctionRef<std::shared_ptr<const AttachedDevice>(PortId)> find_device);
   // A previous process's message waits for a device of its port, until it is too old to be written.
   void AddInheritedMessage(PortId port, Message message);
   void EnqueueInheritedMessages(const std::shared_ptr<const AttachedDevice>& device);
@@ -98,7 +103,18 @@ class SlowTunWriters {
     size_t byte_count = 0;
     Duration virtual_time{};  // Of start-time fair queueing.
   };
+  // The last wait, unless a lease has ended it.
+  struct LeaseWait {
+    Instant start_time;
+    Epoch epoch = 0;
+    int retry_count = 0;  // Unlike elapsed time, a pause does not raise it.
+  };
   struct Writer {
+    DeviceQueue& GetQueue(const AttachedDevice* device) {
+      return queues.try_emplace(device, DeviceQueue{.virtual_time = virtual_time}).first->second;
+    }
+    void AddMessage(DeviceQueue& queue, Message message);
+
     std::map<const AttachedDevice*, DeviceQueue> queues;  // None is empty.
     size_t message_count = 0;
     size_t byte_count = 0;
@@ -107,11 +123,14 @@ class SlowTunWriters {
     std::optional<uint64_t> write_barrier;  // The last barrier that the verdict of `current_message` follows.
     uint64_t last_barrier = 0;              // That may affect the tenant.
     Instant stop_time{};
-    Instant lease_wait_time = Instant::min();  // When it last began to wait for a lease. Only for `thread`.
+    bool awaits_inherited_messages = false;
+    std::optional<LeaseWait> lease_wait;  // Only for `thread`.
     std::condition_variable has_work;
     std::jthread thread;
   };
 
+  // Needs `mutex_`. Returns null if no thread can be created.
+  Writer* GetOrStartWriter(TenantId tenant, Duration write_time);
   void RunWriter(TenantId tenant, Writer& writer);
   // Returns false if there is no verdict yet. A refused message gets no lease.
   bool TryReadmit(Writer& writer, Message& message);
@@ -126,6 +145,7 @@ class SlowTunWriters {
   std::condition_variable has_progress_;
   bool is_stopping_ = false;
   bool is_suspended_ = false;
+  bool is_inheriting_ = false;
   std::map<TenantId, Writer> writers_;
   std::map<PortId, std::vector<Message>> inherited_messages_;
   Instant inherited_expiry_{};

@@ -38,7 +38,14 @@ class SlowTunWritersTest : public testing::Test, public PacketProcessor {
   void ProcessVmFrames(Instant /*now*/, std::span<const datapath::Datagram> /*frames*/) override {}
   void ProcessTunnelDatagrams(Instant /*now*/, std::span<const datapath::Datagram> /*datagrams*/) override {}
   void FinishPass() override {}
-  datapath::Readmission Readmit(const datapath::Admission& /*admission*/) override { return readmission_; }
+  datapath::Readmission Readmit(const datapath::Admission& /*admission*/) override {
+    return next_readmission_ ? std::exchange(readmission_, *next_readmission_) : readmission_;
+  }
+  void SetReadmission(const datapath::Readmission& readmission) {
+    writers_.SetProcessor(nullptr);
+    readmission_ = readmission;
+    writers_.SetProcessor(this);
+  }
 
   bool Enqueue(TenantId tenant, size_t size, Instant lease_expiry = Instant::max()) {
     return writers_.TryEnqueue(tenant, [&] {
@@ -71,12 +78,13 @@ class SlowTunWritersTest : public testing::Test, public PacketProcessor {
   }
   proto::TunBacklog ExportBacklog() {
     proto::TunBacklog backlog;
-    EXPECT_TRUE(backlog.ParseFromString(ExportTunBacklog(writers_, *this)));
+    EXPECT_TRUE(backlog.ParseFromString(ExportTunBacklog(writers_, *this, kMaxBlockingBacklogSize)));
     return backlog;
   }
   bool HasUnreadBytes() { return WaitUntilReadable(vm_socket_, BootClock::now()); }
 
   datapath::Readmission readmission_{.refusal = datapath::DropReason::kConnectionBlocked};
+  std::optional<datapath::Readmission> next_readmission_;  // For every call but the first.
   size_t enqueued_count_ = 0;
   FileDescriptor vm_socket_;
   std::shared_ptr<AttachedDevice> device_;
@@ -128,7 +136,7 @@ TEST_F(SlowTunWritersTest, InheritedMessageNeedsTheVerdictsOfBothProcesses) {
   EXPECT_EQ(ExportBacklog().writes_size(), 0);
   const datapath::Readmission denial = std::exchange(readmission_, {.expiry = Instant::max()});
   SlowTunWriters successor;
-  ImportTunBacklog(ExportTunBacklog(writers_, *this), successor);
+  ImportTunBacklog(ExportTunBacklog(writers_, *this, kMaxBlockingBacklogSize), successor);
   readmission_ = denial;
   successor.SetProcessor(this);
   successor.EnqueueInheritedMessages(device_);
@@ -142,7 +150,7 @@ TEST_F(SlowTunWritersTest, InheritedMessageWaitsForTheFirstLease) {
   writers_.SuspendWrites();
   Enqueue(kTenant, 100);
   SlowTunWriters successor;
-  ImportTunBacklog(ExportTunBacklog(writers_, *this), successor);
+  ImportTunBacklog(ExportTunBacklog(writers_, *this, kMaxBlockingBacklogSize), successor);
   successor.SetProcessor(this);
   successor.EnqueueInheritedMessages(device_);
   EXPECT_FALSE(WaitUntilReadable(vm_socket_, BootClock::now() + 50ms));
@@ -151,6 +159,41 @@ TEST_F(SlowTunWritersTest, InheritedMessageWaitsForTheFirstLease) {
   readmission_ = {.expiry = Instant::max()};
   successor.SetProcessor(this);
   EXPECT_TRUE(WaitUntilReadable(vm_socket_, BootClock::now() + 30s));
+}
+
+TEST_F(SlowTunWritersTest, InheritedMessagesPrecedeThoseThatArrivedDuringTheirCopy) {
+  readmission_ = {.expiry = Instant::max()};
+  writers_.AwaitInheritedMessages(TenantId{2});
+  ASSERT_TRUE(Enqueue(TenantId{2}, 1));
+  for (const uint8_t mark : {1, 2}) {
+    writers_.AddInheritedMessage(PortId{1}, {.tenant = TenantId{2}, .bytes = {mark}, .admissions = {{}}});
+    writers_.EnqueueInheritedMessages(device_);
+  }
+  EXPECT_FALSE(WaitUntilReadable(vm_socket_, BootClock::now() + 50ms));
+  writers_.FinishInheritance([&](PortId) { return device_; });
+  packet::Bytes received(3);
+  ASSERT_EQ(recv(vm_socket_.get(), received.data(), received.size(), MSG_WAITALL), 3);
+  EXPECT_THAT(received, ElementsAre(1, 2, 0));
+}
+
+TEST_F(SlowTunWritersTest, MessageWaitsForALeaseAfterEachPause) {
+  for (const Duration delay : {0ms, 2100ms}) {
+    std::this_thread::sleep_for(delay);
+    SetReadmission({.refusal = datapath::DropReason::kLeaseExpired});
+    Enqueue(kTenant, 1, BootClock::now());
+    EXPECT_FALSE(WaitUntilReadable(vm_socket_, BootClock::now() + 50ms));
+    SetReadmission({.expiry = Instant::max()});
+    ASSERT_TRUE(WaitUntilReadable(vm_socket_, BootClock::now() + 10s));
+    char byte = 0;
+    ASSERT_EQ(recv(vm_socket_.get(), &byte, 1, 0), 1);
+  }
+}
+
+TEST_F(SlowTunWritersTest, VoidedWriteIsJudgedAgain) {
+  readmission_ = {.expiry = BootClock::now()};
+  next_readmission_ = {.expiry = Instant::max()};
+  Enqueue(kTenant, 1, BootClock::now());
+  EXPECT_TRUE(WaitUntilReadable(vm_socket_, BootClock::now() + 10s));
 }
 
 TEST_F(SlowTunWritersTest, ExportIsLimitedAndRedistributesUnusedShares) {
@@ -172,12 +215,12 @@ TEST_F(SlowTunWritersTest, OmittedMessagesAreCountedAfterTwoRestarts) {
   for (int count = 0; count < 3; ++count) Enqueue(kTenant, 100);
   SlowTunWriters first_successor;
   first_successor.SuspendWrites();
-  ImportTunBacklog(ExportTunBacklog(writers_, *this), first_successor);
+  ImportTunBacklog(ExportTunBacklog(writers_, *this, kMaxBlockingBacklogSize), first_successor);
   first_successor.EnqueueInheritedMessages(device_);
   ASSERT_EQ(first_successor.ListBacklogs().size(), 1);
   readmission_ = {.expiry = Instant::max()};
   SlowTunWriters second_successor;
-  ImportTunBacklog(ExportTunBacklog(first_successor, *this), second_successor);
+  ImportTunBacklog(ExportTunBacklog(first_successor, *this, kMaxBlockingBacklogSize), second_successor);
   second_successor.SetProcessor(this);
   second_successor.EnqueueInheritedMessages(device_);
   while (!second_successor.has_finished_messages()) std::this_thread::sleep_for(1ms);

@@ -16,8 +16,6 @@ using datapath::DropReason;
 using packet::AsBytes;
 using Message = SlowTunWriters::Message;
 
-// Every tenant's packets wait during the copy, about 10 ms for each MB, and their sockets must not overflow meanwhile.
-constexpr size_t kMaxBacklogSize = 8 << 20;
 constexpr size_t kMessageOverhead = 512;
 
 void EncodeAdmission(const Admission& admission, proto::TunBacklog::Admission& encoded) {
@@ -122,7 +120,7 @@ size_t EncodeBacklog(const SlowTunWriters::Backlog& backlog, size_t max_size, Pa
 
 }  // namespace
 
-std::string ExportTunBacklog(const SlowTunWriters& writers, PacketProcessor& processor) {
+std::string ExportTunBacklog(const SlowTunWriters& writers, PacketProcessor& processor, size_t max_size) {
   // Max-min fairness: in order of size, each tenant may use an equal share of the remaining size.
   std::multimap<size_t, SlowTunWriters::Backlog> backlogs;
   for (SlowTunWriters::Backlog& backlog : writers.ListBacklogs()) {
@@ -130,7 +128,7 @@ std::string ExportTunBacklog(const SlowTunWriters& writers, PacketProcessor& pro
     backlogs.emplace(size, std::move(backlog));
   }
   proto::TunBacklog encoded;
-  size_t remaining_size = kMaxBacklogSize;
+  size_t remaining_size = max_size;
   size_t remaining_count = backlogs.size();
   for (const auto& [size, backlog] : backlogs)
     remaining_size -= EncodeBacklog(backlog, remaining_size / remaining_count--, processor, encoded);

@@ -6,10 +6,12 @@ import select
 import shutil
 import signal
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 import pytest
 
+from support.cluster import Cluster
 from support.connection import Connection
 from support.known_issues import check_promise, known_issue
 from support.namespace_vm import AttachVm, NamespaceVm
@@ -114,6 +116,13 @@ def test_backlog_of_an_ended_flow_is_not_delivered(tenant: Tenant, attach_vm: At
     assert read_received_count(slow_vm) == received_count + (action == "delete")
 
 
+def restart_without_handover(cluster: Cluster) -> None:
+    with open(os.pidfd_open(cluster.get_process_id("switch-0")), "rb") as process:
+        cluster.signal_nodes(signal.SIGINT, "switch-0")
+        assert select.select([process], [], [], 30)[0], "switch-0 is still running"
+    cluster.start_nodes("switch-0")
+
+
 def install_programs_without_handover(directory: Path) -> None:
     """A successor exits as it does after the running switch has timed out on sending its state."""
     directory.mkdir()
@@ -134,17 +143,13 @@ def test_backlog_of_a_slow_vm_survives_a_planned_restart(tenant: Tenant, attach_
     if method != "sigint":
         tenant.cluster.run_command("node", "restart", "switch-0")
     else:
-        with open(os.pidfd_open(tenant.cluster.get_process_id("switch-0")), "rb") as process:
-            tenant.cluster.signal_nodes(signal.SIGINT, "switch-0")
-            assert select.select([process], [], [], 30)[0], "switch-0 is still running"
-        tenant.cluster.start_nodes("switch-0")
+        restart_without_handover(tenant.cluster)
     received_count = read_received_count(slow_vm)
     time.sleep(1)
     assert read_received_count(slow_vm) >= min(received_count + 2, BURST_PACKET_COUNT)
 
 
-@known_issue
-def test_large_backlog_survives_a_planned_restart(tenant: Tenant, attach_vm: AttachVm) -> None:
+def count_drops_of_large_backlog(tenant: Tenant, attach_vm: AttachVm, restart: Callable[[Cluster], object]) -> int:
     group = tenant.create_open_security_group()
     sender, peer, slow_vm = tenant.create_vm(0, [group]), tenant.create_vm(0, [group]), attach_vm(0, [group])
     slow_vm.run("nft", SLOW_RULESET)
@@ -157,13 +162,23 @@ def test_large_backlog_survives_a_planned_restart(tenant: Tenant, attach_vm: Att
         for datagram in burst:
             sender.send(datagram)
         assert_delivered(sender, peer, build_udp(sender.address, peer.address, 1000, 9))
-    tenant.cluster.run_command("node", "restart", "switch-0")
+    restart(tenant.cluster)
     slow_vm.run("nft", "flush chain ip vm services")
     wait_until_counted(tenant, slow_vm, burst_count * len(burst))  # An uncounted loss fails the test.
-    check_promise(fetch_drop_count(tenant) == 0, "the switch dropped packets of the backlog")
+    return fetch_drop_count(tenant)
+
+
+def test_large_backlog_survives_a_planned_restart(tenant: Tenant, attach_vm: AttachVm) -> None:
+    assert count_drops_of_large_backlog(
+        tenant, attach_vm, lambda cluster: cluster.run_command("node", "restart", "switch-0")) == 0
 
 
 @known_issue
+def test_large_backlog_survives_a_restart_without_handover(tenant: Tenant, attach_vm: AttachVm) -> None:
+    check_promise(count_drops_of_large_backlog(tenant, attach_vm, restart_without_handover) == 0,
+                  "the switch dropped packets of the backlog")
+
+
 def test_backlog_survives_the_deletion_of_many_other_connections(tenant: Tenant, attach_vm: AttachVm) -> None:
     group = tenant.create_open_security_group()
     sender, peer, slow_vm = tenant.create_vm(0, [group]), tenant.create_vm(0, [group]), attach_vm(0, [group])
@@ -182,7 +197,7 @@ def test_backlog_survives_the_deletion_of_many_other_connections(tenant: Tenant,
     slow_vm.run("nft", "flush chain ip vm services")
     wait_until_counted(tenant, slow_vm)
     drop_count = fetch_drop_count(tenant)
-    check_promise(drop_count == 0, f"the switch dropped {drop_count} packets of a connection that was not deleted")
+    assert drop_count == 0, f"the switch dropped {drop_count} packets of a connection that was not deleted"
 
 
 def test_backlog_of_a_slow_vm_survives_a_pause(tenant: Tenant, attach_vm: AttachVm) -> None:

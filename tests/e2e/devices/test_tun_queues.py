@@ -24,8 +24,8 @@ WORKER_COUNT = 4
 @pytest.fixture
 def cluster(start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> Cluster:
     """Runs the released programs for a test that requests them."""
-    if "release_0_1_0_directory" in request.fixturenames:
-        return start_cluster(2, build_directory=request.getfixturevalue("release_0_1_0_directory"))
+    if "previous_build_directory" in request.fixturenames:
+        return start_cluster(2, build_directory=request.getfixturevalue("previous_build_directory"))
     return start_cluster(2, "--workers", WORKER_COUNT)
 
 
@@ -112,7 +112,7 @@ def test_streams_stay_in_order_while_the_worker_count_changes(cluster: Cluster, 
 
 
 def test_device_of_the_released_version_survives_the_upgrade(
-        cluster: Cluster, vms: list[NamespaceVm], release_0_1_0_directory: Path) -> None:
+        cluster: Cluster, vms: list[NamespaceVm], previous_build_directory: Path) -> None:
     upgrade_control_plane(cluster)
     with run_streams(vms) as streams:
         for _ in ("upgrade", "handover"):
@@ -121,13 +121,3 @@ def test_device_of_the_released_version_survives_the_upgrade(
         cluster.restart_nodes("switch-0", "switch-1")
         wait_for_progress(streams)
         reattach_vm(cluster, vms[1])
-    assert not read_tun_settings(vms[1])["multi_queue"]
-
-
-def test_released_switch_gets_a_device_with_one_queue(
-        cluster: Cluster, tenant: Tenant, attach_vm: AttachVm, release_0_1_0_directory: Path) -> None:
-    upgrade_control_plane(cluster)
-    vms = [attach_vm(host_index, [tenant.create_open_security_group()]) for host_index in (0, 1)]
-    assert read_tun_settings(vms[1])["numqueues"] == 1
-    with run_streams(vms):
-        cluster.run_command("node", "restart", "--role", "switch")

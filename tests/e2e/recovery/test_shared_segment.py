@@ -106,8 +106,8 @@ def test_restart_wipes_private_tables_one_by_one_and_only_with_replicas(start_cl
 
 
 def test_upgrade_refills_an_unbound_port_on_a_wiped_switch(start_cluster: Callable[..., Cluster],
-                                                           release_0_2_0_directory: Path) -> None:
-    cluster = start_cluster(2, build_directory=release_0_2_0_directory)
+                                                           previous_build_directory: Path) -> None:
+    cluster = start_cluster(2, build_directory=previous_build_directory)
     pair = open_revoked_pair(cluster)
     restart_with_own_shared_memory(cluster, "switch-0", "ro")
     for vm in (pair.client, pair.server):

@@ -8,6 +8,9 @@
 
 **Fix.** The switch closes such a connection without an answer, and the device's holder offers again after 5 ms. The handover and keeper sockets count their descriptors already.
 
-**Cost.** None. By reading, the attach listener still polls without a pause while no descriptor at all is free.
+**Cost.** None.
 
 **Test.** `AttachSocketTest.OfferIsReceivedOnlyWithAllOfItsDescriptors`, which failed without the fix.
+
+**A later fix.** With no free descriptor at all, the attach listener stayed readable and took a whole core. The TCP and handover listeners each had their own back-off.
+All three now use `Acceptor`. `test_attach_listener_sleeps_while_no_descriptor_is_free` covers it.

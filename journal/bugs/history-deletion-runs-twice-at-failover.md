@@ -9,9 +9,10 @@ reported only its own counts.
 attempts with that ID. The retry still scans, so it can also delete a matching connection that opened before the response. Replaying each
 switch's first answer instead would miss a port that migrated between the attempts.
 
-**Cost.** One query field, which 0.2.0 ignores. A switch keeps two counters for each of its last 65,536 requests, for 10 minutes and in memory.
-The counts are still too low if the switch also restarts between the attempts.
+**Cost.** One query field, which 0.2.0 ignores. A switch keeps two counters for each of its last 65,536 requests, for 10 minutes.
 
 **Test.** `test_deletion_without_a_stored_response_counts_its_earlier_attempt` and `QueryServiceTest.AttemptsOfOneDeletionRequestShareTheirCounts`.
 
-**Still open.** `test_a_retried_deletion_keeps_its_counts_after_a_switch_restart` shows the low counts, and is expected to fail. It passes without the restart.
+**A later fix.** The counts were in private memory, so a restart between the attempts lost them. So were the announcements, so a restarted switch refused its part of a deletion.
+Both are now `DeletionRecords` in the table's segment. An announcement ends before its answer is sent, so a late copy of the query cannot run again in the next process.
+A wipe still loses both. `test_a_retried_deletion_keeps_its_counts_after_a_switch_restart` and `AnnouncedDeletionRunsOnceDespiteRestarts` cover it.

@@ -16,3 +16,5 @@ so that no tenant can take the entries' memory.
 it has read. With several workers, the next process lacks such a datagram's lane, so its fragments can be overtaken.
 
 **Test.** `test_a_killed_switch_forwards_the_rest_of_a_datagram` and `DatagramFragmentTest.FragmentFollowsTheLatestFirstOneWithItsIdAfterAKill`.
+
+A full `/dev/shm` was [fixed later](full-shared-memory-ends-table.md).

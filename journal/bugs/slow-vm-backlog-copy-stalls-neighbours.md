@@ -8,9 +8,16 @@
 
 **Fix.** The limit is 8 MiB. The same case stalled for 87 and 95 ms and lost nothing. With backlogs of 30,000 small packets each, it stalled for 53 and 68 ms.
 
-**Cost, still open.** The slow VMs' projects lose the excess, which is [counted](slow-vm-backlog-omitted-uncounted.md). `test_large_backlog_survives_a_planned_restart`
-passed with 64 MiB, and is now expected to fail.
+**Its cost.** The slow VMs' projects lost the excess, which is [counted](slow-vm-backlog-omitted-uncounted.md).
 
-**Not attempted.** Keeping the queues in a memfd and passing its descriptor would need no limit, but a new allocator and format.
+**Second fix.** A handover's state only names the tenants that have a backlog. The successor takes the token and forwards, while those tenants' writers wait. The predecessor
+then encodes and sends the backlog, and the successor decodes it on a background thread and puts it before the newer writes. No other tenant waits, so the limit is 256 MiB:
+eight full queues, and half of what the handover's timeout of 5 s allows at 10 ms for each MB. That size was not tested.
 
-**Test.** `SlowTunWritersTest.ExportIsLimitedAndRedistributesUnusedShares` checks the limit. The neighbour's loss depends on the machine's speed, and has no test.
+**Not chosen,** by reasoning. Queues in a memfd would need an allocator and a format, and each write's deletion check and metadata would still be handled during the stall:
+about 4 us for each, by the figures above. A `fork` at the stop would also serve a restart without a handover, but its child would inherit other threads' locks.
+
+**Still open.** A stop with SIGINT has no successor that forwards meanwhile, so it keeps 8 MiB. `test_large_backlog_survives_a_restart_without_handover` is expected to fail.
+
+**Test.** `test_large_backlog_survives_a_planned_restart` and `InheritedMessagesPrecedeThoseThatArrivedDuringTheirCopy`.
+`SlowTunWritersTest.ExportIsLimitedAndRedistributesUnusedShares` checks the limit. The neighbour's loss depends on the machine's speed, and has no test.

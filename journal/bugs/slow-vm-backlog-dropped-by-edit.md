@@ -14,7 +14,7 @@ A deleted connection's backlog also arrived once its tuple reopened. That is wor
 A barrier waits only for the write in progress. A project's devices have separate queues, and share the thread equally.
 
 - No packet is written later than 10 s after its first verdict, which refreshed its entries. The shortest idle timeout is 30 s. The `DeliveryGuard` enforces that bound during a pause too.
-- Each shard's `DeletionLog` numbers the deleted connections, so a reopened tuple does not admit the old backlog. Past 3,500 deletions on a port, it refuses all of the port's earlier packets.
+- Each shard's `DeletionLog` numbers the deleted connections, so a reopened tuple does not admit the old backlog.
 
 **Limit.** Every entry can expire, so some bound on the age is necessary, and a longer backlog is lost.
 
@@ -24,4 +24,7 @@ A barrier waits only for the write in progress. A project's devices have separat
 
 **Test.** `test_backlog_of_a_slow_vm_survives_an_edit`, `test_backlog_of_an_ended_flow_is_not_delivered`, `AdmissionTest` and `SlowTunWritersTest`.
 
-**Still open.** `test_backlog_survives_the_deletion_of_many_other_connections` deletes 3,600 connections, and is expected to fail. It passes with 3,500.
+**A later fix.** Past 3,500 deletions on a port, the log refused all of the port's earlier packets. That cap was needed because each deletion renewed all of the port's records.
+They now expire by their own age, in two generations, after 10 to 24 s, and have no cap. A record takes about 20 bytes, a fifth of the entry that it replaces.
+Marking the queued packets at the deletion was not chosen: a worker may hold a judged frame that is in no queue yet, so the log would be needed too.
+`test_backlog_survives_the_deletion_of_many_other_connections` and `DeletionLogTest` cover it.

@@ -10,6 +10,8 @@
 
 **Cost.** On a cut-off host, a slow VM's packets with newer stamps can wait behind such a message, for at most 2 s in 10 s.
 
-**Limits.** A second such pause within 10 s still drops the backlog. A write that the pause interrupts just before its system call is voided.
+**A later fix.** A second pause within 10 s still dropped the backlog, because the wait was used up. A lease for the awaited epoch now resets it, and it counts retries instead of
+elapsed time, which a pause does not raise. A write that a pause voids just before its system call is judged once more.
+`MessageWaitsForALeaseAfterEachPause` and `VoidedWriteIsJudgedAgain` cover those.
 
 **Test.** `test_backlog_of_a_slow_vm_survives_a_pause` and `SlowTunWritersTest.InheritedMessageWaitsForTheFirstLease`.

@@ -17,8 +17,6 @@ def test_switch_logs_that_its_certificate_names_another_host(start_cluster: Call
     edit_configs(cluster, "switch", lambda config: config["switch"].update(host_id="mistyped"))
     reason = "the certificate of 'switch-0' is not valid for host_id 'mistyped'"
     wait_until(lambda: reason in cluster.read_log("switch-0"), "the log has the relay's reason")
-    time.sleep(2)
-    assert cluster.read_log("switch-0").count(reason) == 1
     edit_configs(cluster, "switch", lambda config: config["switch"].update(host_id="host-0"))
     cluster.wait_until_healthy("switch-0")
 

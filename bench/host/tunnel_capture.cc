@@ -75,7 +75,9 @@ FileDescriptor OpenSocket(const proto::HostPlan& plan, bool is_arrival) {
 
 }  // namespace
 
-TunnelCapture::TunnelCapture(const proto::HostPlan& plan) : run_id_(plan.run_id()) {
+TunnelCapture::TunnelCapture(const proto::HostPlan& plan)
+    : run_id_(plan.run_id()),
+      decryptor_(plan.cluster_id(), {plan.tunnel_secrets().begin(), plan.tunnel_secrets().end()}) {
   for (uint32_t host = 0; const proto::HostPlan::Tunnel& tunnel : plan.captured_tunnels())
     hosts_by_tunnel_[Endpoint::ParseField("captured_tunnels.address", tunnel.address())] = host++;
   try {
@@ -126,14 +128,16 @@ void TunnelCapture::ReadSocket(bool is_arrival, std::span<uint8_t> buffer) {
 
 // With GSO or GRO, `bytes` holds many packets. Searching for their labels finds the same ones at both ends, however
 // they are batched and whatever a switch has written around them.
-void TunnelCapture::AddDatagram(bool is_arrival, std::span<const uint8_t> bytes) {
+void TunnelCapture::AddDatagram(bool is_arrival, std::span<uint8_t> bytes) {
   const size_t udp_offset = bytes.size() < sizeof(iphdr) ? sizeof(iphdr) : (bytes[0] & 0xf) * sizeof(uint32_t);
   if (bytes.size() < udp_offset + sizeof(udphdr)) return;
-  const auto host =
-      hosts_by_tunnel_.find(Endpoint{boost::endian::load_big_u32(&bytes[offsetof(iphdr, daddr)]),
-                                     boost::endian::load_big_u16(&bytes[udp_offset + offsetof(udphdr, dest)])});
+  const Endpoint destination{boost::endian::load_big_u32(&bytes[offsetof(iphdr, daddr)]),
+                             boost::endian::load_big_u16(&bytes[udp_offset + offsetof(udphdr, dest)])};
+  const auto host = hosts_by_tunnel_.find(destination);
   if (host == hosts_by_tunnel_.end()) return;
+  const uint32_t source_address = boost::endian::load_big_u32(&bytes[offsetof(iphdr, saddr)]);
   bytes = bytes.subspan(udp_offset + sizeof(udphdr));
+  decryptor_.DecryptPackets(source_address, destination, bytes);
   while (const void* match = memmem(bytes.data(), bytes.size(), &run_id_, sizeof(run_id_))) {
     bytes = bytes.subspan(static_cast<const uint8_t*>(match) - bytes.data());
     PacketLabel label;

@@ -7,6 +7,7 @@
 #include <span>
 #include <thread>
 
+#include "bench/host/tunnel_decryptor.h"
 #include "bench/workload/tunnel_balance.h"
 #include "common/files.h"
 #include "common/ip_address.h"
@@ -26,10 +27,11 @@ class TunnelCapture {
  private:
   void CapturePackets(const std::stop_token& stop_token);
   void ReadSocket(bool is_arrival, std::span<uint8_t> buffer);
-  void AddDatagram(bool is_arrival, std::span<const uint8_t> bytes);
+  void AddDatagram(bool is_arrival, std::span<uint8_t> bytes);
   uint64_t ReadArrivalDropCount() const;
 
   uint32_t run_id_;
+  TunnelDecryptor decryptor_;
   absl::flat_hash_map<Endpoint, uint32_t> hosts_by_tunnel_;
   FileDescriptor departure_socket_;
   FileDescriptor arrival_socket_;

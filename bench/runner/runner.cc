@@ -151,6 +151,7 @@ class Runner {
       *request.mutable_load_plan() = planner_.MakePlan(host, deployment_.run_id, deployment_.port_numbers);
       request.mutable_load_plan()->set_floor_probe_count(floor_.GetProbeCount(host));
       PlanCapture(workload_, switches_, host, *request.mutable_load_plan());
+      AddTunnelKeys(directory_, *request.mutable_load_plan());
     };
     fleet_.CallAll(fill_request, [](size_t, proto::HostResponse&) {}, kHostTimeout);
     fleet_.StartPolling();

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cli/cluster/tunnel_keys.h"
+
 namespace epochwall::bench {
 namespace {
 
@@ -45,6 +47,13 @@ void PlanCapture(const proto::Workload& workload, const cluster::NodeList& switc
     tunnel.set_address(node->tunnel_address());
     tunnel.set_is_local(is_local(node));
   }
+}
+
+void AddTunnelKeys(const cluster::ClusterDirectory& directory, proto::HostPlan& plan) {
+  if (plan.captured_tunnels().empty()) return;
+  plan.set_cluster_id(directory.manifest().cluster_id());
+  for (const auto& key : cluster::ReadTunnelKeys(directory.GetTunnelKeyFile()))
+    plan.add_tunnel_secrets(key.secret.data(), key.secret.size());
 }
 
 std::map<std::string, std::string> ListCaptureErrors(const RunRecord& record) {

@@ -13,6 +13,8 @@ namespace epochwall::bench {
 // Makes `host` capture if it is the first of its machine and the run has an underlay. `switches` is indexed by host.
 void PlanCapture(const proto::Workload& workload, const cluster::NodeList& switches, uint32_t host,
                  proto::HostPlan& plan);
+// Gives a plan with a capture the keys that it needs to find the packets' labels.
+void AddTunnelKeys(const cluster::ClusterDirectory& directory, proto::HostPlan& plan);
 // Returns, for each machine whose capture is missing or incomplete, the reason.
 std::map<std::string, std::string> ListCaptureErrors(const RunRecord& record);
 // `record` must have the hosts' receipts.

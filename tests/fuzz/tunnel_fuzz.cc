@@ -1,8 +1,8 @@
-// Tunnel datagrams. Unsigned ones must never be delivered. Mutated copies of real packets and peer messages, signed
+// Tunnel datagrams. Unsealed ones must never be delivered. Mutated copies of real packets and peer messages, sealed
 // again, stand for a faulty peer: they must not crash a switch.
 #include "fuzz_input.h"
 #include "reused_fixture.h"
-#include "switch/packet/tunnel.h"
+#include "switch/packet/previous_format.h"
 #include "switch/pipeline/context.h"
 #include "tests/fixtures/pipeline/test_fleet.h"
 
@@ -11,23 +11,28 @@ using namespace epochwall::datapath::testing;
 
 namespace {
 
-Bytes MutateAndSign(const packet::TunnelCodec& codec, const Bytes& original, FuzzInput& input) {
-  packet::TunnelDatagram datagram = codec.Decode(original);
+Bytes MutateAndSeal(Fleet& fleet, const TunnelSend& original, FuzzInput& input) {
+  packet::TunnelDatagram datagram = fleet.OpenDatagram(original);
   Bytes payload(datagram.payload.begin(), datagram.payload.end());
   for (size_t count = input.ReadBelow(5); count > 0 && !payload.empty(); --count) {
     payload[input.ReadBelow(payload.size())] = input.Read<uint8_t>();
   }
   if (datagram.kind == packet::TunnelDatagram::Kind::kPacket) {
-    datagram.header.flags ^= input.Read<uint8_t>();
+    datagram.header.flags ^= input.Read<uint16_t>();
     datagram.header.stamp += static_cast<int8_t>(input.Read<uint8_t>());
     datagram.header.destination_binding += static_cast<int8_t>(input.Read<uint8_t>());
-    Bytes bytes(packet::kPacketHeaderSize + payload.size());
-    codec.EncodePacket(datagram.header, payload, bytes.data());
-    return bytes;
+    datagram.header.inferred_protocol ^= input.Read<uint8_t>();
+  } else if (input.ReadBool()) {
+    payload.resize(input.ReadBelow(packet::kMaxMessageBodySize));
   }
-  if (input.ReadBool()) payload.resize(input.ReadBelow(packet::kMaxMessageBodySize));
-  Bytes bytes(packet::kMessageHeaderSize + payload.size());
-  codec.EncodeMessage(datagram.header.sender, payload, bytes.data());
+  datagram.payload = payload;
+  Bytes bytes = fleet.SealDatagram(original.source, original.destination, datagram).bytes;
+  if (!input.ReadBool()) return bytes;
+  packet::PreviousFormatCodec codec(fleet.config.cluster_id, fleet.config.keys, 0);
+  datagram.header.network = NetworkId{Vm().network};
+  datagram.kind == packet::TunnelDatagram::Kind::kPacket
+      ? codec.EncodePacket(datagram.header, payload, bytes.data())
+      : codec.EncodeMessages(datagram.header.sender, payload, bytes.data());
   return bytes;
 }
 
@@ -69,13 +74,13 @@ class Scenario {
   static constexpr size_t kStepsPerWipe = 100;
 
   // Of the first message. Returns -1 for a packet.
-  int GetType(const TunnelSend& send) const {
-    const packet::TunnelDatagram datagram = codec_.Decode(send.bytes);
+  int GetType(const TunnelSend& send) {
+    const packet::TunnelDatagram datagram = fleet_.OpenDatagram(send);
     return datagram.kind == packet::TunnelDatagram::Kind::kPacket ? -1 : datagram.payload[2];
   }
 
   void SendMutated(const TunnelSend& send) {
-    fleet_.SendTunnel(send.destination, MutateAndSign(codec_, send.bytes, *input_));
+    fleet_.SendTunnel(send.destination, MutateAndSeal(fleet_, send, *input_));
   }
 
   void WipeHost(size_t index) {
@@ -90,7 +95,6 @@ class Scenario {
   const Vm client_{11, 0, "10.0.0.1"};
   const Vm server_{12, 1, "10.0.0.2"};
   Fleet fleet_{3, 1000};
-  const packet::TunnelCodec codec_{fleet_.config.cluster_id, fleet_.config.keys};
   std::map<int, TunnelSend> latest_sends_;  // By message type.
   std::optional<FuzzInput> input_;
   size_t step_count_ = 0;

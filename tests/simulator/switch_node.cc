@@ -8,7 +8,6 @@ namespace {
 constexpr Duration kMaxWorkerPause = 3s;
 constexpr uint32_t kMaxEntryCount = 1024;
 constexpr size_t kMaxWorkerCount = 3;
-constexpr packet::TunnelKey kTunnelKey{.id = 1, .secret = {1, 2, 3}};
 
 }  // namespace
 
@@ -21,7 +20,7 @@ void SwitchNode::CreateProcess() {
   vswitch::SwitchCore::Options options{.datapath = {.cluster_id = kClusterId,
                                                     .host_id = GetHostId(),
                                                     .tunnel_address = GetTunnelAddress(),
-                                                    .keys = {kTunnelKey},
+                                                    .keys = {TunnelTap::kKey},
                                                     .seed = world().random().DrawNumber(),
                                                     .max_entries = kMaxEntryCount},
                                        .relays = deployment_.relays,
@@ -93,10 +92,11 @@ void SwitchNode::QueueInput(Input input, bool is_from_vm) {
 }
 
 void SwitchNode::ProcessInputs(bool is_from_vm) {
-  const std::vector<Input> inputs = std::exchange(inputs_[is_from_vm], {});
+  std::vector<Input> inputs = std::exchange(inputs_[is_from_vm], {});
   std::vector<datapath::Datagram> batch;
-  for (const Input& input : inputs) {
-    wire_->ObserveInput(*this, input.bytes, is_from_vm);
+  for (Input& input : inputs) {
+    wire_->ObserveInput(*this, is_from_vm ? input.bytes : tunnel_tap_.ReceiveDatagram(input.source, input.bytes),
+                        is_from_vm);
     batch.insert(batch.end(), input.copy_count, {input.source, input.bytes});
   }
   if (is_from_vm) return core_->ProcessVmFrames(ReadClock(), batch, ChooseWorker());

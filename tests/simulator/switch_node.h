@@ -3,6 +3,7 @@
 
 #include "control_nodes.h"
 #include "switch/core/switch_core.h"
+#include "tunnel_tap.h"
 
 namespace epochwall::simulator {
 
@@ -36,6 +37,7 @@ class SwitchNode final : public Node,
 
   SwitchNode(Deployment& deployment, size_t index);
 
+  TunnelTap& tunnel_tap() const { return tunnel_tap_; }
   void Attach(Wire& wire) { wire_ = &wire; }
   // Called at the end of each step: when the process queues a packet for a VM, and before its packets leave.
   void SetStepObserver(Action observe) { observe_step_ = std::move(observe); }
@@ -112,6 +114,7 @@ class SwitchNode final : public Node,
 
   Deployment& deployment_;
   size_t index_;
+  mutable TunnelTap tunnel_tap_{kClusterId, GetTunnelAddress()};
   size_t worker_count_ = 1;
   Wire* wire_ = nullptr;
   Action observe_step_;

@@ -209,7 +209,8 @@ Action Vms::DeferSend(SwitchNode& source, Endpoint peer, const packet::Bytes& da
 }
 
 void Vms::RecordLoss(const SwitchNode& source, const SwitchNode& target, packet::ByteSpan datagram) {
-  if (const std::optional<size_t> index = FindPacketIndex(datagram)) {
+  const packet::ByteSpan payload = target.tunnel_tap().OpenDatagram(source.GetTunnelAddress(), datagram).payload;
+  if (const std::optional<size_t> index = FindPacketIndex(payload)) {
     record_.sent[*index].is_lost = true;
     return world_.Trace("flow {} packet {}: lost on the way to {}", record_.sent[*index].flow, *index, target.name());
   }

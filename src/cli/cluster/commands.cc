@@ -31,6 +31,7 @@ struct UpOptions : CommonOptions {
   std::optional<uint32_t> worker_count;
   uint64_t etcd_quota_bytes = 0;
   std::string log_level;
+  std::string tunnel_protection;
   std::string data_directory;
 };
 
@@ -41,6 +42,7 @@ proto::ClusterSettings GetRequestedSettings(const UpOptions& options) {
   if (options.worker_count) settings.set_workers(*options.worker_count);
   settings.set_etcd_quota_bytes(options.etcd_quota_bytes);
   settings.set_log_level(options.log_level);
+  settings.set_tunnel_protection(options.tunnel_protection);
   return settings;
 }
 
@@ -133,6 +135,10 @@ void RegisterUp(CLI::App& app) {
       .add_option("--workers", options->worker_count,
                   "Forwarding threads of each switch (default 0: its share of the cores, up to 8)")
       ->check(CLI::Range(0U, kMaxSwitchWorkerCount));
+  command
+      .add_option("--tunnel-protection", options->tunnel_protection,
+                  "header leaves inner packets unencrypted and unauthenticated (default encrypt)")
+      ->transform(CLI::IsMember({"encrypt", "header"}, CLI::ignore_case));
   command.add_option("--etcd-quota-bytes", options->etcd_quota_bytes, "Size limit of each etcd member's database");
   command.add_option("--log-level", options->log_level, "For every daemon (default info)")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));

@@ -70,6 +70,7 @@ void FillSwitchConfig(const ClusterDirectory& directory, const Node& node, proto
   config.set_vm_link_address(node.vm_link());
   config.set_tunnel_key_file(directory.GetTunnelKeyFile());
   config.set_max_connections(directory.manifest().settings().max_connections());
+  config.set_tunnel_protection(directory.manifest().settings().tunnel_protection());
   config.set_workers(directory.manifest().settings().workers());
   for (const Node* leaf : directory.GetNodes(kLeafRole)) {
     if (leaf->machine() == node.machine() || (!node.rack().empty() && leaf->rack() == node.rack() &&

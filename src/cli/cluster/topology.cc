@@ -12,6 +12,7 @@
 #include "cli/cluster/yaml_document.h"
 #include "common/core_count.h"
 #include "common/logging.h"
+#include "switch/packet/tunnel_key.h"
 
 namespace epochwall::cluster {
 namespace {
@@ -89,6 +90,14 @@ proto::ClusterSettings ReadSettings(const YAML::Node& root) {
       Reject(level, fmt::format("log_level is '{}', expected debug, info, warning or error", level.Scalar()));
     }
     settings.set_log_level(level.Scalar());
+  }
+  if (const YAML::Node protection = root["tunnel_protection"]) {
+    try {
+      packet::ParseTunnelProtection("tunnel_protection", protection.Scalar());
+    } catch (const std::invalid_argument& error) {
+      Reject(protection, error.what());
+    }
+    settings.set_tunnel_protection(protection.Scalar());
   }
   if (const YAML::Node address = root["load_balancer"]) {
     try {
@@ -247,7 +256,7 @@ proto::ClusterManifest ParseTopology(const std::string& yaml_text) {
   const YAML::Node root = LoadYaml(yaml_text);
   CheckFields(root, "the topology",
               {"machines", "ports", "automatic_leaves", "simulated_hosts", "log_level", "load_balancer",
-               "max_connections", "workers", "etcd_quota_bytes"});
+               "max_connections", "workers", "tunnel_protection", "etcd_quota_bytes"});
   proto::ClusterManifest manifest;
   *manifest.mutable_settings() = ReadSettings(root);
   TopologyParser parser(manifest);

@@ -4,15 +4,14 @@
 #include <string>
 #include <string_view>
 
-#include "switch/packet/ip_packet.h"
+#include "switch/packet/tunnel_layout.h"
 
 namespace epochwall::vswitch {
 
 inline constexpr uint32_t kFlowClassCount = 4;
 
 inline uint32_t ReduceToFlowClass(uint64_t addresses, uint32_t l4_ports) {
-  constexpr uint64_t kMultiplier = 0x9e3779b97f4a7c15;
-  return ((addresses * kMultiplier + l4_ports) * kMultiplier >> 32) * kFlowClassCount >> 32;
+  return packet::ComputeFlowHash(addresses, l4_ports) * kFlowClassCount >> 8;
 }
 
 // For any packet, also a malformed one. A later fragment gets the class of its first fragment, if that was seen lately.
@@ -30,6 +29,13 @@ inline uint32_t GetFlowClass(packet::ByteSpan ip_packet) {
     return ParseFlowClass(ip_packet);
   }
   return ReduceToFlowClass(packet::Load<uint64_t>(&ip_packet[12]), packet::Load<uint32_t>(&ip_packet[20]));
+}
+
+// For a tunnel datagram with an inner packet.
+inline uint32_t GetTunnelFlowClass(packet::ByteSpan datagram) {
+  if (packet::HasPreviousFormat(datagram)) [[unlikely]]
+    return GetFlowClass(datagram.subspan(packet::kPacketHeaderSize));
+  return datagram[packet::kFlowHashOffset] * kFlowClassCount >> 8;
 }
 
 }  // namespace epochwall::vswitch

@@ -15,31 +15,25 @@ using packet::Load;
 constexpr size_t kMinUncopiedSize = 16 << 10;
 constexpr size_t kPortGroupCount = kLaneCount / kFlowClassCount;
 
-size_t GetPortGroup(const uint8_t* port) {
-  return conntrack::GetShardIndex(PortId{Load<uint64_t>(port)}, kPortGroupCount);
-}
+size_t GetPortGroup(uint64_t port) { return conntrack::GetShardIndex(PortId{port}, kPortGroupCount); }
 
 size_t GetFrameLane(packet::ByteSpan frame) {
   if (frame.size() < packet::kVmLinkHeaderSize) return 0;
-  return GetFlowClass(frame.subspan(packet::kVmLinkHeaderSize)) * kPortGroupCount + GetPortGroup(frame.data());
+  return GetFlowClass(frame.subspan(packet::kVmLinkHeaderSize)) * kPortGroupCount +
+         GetPortGroup(Load<uint64_t>(frame.data()));
 }
 
-size_t GetTunnelLane(packet::ByteSpan datagram) {
-  if (datagram.size() >= packet::kMessageHeaderSize &&
-      (datagram[packet::kGeneveFlagsOffset] & packet::kGeneveControl) != 0) [[unlikely]] {
-    const uint64_t sender = Load<uint64_t>(&datagram[packet::kSenderOffset]) >> 16;
-    return (sender + (sender >> 32)) % kLaneCount;
-  }
-  if (datagram.size() < packet::kPacketHeaderSize) return 0;
-  return GetPortGroup(&datagram[packet::kDestinationPortOffset]) * kFlowClassCount +
-         GetFlowClass(datagram.subspan(packet::kPacketHeaderSize));
+size_t GetTunnelLane(const datapath::Datagram& datagram) {
+  if (!packet::HasInnerPacket(datagram.bytes)) [[unlikely]]
+    return (datagram.source.address + datagram.source.port) % kLaneCount;
+  return GetPortGroup(ToNumber(packet::ReadDestinationPort(datagram.bytes))) * kFlowClassCount +
+         GetTunnelFlowClass(datagram.bytes);
 }
 
 }  // namespace
 
 void RecordFragmentLanes(std::span<const datapath::Datagram> input, bool is_tunnel) {
-  for (const datapath::Datagram& datagram : input)
-    is_tunnel ? GetTunnelLane(datagram.bytes) : GetFrameLane(datagram.bytes);
+  for (const datapath::Datagram& datagram : input) is_tunnel ? GetTunnelLane(datagram) : GetFrameLane(datagram.bytes);
 }
 
 void LaneBatch::Fill(std::span<const datapath::Datagram> input, bool is_tunnel, UdpReceiver::Buffers& buffers) {
@@ -49,7 +43,7 @@ void LaneBatch::Fill(std::span<const datapath::Datagram> input, bool is_tunnel, 
   input_lanes_.resize(input.size());
   for (size_t index = 0; index < input.size(); ++index) {
     const packet::ByteSpan bytes = input[index].bytes;
-    const size_t lane = is_tunnel ? GetTunnelLane(bytes) : GetFrameLane(bytes);
+    const size_t lane = is_tunnel ? GetTunnelLane(input[index]) : GetFrameLane(bytes);
     input_lanes_[index] = lane;
     ++indexes[lane];
     offsets[lane] += bytes.size();

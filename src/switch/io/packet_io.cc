@@ -15,8 +15,9 @@ constexpr Duration kDefaultCoalescingInterval = 200us;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kCleanupInterval = 60s;
 
-constexpr LinkLayout kVmLinkLayout{.key_offset = packet::kVmLinkHeaderSize - kSteeringKeySize};
-constexpr LinkLayout kTunnelLayout{.key_offset = packet::kNetworkOffset, .has_peer_messages = true};
+constexpr LinkLayout kVmLinkLayout{.key_offset = packet::kVmLinkHeaderSize - kPortKeySize};
+constexpr LinkLayout kTunnelLayout{
+    .key_offset = packet::kVniOffset, .has_peer_messages = true, .key_size = kVniKeySize};
 
 Duration GetCoalescingInterval(const PacketIo::Options& options, size_t worker_count) {
   if (options.busy_poll_time > 0us) return 0us;
@@ -150,7 +151,8 @@ void PacketIo::AddPort(TenantId tenant, NetworkId network, PortId port) {
   tun_ports_.SetTenant(port, tenant);
   tun_ports_.SetLocal(port, /*is_local=*/true);
   vm_link_.AddKey(ToNumber(port), tenant);
-  tunnel_.AddKey(ToNumber(network), tenant);
+  tunnel_.AddKey(packet::GetVni(tenant), tenant);
+  tunnel_.AddKey(packet::GetPreviousVni(network), tenant);
 }
 
 void PacketIo::RemovePort(PortId port) {
@@ -158,7 +160,8 @@ void PacketIo::RemovePort(PortId port) {
   if (!removed) return;
   tun_ports_.SetLocal(port, /*is_local=*/false);
   vm_link_.RemoveKey(ToNumber(port));
-  tunnel_.RemoveKey(ToNumber(removed.mapped().network));
+  tunnel_.RemoveKey(packet::GetVni(removed.mapped().tenant));
+  tunnel_.RemoveKey(packet::GetPreviousVni(removed.mapped().network));
 }
 
 DeviceState PacketIo::GetDeviceState(PortId port, Endpoint udp_address) {

@@ -54,7 +54,7 @@ uint32_t SendQueue::GetSocketKey(const Packet& packet) const {
   const uint32_t key = packet.tag * kFlowClassCount;
   if (!options_.separates_flow_classes) return key;
   const packet::ByteSpan datagram(packet.data, packet.size);
-  return key + (packet::HasInnerPacket(datagram) ? GetFlowClass(datagram.subspan(packet::kPacketHeaderSize)) : 0);
+  return key + (packet::HasInnerPacket(datagram) ? GetTunnelFlowClass(datagram) : 0);
 }
 
 void SendQueue::GroupPackets() {

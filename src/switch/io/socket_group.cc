@@ -23,7 +23,7 @@ constexpr uint64_t kFloodRatio = 16;
 constexpr int64_t kMinMessageOverhead = 256;
 constexpr Duration kMaxBatchTime = 500us;
 constexpr Duration kRetryDelay = 10s;
-constexpr uint64_t kKeyMask = (uint64_t{1} << 8 * kSteeringKeySize) - 1;
+constexpr uint64_t kKeyMask = (uint64_t{1} << 8 * kPortKeySize) - 1;
 
 uint64_t GetBacklogUnits(const Datagram& datagram) { return 1 + datagram.bytes.size() / 1024; }
 
@@ -83,8 +83,7 @@ void SocketGroup::ExportQueues(QueueList& queues, DescriptorList& descriptors) c
 
 SocketGroup::Queue& SocketGroup::AddQueue(FileDescriptor socket) {
   if (layout_.has_peer_messages) EnableEcnReports(socket);
-  return *queues_.emplace_back(std::make_unique<Queue>(std::move(socket), queues_.size(), buffers_,
-                                                       /*reports_source=*/!layout_.has_peer_messages));
+  return *queues_.emplace_back(std::make_unique<Queue>(std::move(socket), queues_.size(), buffers_));
 }
 
 void SocketGroup::AddKey(uint64_t key, TenantId tenant) {
@@ -127,7 +126,7 @@ void SocketGroup::AttachProgram() {
   rules.reserve(keys_.size());
   for (const auto& [key, value] : keys_) rules.push_back({key, find_index(value.tenant)});
   std::ranges::sort(rules, {}, &SteeringRule::key);
-  const LinkLayout layout{layout_.key_offset, isolates_peer_messages_};
+  const LinkLayout layout{layout_.key_offset, isolates_peer_messages_, layout_.key_size};
   // The kernel limits a program by BPF_MAXINSNS and net.core.optmem_max.
   const FileDescriptor& socket = GetSharedQueue().socket;
   const bool lists_all_keys =
@@ -263,11 +262,13 @@ void SocketGroup::TrackBacklog(Instant now, Queue& queue, std::span<const Datagr
 
 // `datagram` is long enough for a key.
 uint64_t SocketGroup::ReadKey(packet::ByteSpan datagram) const {
-  return packet::Load<uint64_t>(&datagram[layout_.key_offset + kSteeringKeySize - sizeof(uint64_t)]) & kKeyMask;
+  if (layout_.key_size == kVniKeySize)
+    return packet::Load<uint32_t>(&datagram[layout_.key_offset - 1]) & packet::kVniMask;
+  return packet::Load<uint64_t>(&datagram[layout_.key_offset + layout_.key_size - sizeof(uint64_t)]) & kKeyMask;
 }
 
 TenantId SocketGroup::FindTenant(packet::ByteSpan datagram) const {
-  if (datagram.size() < layout_.key_offset + kSteeringKeySize) return kUnknownTenant;
+  if (datagram.size() < layout_.key_offset + layout_.key_size) return kUnknownTenant;
   if (layout_.has_peer_messages && (datagram[packet::kGeneveFlagsOffset] & packet::kGeneveControl) != 0)
     return kPeerMessageAccount;
   const auto found = keys_.find(ReadKey(datagram));

@@ -94,8 +94,8 @@ class SocketGroup {
 
  private:
   struct Queue {
-    Queue(FileDescriptor socket, size_t index, const UdpReceiver::Buffers& buffers, bool reports_source)
-        : socket(std::move(socket)), index(index), receiver(buffers, reports_source) {}
+    Queue(FileDescriptor socket, size_t index, const UdpReceiver::Buffers& buffers)
+        : socket(std::move(socket)), index(index), receiver(buffers) {}
 
     FileDescriptor socket;
     size_t index;

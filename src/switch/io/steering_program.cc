@@ -6,7 +6,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "common/chunks.h"
-#include "switch/packet/tunnel.h"
+#include "switch/packet/tunnel_layout.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -120,16 +120,21 @@ Program BuildProgram(LinkLayout layout, std::span<const SteeringRule> rules, uin
     AddInstruction(program, BPF_JMP | BPF_JSET, packet::kGeneveControl, 0, 1);
     AddInstruction(program, BPF_RET, kPeerMessageQueueIndex);
   }
-  require_size(layout.key_offset + kSteeringKeySize);
+  require_size(layout.key_offset + layout.key_size);
   AddInstruction(program, BPF_LD | BPF_ABS, layout.key_offset);
-  AddInstruction(program, BPF_ALU | BPF_RSH, 8 * (sizeof(uint64_t) - kSteeringKeySize));
+  AddInstruction(program, BPF_ALU | BPF_RSH, 8);
+  if (layout.key_size == kVniKeySize) {
+    add_search(program, rules);
+    AddInstruction(program, BPF_RET, default_index);
+    return program;
+  }
   while (!rules.empty()) {
     const uint32_t high_word = GetHighWord(rules.front());
     const size_t rule_count = std::ranges::upper_bound(rules, high_word, {}, GetHighWord) - rules.begin();
     AddInstruction(program, BPF_JMP | BPF_JEQ, high_word, 1);
     const size_t jump_index = program.size();
     AddInstruction(program, BPF_JMP | BPF_JA, 0);
-    AddInstruction(program, BPF_LD | BPF_ABS, layout.key_offset + kSteeringKeySize - sizeof(uint32_t));
+    AddInstruction(program, BPF_LD | BPF_ABS, layout.key_offset + layout.key_size - sizeof(uint32_t));
     add_search(program, rules.first(rule_count));
     rules = rules.subspan(rule_count);
     program[jump_index].k = program.size() - jump_index - 1;

@@ -12,12 +12,13 @@ namespace epochwall::vswitch {
 
 inline constexpr uint32_t kSharedQueueIndex = 0;
 inline constexpr uint32_t kPeerMessageQueueIndex = 1;
-// The tunnel header has this many bytes of a network's number. After a restore, only the high ones differ.
-inline constexpr uint32_t kSteeringKeySize = 7;
+inline constexpr uint32_t kPortKeySize = 7;
+inline constexpr uint32_t kVniKeySize = 3;
 
 struct LinkLayout {
-  uint32_t key_offset = 0;         // Of the key, which implies the tenant: a port's or a network's number.
+  uint32_t key_offset = 0;         // Of the key, which implies the tenant: a port's number or a VNI.
   bool has_peer_messages = false;  // Datagrams with Geneve's O bit go to kPeerMessageQueueIndex.
+  uint32_t key_size = kPortKeySize;
 };
 
 struct SteeringRule {

@@ -109,9 +109,7 @@ size_t UdpReceiver::BufferSet::GetResidentSize() const {
 
 UdpReceiver::Buffers UdpReceiver::AllocateBuffers() { return std::make_shared<BufferSet>(); }
 
-UdpReceiver::UdpReceiver(const Buffers& buffers, bool reports_source) : reports_source_(reports_source) {
-  SetBuffers(buffers);
-}
+UdpReceiver::UdpReceiver(const Buffers& buffers) { SetBuffers(buffers); }
 
 void UdpReceiver::SetBuffers(const Buffers& buffers) {
   if (buffers_ == buffers) return;
@@ -139,12 +137,7 @@ size_t UdpReceiver::ReceiveMessages(const FileDescriptor& socket, size_t request
   // The kernel overwrote the lengths in the headers that the previous call used.
   for (size_t index = 0; index < used_message_count_; ++index) {
     Slot& slot = slots_[index];
-    messages_[index].msg_hdr = {reports_source_ ? &slot.source : nullptr,
-                                sizeof slot.source,
-                                &slot.buffer,
-                                1,
-                                slot.control,
-                                sizeof slot.control};
+    messages_[index].msg_hdr = {&slot.source, sizeof slot.source, &slot.buffer, 1, slot.control, sizeof slot.control};
   }
   const int count = recvmmsg(socket.get(), messages_.data(), requested_count, MSG_DONTWAIT, nullptr);
   used_message_count_ = count > 0 ? count : 0;

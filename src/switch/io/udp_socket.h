@@ -61,8 +61,7 @@ class UdpReceiver {
   using Buffers = std::shared_ptr<BufferSet>;
   static Buffers AllocateBuffers();
 
-  // Without `reports_source`, every source is zero, and a small datagram costs a tenth less.
-  explicit UdpReceiver(const Buffers& buffers = AllocateBuffers(), bool reports_source = true);
+  explicit UdpReceiver(const Buffers& buffers = AllocateBuffers());
   UdpReceiver(const UdpReceiver&) = delete;
 
   void SetBuffers(const Buffers& buffers);
@@ -89,7 +88,7 @@ class UdpReceiver {
   // Of the last call. A GRO message counts once.
   size_t message_count() const { return used_message_count_; }
   void ListHotMemory(PrefetchList& list) const {
-    list.AddObjects(reports_source_, message_limit_, used_message_count_);
+    list.AddObjects(message_limit_, used_message_count_);
     for (const size_t index : {0, 1}) list.AddObjects(slots_[index], messages_[index]);
     list.AddBytes(buffers_->data(), 2 * PrefetchList::kLineSize);
   }
@@ -106,7 +105,6 @@ class UdpReceiver {
   size_t ReceiveMessages(const FileDescriptor& socket, size_t requested_count);
 
   Buffers buffers_;
-  bool reports_source_;
   packet::Ecn ecn_{};
   std::array<Slot, kMaxMessageCount> slots_{};
   std::array<mmsghdr, kMaxMessageCount> messages_{};

@@ -1,1 +1,2 @@
-epochwall_component(packet DEPENDS epochwall_common)
+find_library(ipsec_mb_library IPSec_MB REQUIRED)
+epochwall_component(packet DEPENDS epochwall_common ${ipsec_mb_library})

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "switch/packet/checksum.h"
-#include "switch/packet/tunnel.h"
+#include "switch/packet/tunnel_layout.h"
 
 namespace epochwall::packet {
 
@@ -28,7 +28,9 @@ inline void SetEcn(uint8_t* ip_header, Ecn ecn) {
 
 // Encapsulation copies the inner field. Peer messages are not ECN-capable.
 inline Ecn GetOuterEcn(ByteSpan datagram) {
-  return HasInnerPacket(datagram) ? GetEcn(&datagram[kPacketHeaderSize]) : Ecn::kNotEct;
+  if (!HasInnerPacket(datagram)) return Ecn::kNotEct;
+  return HasPreviousFormat(datagram) ? GetEcn(&datagram[kPacketHeaderSize])
+                                     : static_cast<Ecn>(datagram[kPayloadSizeOffset] >> 6);
 }
 
 // The inner field after decapsulation, as in the RFC's figure 4. Without a result, the packet must be dropped.

@@ -1,194 +1,362 @@
 #include "switch/packet/tunnel.h"
 
+#include <fmt/format.h>
+#include <openssl/hmac.h>
+
 #include <algorithm>
 #include <stdexcept>
-#include <string>
 
 #include "common/crypto.h"
+#include "protocol/policy/cluster_version.h"
 #include "switch/packet/binding_distance.h"
+#include "switch/packet/ecn.h"
+#include "switch/packet/previous_format.h"
 
 namespace epochwall::packet {
 namespace {
 
 using Kind = TunnelDatagram::Kind;
 
-constexpr size_t kGeneveHeaderSize = 8;
-constexpr size_t kTagOffset = 12;
-constexpr size_t kTagSize = sizeof(uint64_t);
-constexpr size_t kCoveredOffset = kTagOffset + kTagSize;
+// Of both kinds of datagram. The tag ends the header.
+constexpr size_t kSessionOffset = 12;
+constexpr size_t kSequenceOffset = 20;
+constexpr size_t kTagSize = sizeof(AesGcm::Tag);
+constexpr int kEcnShift = 14;
+// Of messages.
+constexpr size_t kClusterVersionOffset = 26;
+// Of a packet.
+constexpr size_t kStampOffset = 26;
+constexpr size_t kFlagsOffset = 34;
+constexpr size_t kDestinationBindingOffset = 36;
+constexpr size_t kSourcePortOffset = 40;
+constexpr size_t kDestinationPortOffset = kDestinationPortLowOffset - 2;
+constexpr size_t kSourceBindingOffset = 52;
+// Of OptionType::kPacket, and what the other two types have instead.
+constexpr size_t kSendTimeOffset = 32;
+constexpr size_t kEntryIdOffset = 56;
+constexpr size_t kInferredProtocolOffset = kSendTimeOffset;
+constexpr size_t kInferredPortsOffset = kEntryIdOffset;
+constexpr size_t kHairpinEpochOffset = kSourceBindingOffset;
+// The option's type shows kHasInferredPorts, so that bit is free on the wire.
+constexpr uint16_t kIcmpReplyFlag = PacketHeader::kHasInferredPorts;
 
-constexpr uint8_t kGeneveCritical = 0x40;
-constexpr uint16_t kOptionClass = 0xff45;  // In the experimental range.
-// The high bit marks an option as critical. A new layout takes a new type.
-constexpr uint8_t kPacketOptionType = 0x83;
-constexpr uint8_t kMessageOptionType = 0x84;
-constexpr uint16_t kEtherTypeIpv4 = 0x0800;
-constexpr uint16_t kEtherTypeIpv6 = 0x86dd;
-constexpr uint16_t kEtherTypeExperimental = 0x88b5;
-// In the covered flags byte, so that neither kind of datagram can pass for the other.
-constexpr uint8_t kMessageFlag = 0x80;
+// The header has room only for the tenant's VNI. The number's higher bits are XORed into the tag's last 4 bytes, so the
+// receiver's comparison of the whole number with its port's tenant also completes the check of the tag.
+constexpr int kVniBitCount = 24;
+constexpr size_t kTenantOffsetInTag = 8;
 
-// RFC 8926 has a receiver ignore the reserved bits of both headers.
-constexpr uint64_t kGeneveReservedBits = uint64_t{0x3f} << 48 | 0xff;
-constexpr uint32_t kOptionReservedBits = 0xe0;
-
-// The Geneve header and the option's header.
-struct Prefix {
-  uint64_t geneve;
-  uint32_t option;
-
-  bool operator==(const Prefix&) const = default;
-};
-
-constexpr Prefix MakePrefix(size_t header_size, uint8_t flags, uint16_t ether_type, uint32_t vni, uint8_t option_type) {
-  const uint64_t word_count = (header_size - kGeneveHeaderSize) / 4;
-  return {word_count << 56 | uint64_t{flags} << 48 | uint64_t{ether_type} << 32 | vni << 8,
-          static_cast<uint32_t>(uint64_t{kOptionClass} << 16 | option_type << 8 | (word_count - 1))};
+TenantId CombineTenant(uint32_t high_bits, uint32_t vni) {
+  const uint64_t base = uint64_t{high_bits} << kVniBitCount;
+  return TenantId{base | ((vni - GetVni(TenantId{base})) & kVniMask)};
 }
 
-constexpr Prefix kMessagePrefix =
-    MakePrefix(kMessageHeaderSize, kGeneveControl | kGeneveCritical, kEtherTypeExperimental, 0, kMessageOptionType);
-
-Prefix MakePacketPrefix(NetworkId network, ByteSpan ip_packet) {
-  const uint32_t vni = ToNumber(network) & 0xffffff;
-  const uint16_t ether_type = ip_packet[0] >> 4 == 4 ? kEtherTypeIpv4 : kEtherTypeIpv6;
-  return MakePrefix(kPacketHeaderSize, kGeneveCritical, ether_type, vni, kPacketOptionType);
+OptionType GetOptionType(const PacketHeader& header) {
+  if (header.hairpin_epoch != 0) return OptionType::kHairpinPacket;
+  return header.Has(PacketHeader::kHasInferredPorts) ? OptionType::kInferredPacket : OptionType::kPacket;
 }
 
-// Writes the fields that both kinds share, leaving a gap for the tag.
-Writer WriteCommonFields(uint8_t* output, Prefix prefix, uint8_t key_id, uint8_t flags, Endpoint sender) {
-  Store<uint64_t>(output, prefix.geneve);
-  Store<uint32_t>(output + kGeneveHeaderSize, prefix.option);
-  Writer writer(output + kCoveredOffset);
-  writer.Write<uint64_t>(uint64_t{key_id} << 56 | uint64_t{flags} << 48 | uint64_t{sender.port} << 32 | sender.address);
-  return writer;
+void WritePacketFields(const PacketHeader& header, OptionType type, uint8_t* datagram) {
+  CompactNumber::Write(datagram + kStampOffset, header.stamp);
+  datagram[kSendTimeOffset] = header.send_time;
+  datagram[kFlowHashOffset] = header.flow_hash;
+  Store<uint16_t>(datagram + kFlagsOffset,
+                  (header.flags & ~kIcmpReplyFlag) | (header.inferred_ports.is_icmp_reply ? kIcmpReplyFlag : 0));
+  Store<uint32_t>(datagram + kDestinationBindingOffset,
+                  BindingDistance::Encode(header.stamp, header.destination_binding));
+  CompactNumber::Write(datagram + kSourcePortOffset, ToNumber(header.source_port));
+  CompactNumber::Write(datagram + kDestinationPortOffset, ToNumber(header.destination_port));
+  Store<uint32_t>(datagram + kSourceBindingOffset, BindingDistance::Encode(header.stamp, header.source_binding));
+  Store<uint32_t>(datagram + kEntryIdOffset, header.entry_id);
+  if (type == OptionType::kInferredPacket) [[unlikely]] {
+    datagram[kInferredProtocolOffset] = header.inferred_protocol;
+    Store<uint16_t>(datagram + kInferredPortsOffset, header.inferred_ports.src_port);
+    Store<uint16_t>(datagram + kInferredPortsOffset + 2, header.inferred_ports.dst_port);
+  } else if (type == OptionType::kHairpinPacket) [[unlikely]] {
+    Store<uint64_t>(datagram + kHairpinEpochOffset, header.hairpin_epoch);
+  }
 }
 
-// Both decoders return the datagram's size without padding, or 0 if it is malformed.
-size_t DecodePacket(ByteSpan datagram, Prefix prefix, TunnelDatagram& result) {
-  if (datagram.size() < kPacketHeaderSize) return 0;
-  PacketHeader& header = result.header;
-  header.stamp = Load<uint64_t>(&datagram[28]);
-  header.source_port = PortId{Load<uint64_t>(&datagram[36])};
-  header.destination_port = PortId{Load<uint64_t>(&datagram[44])};
-  header.source_binding = BindingDistance::Decode(header.stamp, Load<uint32_t>(&datagram[52]));
-  header.destination_binding = BindingDistance::Decode(header.stamp, Load<uint32_t>(&datagram[56]));
-  header.entry_id = Load<uint32_t>(&datagram[kEntryIdOffset]);
-  result.tag = Load<uint64_t>(&datagram[kTagOffset]);
-  header.network = NetworkId{Load<uint64_t>(&datagram[64]) >> 8};
-  header.protocol = datagram[71];
-  const ByteSpan rest = datagram.subspan(kPacketHeaderSize);
-  const size_t size = GetIpPacketSize(rest);
-  if (size == 0 || size > kOverlayMtu || prefix != MakePacketPrefix(header.network, rest)) return 0;
-  result.payload = rest.first(size);
-  return kPacketHeaderSize + size;
+// Sets every field but the tenant and the sender.
+void ReadPacketFields(const uint8_t* datagram, PacketHeader& header) {
+  const OptionType type{datagram[kOptionTypeOffset]};
+  const auto flags = Load<uint16_t>(datagram + kFlagsOffset);
+  header.stamp = CompactNumber::Read(datagram + kStampOffset);
+  header.source_port = PortId{CompactNumber::Read(datagram + kSourcePortOffset)};
+  header.destination_port = PortId{CompactNumber::Read(datagram + kDestinationPortOffset)};
+  header.destination_binding =
+      BindingDistance::Decode(header.stamp, Load<uint32_t>(datagram + kDestinationBindingOffset));
+  const bool is_hairpin = type == OptionType::kHairpinPacket;
+  header.source_binding =
+      is_hairpin ? 0 : BindingDistance::Decode(header.stamp, Load<uint32_t>(datagram + kSourceBindingOffset));
+  header.hairpin_epoch = is_hairpin ? Load<uint64_t>(datagram + kHairpinEpochOffset) : 0;
+  header.network = {};
+  header.entry_id = type == OptionType::kPacket ? Load<uint32_t>(datagram + kEntryIdOffset) : 0;
+  header.inferred_ports = {};
+  header.inferred_protocol = 0;
+  header.flow_hash = datagram[kFlowHashOffset];
+  header.send_time = datagram[kSendTimeOffset];
+  header.flags = flags & ~kIcmpReplyFlag;
+  if (type != OptionType::kInferredPacket) [[likely]]
+    return;
+  header.inferred_ports = {Load<uint16_t>(datagram + kInferredPortsOffset),
+                           Load<uint16_t>(datagram + kInferredPortsOffset + 2), (flags & kIcmpReplyFlag) != 0};
+  header.inferred_protocol = datagram[kInferredProtocolOffset];
+  header.send_time = kNoSendTime;
+  header.flags |= PacketHeader::kHasInferredPorts;
 }
 
-size_t DecodeMessage(ByteSpan datagram, Prefix prefix, TunnelDatagram& result) {
-  const size_t size = Load<uint16_t>(&datagram[28]);
-  if (prefix != kMessagePrefix || size > kMaxMessageBodySize || kMessageHeaderSize + size > datagram.size()) return 0;
-  result.payload = datagram.subspan(kMessageHeaderSize, size);
-  return kMessageHeaderSize + size;
+// A session numbers each peer's datagrams separately, so the nonce has both. A packet's also has the stamp's low bits,
+// because the sessions for redirected packets have only 16 random bits.
+AesGcm::Nonce MakeNonce(Endpoint receiver, const uint8_t* datagram, size_t header_size) {
+  AesGcm::Nonce nonce;
+  const uint16_t stamp_bits = header_size == kPacketHeaderSize ? Load<uint16_t>(datagram + kStampOffset + 4) : 0;
+  Store<uint64_t>(nonce.data(), uint64_t{receiver.address} << 32 | uint64_t{receiver.port} << 16 | stamp_bits);
+  std::memcpy(&nonce[8], datagram + kSequenceOffset, sizeof(uint32_t));
+  return nonce;
 }
 
-// Returns the bytes that the tag covers, or none if the datagram is malformed.
-ByteSpan DecodeUnverified(ByteSpan datagram, TunnelDatagram& result) {
-  if (datagram.size() < kMessageHeaderSize) return {};
-  const Prefix prefix{Load<uint64_t>(datagram.data()) & ~kGeneveReservedBits,
-                      Load<uint32_t>(&datagram[kGeneveHeaderSize]) & ~kOptionReservedBits};
-  result.header.flags = datagram[21];
-  result.header.sender = {Load<uint32_t>(&datagram[24]), Load<uint16_t>(&datagram[22])};
-  const bool is_message = (result.header.flags & kMessageFlag) != 0;
-  result.kind = is_message ? Kind::kMessage : Kind::kPacket;
-  const size_t size = is_message ? DecodeMessage(datagram, prefix, result) : DecodePacket(datagram, prefix, result);
-  return size == 0 ? ByteSpan{} : datagram.first(size).subspan(kCoveredOffset);
-}
-
-Pmac::Block DeriveKey(std::string_view cluster_id, const TunnelKey& key) {
-  std::string input = "epochwall tunnel tag 1";
-  input.append(key.secret.begin(), key.secret.end()).append(cluster_id);
-  Pmac::Block derived;
-  std::copy_n(ComputeSha256(input).begin(), derived.size(), derived.begin());
-  return derived;
+// The seed also keys hash tables, so the wire must not show it.
+uint64_t HashSeed(uint64_t seed, std::string_view purpose) {
+  const std::string digest = ComputeSha256(fmt::format("{} {}", seed, purpose));
+  return Load<uint64_t>(reinterpret_cast<const uint8_t*>(digest.data()));
 }
 
 }  // namespace
 
+// A datagram that is being opened.
+struct TunnelCodec::SealedDatagram {
+  SealedDatagram(Endpoint outer_source, Endpoint receiver, bool checks_replay)
+      : session{outer_source.address}, receiver(receiver), checks_replay(checks_replay) {}
+
+  // Returns false if `datagram` is malformed.
+  bool ParseFraming(ByteSpan datagram) {
+    if (datagram.size() < kMessageHeaderSize) return false;
+    const GenevePrefix prefix(datagram.data());
+    const OptionType type{datagram[kOptionTypeOffset]};
+    const bool has_messages = type == OptionType::kMessages;
+    header_size = has_messages ? kMessageHeaderSize : kPacketHeaderSize;
+    const size_t size = Load<uint16_t>(&datagram[kPayloadSizeOffset]) & ((1U << kEcnShift) - 1);
+    if (type > OptionType::kHairpinPacket || header_size + size > datagram.size() ||
+        size > (has_messages ? kMaxMessageBodySize : kMaxOverlayMtu) ||
+        prefix != (has_messages ? GenevePrefix::ForMessages(type, header_size)
+                                : GenevePrefix::ForPacket(type, prefix.protocol(), prefix.vni()))) {
+      return false;
+    }
+    payload = datagram.subspan(header_size, size);
+    ciphertext = payload.first(prefix.protocol() == GenevePrefix::kOpaqueProtocol ? size : 0);
+    has_messages ? std::memcpy(header.data(), datagram.data(), kMessageHeaderSize)
+                 : std::memcpy(header.data(), datagram.data(), kPacketHeaderSize);
+    prefix.Write(header.data());
+    return true;
+  }
+
+  // On failure `output` holds the ciphertext, so that another key can be tried in place.
+  bool TryDecrypt(AesGcm& cipher) {
+    const ByteSpan associated_data(header.data(), header_size - kTagSize);
+    const uint8_t* const tag = &header[associated_data.size()];
+    const AesGcm::Tag expected = cipher.Decrypt(nonce, associated_data, ciphertext, output);
+    tenant_bits = Load<uint32_t>(tag + kTenantOffsetInTag) ^ Load<uint32_t>(&expected[kTenantOffsetInTag]);
+    const uint64_t difference = Load<uint64_t>(tag) ^ Load<uint64_t>(expected.data());
+    if ((difference | (header_size == kMessageHeaderSize ? tenant_bits : 0)) == 0) [[likely]]
+      return true;
+    cipher.Encrypt(nonce, associated_data, {output, ciphertext.size()}, output);
+    return false;
+  }
+
+  SessionName session;
+  Endpoint receiver;
+  bool checks_replay;
+  std::array<uint8_t, kPacketHeaderSize> header;  // Without the reserved bits.
+  size_t header_size;
+  ByteSpan payload;
+  ByteSpan ciphertext;  // The payload, or none of it.
+  uint8_t* output;
+  AesGcm::Nonce nonce;
+  uint32_t tenant_bits;
+};
+
+TunnelCodec::TunnelCodec(Options options, std::span<const TunnelKey> keys, std::shared_ptr<TunnelState> state)
+    : options_(std::move(options)),
+      state_(std::move(state)),
+      session_id_(HashSeed(options_.seed, "session") + options_.worker_index),
+      sequence_generator_(HashSeed(options_.seed, "sequence") + options_.worker_index) {
+  SetKeys(keys);
+}
+
+TunnelCodec::~TunnelCodec() = default;
+
 void TunnelCodec::SetKeys(std::span<const TunnelKey> keys) {
   if (keys.empty()) throw std::invalid_argument("the list of tunnel keys is empty");
-  macs_ = {};
-  signing_key_id_ = keys.front().id;
-  for (const TunnelKey& key : keys) {
-    if (!macs_[key.id]) macs_[key.id] = std::make_unique<Pmac>(DeriveKey(cluster_id_, key));
+  if (!keys_.empty() && keys_.front().secret != keys.front().secret) EndSendSessions();
+  keys_.assign(keys.begin(), keys.end());
+  receive_sessions_.clear();
+  previous_format_ = std::make_unique<PreviousFormatCodec>(options_.cluster_id, keys, sequence_generator_());
+}
+
+void TunnelCodec::EndSendSessions() {
+  session_id_ += kMaxWorkerCount;
+  own_session_ = {};
+  redirect_sessions_.clear();
+}
+
+std::unique_ptr<AesGcm> TunnelCodec::DeriveCipher(const TunnelKey& key, const SessionName& session) const {
+  std::array<uint8_t, 12> name;
+  Store<uint32_t>(name.data(), session.outer_address);
+  Store<uint64_t>(&name[4], session.id_and_port);
+  std::string context = "epochwall tunnel session 1";
+  context.append(name.begin(), name.end()).append(options_.cluster_id);
+  std::array<uint8_t, EVP_MAX_MD_SIZE> digest;
+  if (HMAC(EVP_sha256(), key.secret.data(), sizeof(key.secret), reinterpret_cast<const uint8_t*>(context.data()),
+           context.size(), digest.data(), nullptr) == nullptr) {
+    throw std::runtime_error("OpenSSL cannot compute HMAC-SHA-256");
   }
+  AesGcm::Key derived;
+  std::copy_n(digest.begin(), derived.size(), derived.begin());
+  return AesGcm::Create(derived);
 }
 
-void TunnelCodec::EncodeUnsignedPacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const {
-  const auto get_distance = [&](Epoch binding) { return uint64_t{BindingDistance::Encode(header.stamp, binding)}; };
-  Writer writer = WriteCommonFields(output, MakePacketPrefix(header.network, ip_packet), signing_key_id_, header.flags,
-                                    header.sender);
-  writer.Write<uint64_t>(header.stamp);
-  writer.Write<uint64_t>(ToNumber(header.source_port));
-  writer.Write<uint64_t>(ToNumber(header.destination_port));
-  writer.Write<uint64_t>(get_distance(header.source_binding) << 32 | get_distance(header.destination_binding));
-  writer.Write<uint32_t>(header.entry_id);
-  writer.Write<uint64_t>(ToNumber(header.network) << 8 | header.protocol);
-  writer.WriteBytes(ip_packet);
+// The outer source address is the sender's, except in a redirected packet, whose session ID starts with that address.
+AesGcm& TunnelCodec::WriteSessionFields(std::optional<Endpoint> redirected_sender, Endpoint peer, uint8_t* datagram) {
+  SendSession& session = redirected_sender ? redirect_sessions_[*redirected_sender] : own_session_;
+  if (!session.cipher) [[unlikely]] {
+    const uint64_t id =
+        redirected_sender ? uint64_t{redirected_sender->address} << 16 | (session_id_ & UINT16_MAX) : session_id_;
+    session.id_and_port = id << 16 | redirected_sender.value_or(options_.address).port;
+    session.cipher = DeriveCipher(keys_.front(), {options_.address.address, session.id_and_port});
+  }
+  const auto [entry, is_new_peer] = session.next_sequences.try_emplace(peer);
+  uint32_t& sequence = entry->second;
+  // A random start adds to the session ID's protection against a repeated nonce.
+  if (is_new_peer) sequence = sequence_generator_() % (options_.max_sequence / 2);
+  if (sequence == options_.max_sequence) [[unlikely]] {
+    EndSendSessions();
+    return WriteSessionFields(redirected_sender, peer, datagram);
+  }
+  Store<uint64_t>(datagram + kSessionOffset, session.id_and_port);
+  Store<uint32_t>(datagram + kSequenceOffset, sequence++);
+  return *session.cipher;
 }
 
-void TunnelCodec::EncodePacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const {
-  EncodeUnsignedPacket(header, ip_packet, output);
-  Sign(output, kPacketHeaderSize + ip_packet.size());
+void TunnelCodec::SealPacket(const PacketHeader& header, Endpoint peer, ByteSpan ip_packet, uint8_t* datagram) {
+  // A redirected packet keeps its format, because this switch may no longer know its port's tenant or network.
+  const bool is_redirected = header.Has(PacketHeader::kRedirected);
+  const bool is_upgrading = state_->cluster_version() == policy::kPreviousClusterVersion;
+  if (header.network != NetworkId{} && (is_upgrading || (is_redirected && header.tenant == TenantId{}))) [[unlikely]]
+    return previous_format_->EncodePacket(header, ip_packet, datagram);
+  if (!CompactNumber::CanEncode(header.stamp | ToNumber(header.source_port) | ToNumber(header.destination_port))) {
+    std::fill_n(datagram, kPacketHeaderSize + ip_packet.size(), 0);
+    return;
+  }
+
+  const bool encrypts = options_.protection == TunnelProtection::kEncrypt;
+  const OptionType type = GetOptionType(header);
+  const uint16_t protocol = encrypts ? GenevePrefix::kOpaqueProtocol : GenevePrefix::GetEtherType(ip_packet);
+  GenevePrefix::ForPacket(type, protocol, GetVni(header.tenant)).Write(datagram);
+  Store<uint16_t>(datagram + kPayloadSizeOffset,
+                  static_cast<size_t>(GetEcn(ip_packet.data())) << kEcnShift | ip_packet.size());
+  WritePacketFields(header, type, datagram);
+  AesGcm& cipher = WriteSessionFields(is_redirected ? std::optional(header.sender) : std::nullopt, peer, datagram);
+
+  uint8_t* const payload = datagram + kPacketHeaderSize;
+  uint8_t* const tag = payload - kTagSize;
+  if (!encrypts && payload != ip_packet.data()) std::ranges::copy(ip_packet, payload);
+  const AesGcm::Tag computed = cipher.Encrypt(MakeNonce(peer, datagram, kPacketHeaderSize), {datagram, tag},
+                                              ip_packet.first(encrypts ? ip_packet.size() : 0), payload);
+  std::memcpy(tag, computed.data(), kTenantOffsetInTag);
+  Store<uint32_t>(tag + kTenantOffsetInTag,
+                  Load<uint32_t>(&computed[kTenantOffsetInTag]) ^ ToNumber(header.tenant) >> kVniBitCount);
 }
 
-void TunnelCodec::EncodeMessage(Endpoint sender, ByteSpan body, uint8_t* output) const {
-  Writer writer = WriteCommonFields(output, kMessagePrefix, signing_key_id_, kMessageFlag, sender);
-  writer.Write<uint16_t>(body.size());
-  writer.Write<uint16_t>(0);
-  writer.WriteBytes(body);
-  Sign(output, kMessageHeaderSize + body.size());
+void TunnelCodec::SealMessages(Endpoint peer, ByteSpan body, uint8_t* datagram) {
+  const uint32_t cluster_version = state_->cluster_version();
+  if (cluster_version == policy::kPreviousClusterVersion)
+    return previous_format_->EncodeMessages(options_.address, body, datagram);
+  GenevePrefix::ForMessages(OptionType::kMessages, kMessageHeaderSize).Write(datagram);
+  Store<uint16_t>(datagram + kPayloadSizeOffset, body.size());
+  Store<uint16_t>(datagram + kClusterVersionOffset, cluster_version);
+  AesGcm& cipher = WriteSessionFields(std::nullopt, peer, datagram);
+  uint8_t* const tag = datagram + kMessageHeaderSize - kTagSize;
+  std::ranges::copy(
+      cipher.Encrypt(MakeNonce(peer, datagram, kMessageHeaderSize), {datagram, tag}, body, tag + kTagSize), tag);
 }
 
-void TunnelCodec::Sign(uint8_t* datagram, size_t size) const {
-  const Pmac::Block tag = macs_[signing_key_id_]->ComputeTag({datagram + kCoveredOffset, datagram + size});
-  std::memcpy(datagram + kTagOffset, &tag, kTagSize);
+void TunnelCodec::OpenDatagram(Endpoint outer_source, ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result) {
+  SealedDatagram sealed(outer_source, options_.address, /*checks_replay=*/true);
+  OpenSealed(sealed, datagram, plaintext, result);
 }
 
-void TunnelCodec::SignBatch(std::span<const std::span<uint8_t>> datagrams) const {
-  std::array<ByteSpan, kMaxBatchSize> covered;
-  std::array<Pmac::Block, kMaxBatchSize> tags;
-  for (size_t index = 0; index < datagrams.size(); ++index) covered[index] = datagrams[index].subspan(kCoveredOffset);
-  macs_[signing_key_id_]->ComputeTags({covered.data(), datagrams.size()}, tags.data());
-  for (size_t index = 0; index < datagrams.size(); ++index)
-    std::memcpy(&datagrams[index][kTagOffset], &tags[index], kTagSize);
-}
-
-TunnelDatagram TunnelCodec::Decode(ByteSpan datagram) const {
+TunnelDatagram TunnelCodec::InspectDatagram(Endpoint outer_source, Endpoint receiver, ByteSpan datagram,
+                                            Bytes& plaintext) {
+  SealedDatagram sealed(outer_source, receiver, /*checks_replay=*/false);
   TunnelDatagram result;
-  DecodeBatch({&datagram, 1}, &result);
+  plaintext.resize(datagram.size());
+  OpenSealed(sealed, datagram, plaintext.data(), result);
   return result;
 }
 
-void TunnelCodec::DecodeBatch(std::span<const ByteSpan> datagrams, TunnelDatagram* results) const {
-  std::array<ByteSpan, kMaxBatchSize> covered;
-  std::array<const Pmac*, kMaxBatchSize> macs;
-  for (size_t index = 0; index < datagrams.size(); ++index) {
-    covered[index] = DecodeUnverified(datagrams[index], results[index]);
-    macs[index] = covered[index].empty() ? nullptr : macs_[covered[index][0]].get();
+void TunnelCodec::OpenSealed(SealedDatagram& sealed, ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result) {
+  if (HasPreviousFormat(datagram)) [[unlikely]]
+    return previous_format_->DecodeDatagram(datagram, plaintext, result);
+  result.kind = Kind::kMalformed;
+  if (!sealed.ParseFraming(datagram)) return;
+  sealed.output = plaintext + sealed.header_size;
+  sealed.session.id_and_port = Load<uint64_t>(&datagram[kSessionOffset]);
+  sealed.nonce = MakeNonce(sealed.receiver, datagram.data(), sealed.header_size);
+  ReceiveSession* const session = DecryptDatagram(sealed);
+  if (session == nullptr || (sealed.checks_replay && !AcceptSequence(*session, sealed))) [[unlikely]] {
+    result.kind = session == nullptr ? Kind::kForged : Kind::kReplayed;
+    return;
   }
-  std::array<Pmac::Block, kMaxBatchSize> tags;
-  for (size_t first = 0, end = 0; first < datagrams.size(); first = end) {
-    while (end < datagrams.size() && macs[end] == macs[first]) ++end;
-    if (macs[first] != nullptr) macs[first]->ComputeTags({&covered[first], end - first}, &tags[first]);
+  if (sealed.ciphertext.empty() && plaintext != datagram.data()) std::ranges::copy(sealed.payload, sealed.output);
+  result.payload = {sealed.output, sealed.payload.size()};
+
+  PacketHeader& header = result.header;
+  header.sender = {sealed.session.outer_address, static_cast<uint16_t>(sealed.session.id_and_port)};
+  if (sealed.header_size == kMessageHeaderSize) {
+    state_->RaiseClusterVersion(Load<uint16_t>(&datagram[kClusterVersionOffset]));
+    result.kind = Kind::kMessage;
+    return;
   }
-  for (size_t index = 0; index < datagrams.size(); ++index) {
-    if (covered[index].empty()) {
-      results[index].kind = Kind::kMalformed;
-    } else if (macs[index] == nullptr ||
-               Load<uint64_t>(tags[index].data()) != Load<uint64_t>(&datagrams[index][kTagOffset])) {
-      results[index].kind = Kind::kForged;
-    }
+  // Only a switch with a policy sends packets, so this one shows that the upgrade is over.
+  state_->RaiseClusterVersion(policy::kClusterVersion);
+  ReadPacketFields(datagram.data(), header);
+  header.tenant = CombineTenant(sealed.tenant_bits, GenevePrefix(datagram.data()).vni());
+  if (header.Has(PacketHeader::kRedirected)) header.sender.address = sealed.session.id_and_port >> 32;
+  if (!result.payload.empty() && GetIpPacketSize(result.payload) == result.payload.size()) result.kind = Kind::kPacket;
+}
+
+// A datagram does not name the cluster's key, so a session's first one tries each.
+TunnelCodec::ReceiveSession* TunnelCodec::DecryptDatagram(SealedDatagram& sealed) {
+  const auto found = receive_sessions_.find(sealed.session);
+  if (found != receive_sessions_.end() && sealed.TryDecrypt(*found->second.cipher)) [[likely]]
+    return &found->second;
+  for (const TunnelKey& key : keys_) {
+    std::unique_ptr<AesGcm> cipher = DeriveCipher(key, sealed.session);
+    if (sealed.TryDecrypt(*cipher)) return &(receive_sessions_[sealed.session] = {std::move(cipher)});
   }
+  return nullptr;
+}
+
+bool TunnelCodec::AcceptSequence(ReceiveSession& session, const SealedDatagram& sealed) {
+  const auto sequence = Load<uint32_t>(&sealed.header[kSequenceOffset]);
+  const uint32_t page_index = sequence / ReplayWindows::Page::kBitCount;
+  if (!session.page || session.page_index != page_index) [[unlikely]] {
+    session.page = state_->windows().FindOrAddPage(sealed.session, page_index);
+    session.page_index = page_index;
+  }
+  session.is_used = true;
+  return session.page && session.page->AddSequence(sequence);
+}
+
+void TunnelCodec::SweepSessions(Instant now) {
+  sweep_time_ = now + ReplayWindows::kPeriod;
+  state_->windows().AdvanceTime(now);
+  absl::erase_if(receive_sessions_, [](auto& entry) { return !std::exchange(entry.second.is_used, false); });
+}
+
+void TunnelCodec::ListHotMemory(PrefetchList& list) const {
+  list.AddMembers(options_, receive_sessions_);
+  list.AddBytes(state_.get(), 1);
 }
 
 }  // namespace epochwall::packet

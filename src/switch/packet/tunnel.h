@@ -1,113 +1,118 @@
-// The tunnel's two kinds of datagram: an inner packet with its stamp, and messages between switches. Both are Geneve
-// (RFC 8926) with one critical option. docs/formats.md has the layouts.
+// Seals and opens the tunnel's two kinds of datagram: an inner packet with its header, and messages between switches.
+// Both are Geneve (RFC 8926) with one critical option, protected by AES-GCM. docs/formats.md has the layouts, and
+// journal/tunnel-encryption.md the reasons.
 //
-// The tag covers everything after itself, up to the padding. The 12 bytes before it are a function of the covered
-// bytes and are compared, so only Geneve's reserved bits, which are ignored, are unauthenticated.
+// Each worker of each process sends in a session of its own, whose key is derived from the cluster's key and a random
+// session ID. Nonces thus depend on nothing stored, and a receiver opens any datagram without a handshake.
 #pragma once
 
-#include <array>
-#include <memory>
-#include <span>
+#include <optional>
+#include <random>
 #include <string>
-#include <string_view>
 
-#include "common/ids.h"
 #include "common/prefetch_list.h"
-#include "switch/packet/ip_packet.h"
-#include "switch/packet/pmac.h"
+#include "switch/packet/aes_gcm.h"
+#include "switch/packet/replay_windows.h"
 #include "switch/packet/tunnel_key.h"
+#include "switch/packet/tunnel_layout.h"
 
 namespace epochwall::packet {
 
-inline constexpr size_t kMaxTunnelDatagramSize = 1500 - kIpv4HeaderSize - kUdpHeaderSize;
-inline constexpr size_t kPacketHeaderSize = 72;
-inline constexpr size_t kMessageHeaderSize = 32;
-inline constexpr size_t kMaxMessageBodySize = kMaxTunnelDatagramSize - kMessageHeaderSize;
-static_assert(kPacketHeaderSize + kOverlayMtu <= kMaxTunnelDatagramSize);
-// What the kernel reads to choose a datagram's receive queue.
-inline constexpr size_t kGeneveFlagsOffset = 1;
-inline constexpr uint8_t kGeneveControl = 0x80;
-inline constexpr size_t kNetworkOffset = 64;
-// What a switch reads to choose a datagram's worker.
-inline constexpr size_t kSenderOffset = 22;
-inline constexpr size_t kDestinationPortOffset = 44;
-// Where a sender may put a serial number before it signs the datagram.
-inline constexpr size_t kEntryIdOffset = 60;
+class PreviousFormatCodec;
 
-// Checks only the size and Geneve's O bit.
-inline bool HasInnerPacket(ByteSpan datagram) {
-  return datagram.size() >= kPacketHeaderSize + kIpv4HeaderSize && (datagram[kGeneveFlagsOffset] & kGeneveControl) == 0;
-}
-
-struct PacketHeader {
-  enum Flag : uint8_t {
-    // The sender's entry.
-    kHasEntry = 0x01,
-    kConfirmed = 0x02,
-    kFromInitiator = 0x04,
-    // What the stamp states: the connection is allowed at that epoch if this end opened it.
-    kSourceMayOpen = 0x08,
-    kDestinationMayOpen = 0x10,
-    kIcmpReply = 0x20,   // FlowPorts::is_icmp_reply.
-    kRedirected = 0x40,  // Passed on by the destination port's previous host.
-  };
-
-  bool Has(Flag flag) const { return (flags & flag) != 0; }
-  bool operator==(const PacketHeader&) const = default;
-
-  Epoch stamp = 0;
-  PortId source_port{};
-  PortId destination_port{};
-  // As of the stamp, so neither is later. A much older one is decoded as an upper bound (binding_distance.h).
-  Epoch source_binding = 0;
-  Epoch destination_binding = 0;
-  NetworkId network{};    // The source port's. Its low 24 bits are the VNI.
-  Endpoint sender;        // The source port's tunnel endpoint.
-  uint32_t entry_id = 0;  // The opener's, for protocols other than TCP. Or the L4 ports, if they are inferred.
-  uint8_t protocol = 0;
-  uint8_t flags = 0;
-};
-
-struct TunnelDatagram {
-  // The codec never returns kUnmarkable: an authentic packet with a congestion mark that its payload cannot carry.
-  enum class Kind : uint8_t { kPacket, kMessage, kMalformed, kForged, kUnmarkable };
-
-  Kind kind = Kind::kMalformed;
-  PacketHeader header;  // A message has only `sender`.
-  ByteSpan payload;     // The inner packet or the messages, without padding.
-  uint64_t tag = 0;     // Of a packet.
-};
-
-class TunnelCodec {
+// What the codecs of one switch share. Thread-safe.
+class TunnelState {
  public:
-  TunnelCodec(std::string_view cluster_id, std::span<const TunnelKey> keys) : cluster_id_(cluster_id) { SetKeys(keys); }
-
-  // The first key signs and all verify. Throws std::invalid_argument if `keys` is empty.
-  void SetKeys(std::span<const TunnelKey> keys);
-
-  // Writes kPacketHeaderSize + ip_packet.size() bytes. `ip_packet` is valid and at most kOverlayMtu bytes.
-  void EncodePacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const;
-  // Writes kMessageHeaderSize + body.size() bytes. `body` is at most kMaxMessageBodySize bytes.
-  void EncodeMessage(Endpoint sender, ByteSpan body, uint8_t* output) const;
-  // A datagram with an unknown key ID counts as forged.
-  TunnelDatagram Decode(ByteSpan datagram) const;
-
-  // The same for up to kMaxBatchSize datagrams, whose tags are then computed together.
-  static constexpr size_t kMaxBatchSize = 64;
-  void EncodeUnsignedPacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* output) const;
-  void SignBatch(std::span<const std::span<uint8_t>> datagrams) const;
-  void DecodeBatch(std::span<const ByteSpan> datagrams, TunnelDatagram* results) const;
-  void ListHotMemory(PrefetchList& list) const {
-    list.AddObjects(signing_key_id_, macs_[signing_key_id_]);
-    macs_[signing_key_id_]->ListHotMemory(list);
+  // Selects the format to send. The version comes from the policy, or from a peer that has heard of it sooner.
+  void RaiseClusterVersion(uint32_t version) {
+    uint32_t known = cluster_version();
+    while (known < version && !cluster_version_.compare_exchange_weak(known, version, std::memory_order_relaxed)) {
+    }
   }
+  // 0 until it is known.
+  uint32_t cluster_version() const { return cluster_version_.load(std::memory_order_relaxed); }
+  ReplayWindows& windows() { return windows_; }
 
  private:
-  void Sign(uint8_t* datagram, size_t size) const;
+  std::atomic<uint32_t> cluster_version_ = 0;
+  alignas(64) ReplayWindows windows_;
+};
 
-  std::string cluster_id_;
-  std::array<std::unique_ptr<Pmac>, 256> macs_;  // By key ID.
-  uint8_t signing_key_id_ = 0;
+// Belongs to one worker.
+class TunnelCodec {
+ public:
+  static constexpr size_t kMaxWorkerCount = 64;
+
+  struct Options {
+    std::string cluster_id;
+    Endpoint address;  // This switch's.
+    TunnelProtection protection = TunnelProtection::kEncrypt;
+    uint64_t seed = 0;  // Random, different at each start, and the same for all workers. Nonces are unique by it.
+    size_t worker_index = 0;
+    uint32_t max_sequence = UINT32_MAX;  // A session ends there.
+  };
+
+  TunnelCodec(Options options, std::span<const TunnelKey> keys,
+              std::shared_ptr<TunnelState> state = std::make_shared<TunnelState>());
+  ~TunnelCodec();
+
+  // The first key seals and all open. Throws std::invalid_argument if `keys` is empty.
+  void SetKeys(std::span<const TunnelKey> keys);
+
+  // Writes kPacketHeaderSize + ip_packet.size() bytes. `ip_packet` has at most kMaxOverlayMtu bytes, and may already be
+  // at its position in `datagram`. If a number in `header` is no CompactNumber, the result is malformed.
+  void SealPacket(const PacketHeader& header, Endpoint peer, ByteSpan ip_packet, uint8_t* datagram);
+  // Writes kMessageHeaderSize + body.size() bytes. `body` has at most kMaxMessageBodySize bytes.
+  void SealMessages(Endpoint peer, ByteSpan body, uint8_t* datagram);
+  // `plaintext` has datagram.size() bytes, and may be datagram.data(). The result's payload is in it, at the same
+  // offset as in `datagram`. Its tenant is authentic only if it is the destination port's, which the caller must check.
+  void OpenDatagram(Endpoint outer_source, ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result);
+  // Opens a copy of any switch's datagram, and leaves the replay windows alone. The payload is in `plaintext`.
+  TunnelDatagram InspectDatagram(Endpoint outer_source, Endpoint receiver, ByteSpan datagram, Bytes& plaintext);
+  // Ages the replay windows and frees unused keys. Call it before each batch of OpenDatagram.
+  void AdvanceTime(Instant now) {
+    if (now >= sweep_time_) [[unlikely]]
+      SweepSessions(now);
+  }
+
+  Endpoint address() const { return options_.address; }
+  TunnelState& state() const { return *state_; }
+  void ListHotMemory(PrefetchList& list) const;
+
+ private:
+  struct SendSession {
+    uint64_t id_and_port = 0;
+    std::unique_ptr<AesGcm> cipher;
+    absl::flat_hash_map<Endpoint, uint32_t> next_sequences;  // By peer.
+  };
+  struct ReceiveSession {
+    std::unique_ptr<AesGcm> cipher;
+    std::shared_ptr<ReplayWindows::Page> page;  // The last one used.
+    uint32_t page_index = 0;
+    bool is_used = true;  // Since the last sweep.
+  };
+  struct SealedDatagram;
+
+  // Writes the session and the next sequence number for `peer`, and returns the session's cipher.
+  AesGcm& WriteSessionFields(std::optional<Endpoint> redirected_sender, Endpoint peer, uint8_t* datagram);
+  void EndSendSessions();
+  std::unique_ptr<AesGcm> DeriveCipher(const TunnelKey& key, const SessionName& session) const;
+  void OpenSealed(SealedDatagram& sealed, ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result);
+  // Returns null if no key authenticates `sealed`.
+  ReceiveSession* DecryptDatagram(SealedDatagram& sealed);
+  bool AcceptSequence(ReceiveSession& session, const SealedDatagram& sealed);
+  void SweepSessions(Instant now);
+
+  const Options options_;
+  const std::shared_ptr<TunnelState> state_;
+  Instant sweep_time_{};
+  SendSession own_session_;
+  absl::flat_hash_map<SessionName, ReceiveSession> receive_sessions_;
+  absl::flat_hash_map<Endpoint, SendSession> redirect_sessions_;  // By the packets' original sender.
+  uint64_t session_id_;
+  std::vector<TunnelKey> keys_;
+  std::unique_ptr<PreviousFormatCodec> previous_format_;
+  std::mt19937_64 sequence_generator_;
 };
 
 }  // namespace epochwall::packet

@@ -29,6 +29,13 @@ std::optional<TunnelKey> ParseKey(const std::vector<absl::string_view>& fields) 
 
 }  // namespace
 
+TunnelProtection ParseTunnelProtection(const std::string& field, const std::string& text) {
+  const std::string name = absl::AsciiStrToLower(text);
+  if (name.empty() || name == "encrypt") return TunnelProtection::kEncrypt;
+  if (name == "header") return TunnelProtection::kHeader;
+  throw std::invalid_argument(fmt::format("{} is '{}', expected encrypt or header", field, text));
+}
+
 std::vector<TunnelKey> ParseTunnelKeys(const std::string& text, const std::string& file_name) {
   std::vector<TunnelKey> keys;
   int line_number = 0;

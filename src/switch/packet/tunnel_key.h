@@ -7,7 +7,15 @@
 
 namespace epochwall::packet {
 
-// One line of the tunnel key file. In a list of keys the first signs and all verify.
+enum class TunnelProtection : uint8_t {
+  kEncrypt,
+  kHeader,  // Inner packets are neither encrypted nor authenticated. Their headers and peer messages still are.
+};
+
+// "encrypt" or "header", in any letter case; empty means the first. Throws std::invalid_argument that names `field`.
+TunnelProtection ParseTunnelProtection(const std::string& field, const std::string& text);
+
+// One line of the tunnel key file. In a list of keys the first seals and all open.
 struct TunnelKey {
   uint8_t id = 0;
   std::array<uint8_t, 32> secret{};

@@ -3,123 +3,167 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
-#include <numeric>
-#include <random>
+#include <set>
+#include <thread>
 
+#include "protocol/policy/cluster_version.h"
 #include "switch/packet/builder.h"
+#include "switch/packet/ecn.h"
 
 namespace epochwall::packet {
 namespace {
 
 using Kind = TunnelDatagram::Kind;
 
-// The first 8 bytes of the PMAC-AES-128 test vectors that its authors publish.
-TEST(PmacTest, MatchesThePublishedVectors) {
-  Bytes counting(34);
-  std::iota(counting.begin(), counting.end(), 0);
-  Pmac::Block key;
-  std::iota(key.begin(), key.end(), 0);
-  const std::pair<size_t, uint64_t> vectors[] = {{0, 0x4399572cd6ea5341},  {3, 0x256ba5193c1b991b},
-                                                 {16, 0xebbd822fa458daf6}, {20, 0x0412ca150bbf7905},
-                                                 {32, 0xe97ac04e9e5e3399}, {34, 0x5cba7d5eb24f7c86}};
-  for (const Pmac::Implementation implementation : Pmac::ListImplementations()) {
-    const Pmac mac(key, implementation);
-    for (const auto& [size, tag] : vectors)
-      EXPECT_EQ(Load<uint64_t>(mac.ComputeTag(ByteSpan(counting).first(size)).data()), tag);
-    EXPECT_EQ(Load<uint64_t>(mac.ComputeTag(Bytes(1000)).data()), 0xc2c9fa1d9985f6f0);
-  }
-}
+constexpr Endpoint kSender{5, 6};
+constexpr Endpoint kReceiver{7, 8};
+constexpr std::string_view kSecret = "a secret payload";
 
-TEST(PmacTest, ImplementationsAgreeAtEveryLength) {
-  const Pmac reference({9}, Pmac::Implementation::kOpenSsl);
-  for (const Pmac::Implementation implementation : Pmac::ListImplementations()) {
-    const Pmac mac({9}, implementation);
-    std::mt19937 random(1);
-    for (size_t size = 0; size <= Pmac::kMaxMessageSize; ++size) {
-      Bytes message(size);
-      std::ranges::generate(message, std::ref(random));
-      ASSERT_EQ(mac.ComputeTag(message), reference.ComputeTag(message)) << size;
+TEST(AesGcmTest, LibrariesAgreeAtEveryLength) {
+  const auto reference = AesGcm::Create({9}, AesGcm::Library::kOpenSsl);
+  const auto cipher = AesGcm::Create({9});
+  std::mt19937 random(1);
+  for (size_t size = 0; size <= 1500; ++size) {
+    Bytes plaintext(size), expected(size), actual(size);
+    std::ranges::generate(plaintext, std::ref(random));
+    const AesGcm::Tag tag = reference->Encrypt({1}, AsBytes("header"), plaintext, expected.data());
+    ASSERT_EQ(cipher->Encrypt({1}, AsBytes("header"), plaintext, actual.data()), tag) << size;
+    ASSERT_EQ(actual, expected);
+    for (AesGcm* const each : {reference.get(), cipher.get()}) {
+      actual = expected;
+      ASSERT_EQ(each->Decrypt({1}, AsBytes("header"), actual, actual.data()), tag) << size;
+      ASSERT_EQ(actual, plaintext);
     }
   }
 }
 
 class TunnelTest : public testing::Test {
  protected:
-  Bytes EncodePacket() const {
+  Bytes SealPacket(TunnelCodec& codec, Endpoint peer = kReceiver) const {
     Bytes bytes(kPacketHeaderSize + inner.size());
-    codec.EncodePacket(header, inner, bytes.data());
+    codec.SealPacket(header, peer, inner, bytes.data());
     return bytes;
   }
-  Bytes EncodeMessage() const {
-    Bytes bytes(kMessageHeaderSize + 4);
-    codec.EncodeMessage(header.sender, AsBytes("body"), bytes.data());
+  Bytes SealPacket() { return SealPacket(sender); }
+  static Bytes SealMessages(TunnelCodec& codec, Endpoint peer = kReceiver) {
+    Bytes bytes(kMessageHeaderSize + kSecret.size());
+    codec.SealMessages(peer, AsBytes(kSecret), bytes.data());
     return bytes;
   }
+  // Opens it in place, as `opened`.
+  Kind OpenDatagram(TunnelCodec& codec, Bytes bytes, Endpoint source = kSender) {
+    buffer = std::move(bytes);
+    codec.OpenDatagram({source.address, 61000}, buffer, buffer.data(), opened);
+    return opened.kind;
+  }
+  Kind OpenDatagram(Bytes bytes) { return OpenDatagram(receiver, std::move(bytes)); }
+  void ExpectRoundTrip(const PacketHeader& expected) {
+    Bytes bytes = SealPacket();
+    bytes.resize(bytes.size() + 100, 0xff);
+    ASSERT_EQ(OpenDatagram(bytes), Kind::kPacket);
+    EXPECT_EQ(opened.header, expected);
+    EXPECT_TRUE(std::ranges::equal(opened.payload, inner));
+  }
+  static bool ShowsSecret(const Bytes& bytes) { return !std::ranges::search(bytes, AsBytes(kSecret)).empty(); }
 
   const std::vector<TunnelKey> keys{{3, {1}}};
-  const TunnelCodec codec{"cluster", keys};
-  PacketHeader header{100,       PortId{2},
-                      PortId{3}, 4,
-                      100,       NetworkId{uint64_t{5} << kGenerationShift | 7},
-                      {5, 6},    8,
-                      9,         PacketHeader::kHasEntry};
-  const Bytes inner = PacketBuilder(IpAddress::FromV4(1), IpAddress::FromV4(2)).BuildUdp(8, 9);
+  TunnelCodec sender{{"cluster", kSender}, keys};
+  TunnelCodec receiver{{"cluster", kReceiver}, keys};
+  PacketHeader header{.stamp = 100,
+                      .source_port = PortId{2},
+                      .destination_port = PortId{uint64_t{511} << kGenerationShift | uint64_t{1} << 38 | 3},
+                      .source_binding = 4,
+                      .destination_binding = 100,
+                      .tenant = TenantId{uint64_t{5} << kGenerationShift | 0x12ffffff},
+                      .sender = kSender,
+                      .entry_id = 8,
+                      .send_time = 9,
+                      .flags = PacketHeader::kHasEntry};
+  const PacketBuilder builder{IpAddress::FromV4(1), IpAddress::FromV4(2)};
+  Bytes inner = builder.BuildUdp(8, 9, AsBytes(kSecret));
+  Bytes buffer;
+  TunnelDatagram opened;
 };
 
-TEST_F(TunnelTest, RoundTripsWithPadding) {
-  Bytes bytes = EncodePacket();
-  bytes.resize(kMaxTunnelDatagramSize, 0xff);
-  TunnelDatagram result = codec.Decode(bytes);
-  EXPECT_EQ(result.kind, Kind::kPacket);
-  EXPECT_EQ(result.header, header);
-  EXPECT_TRUE(std::ranges::equal(result.payload, inner));
+TEST_F(TunnelTest, EveryLayoutRoundTripsWithPadding) {
+  header.flow_hash = 77;
+  header.flags |= PacketHeader::kRouted | PacketHeader::kUnsavedRoute | PacketHeader::kRetransmittedSynAck;
+  ExpectRoundTrip(header);
+  header.flags |= PacketHeader::kRedirected;
+  header.sender = {0xc0a80001, 6081};
+  ExpectRoundTrip(header);
+  header.source_binding = header.entry_id = 0;
+  header.hairpin_epoch = 1000;
+  ExpectRoundTrip(header);
+  header.hairpin_epoch = 0;
+  header.flags |= PacketHeader::kHasInferredPorts;
+  header.inferred_protocol = 200;
+  header.send_time = kNoSendTime;
+  inner = builder.BuildUdp(8, 9, Bytes(kMaxOverlayMtu - 28));
+  for (const bool is_icmp_reply : {false, true}) {
+    header.inferred_ports = {10, 11, is_icmp_reply};
+    ExpectRoundTrip(header);
+  }
 
-  bytes = EncodeMessage();
+  Bytes bytes = SealMessages(sender);
   bytes.resize(100);
-  result = codec.Decode(bytes);
-  EXPECT_EQ(result.kind, Kind::kMessage);
-  EXPECT_EQ(result.header.sender, header.sender);
-  EXPECT_TRUE(std::ranges::equal(result.payload, AsBytes("body")));
+  EXPECT_EQ(OpenDatagram(bytes), Kind::kMessage);
+  EXPECT_EQ(opened.header.sender, kSender);
+  EXPECT_TRUE(std::ranges::equal(opened.payload, AsBytes(kSecret)));
+}
+
+TEST_F(TunnelTest, ShowsOnlyTheFieldsThatQueuesNeed) {
+  SetEcn(inner.data(), Ecn::kEct0);
+  const Bytes bytes = SealPacket();
+  EXPECT_FALSE(ShowsSecret(bytes) || ShowsSecret(SealMessages(sender)));
+  EXPECT_EQ(GenevePrefix(bytes.data()).vni(), GetVni(header.tenant));
+  EXPECT_EQ(ReadDestinationPort(bytes), header.destination_port);
+  EXPECT_EQ(GetOuterEcn(bytes), Ecn::kEct0);
+}
+
+TEST_F(TunnelTest, HeaderProtectionLeavesOnlyTheInnerPacketInCleartext) {
+  TunnelCodec codec({"cluster", kSender, TunnelProtection::kHeader}, keys);
+  header.tenant = TenantId{7};
+  Bytes bytes = SealPacket(codec);
+  const Bytes expected = {16, 0x40, 0x08, 0x00, 0, 0, 7, 0, 0xff, 0x45, 0x86, 15};
+  EXPECT_TRUE(std::ranges::equal(ByteSpan(bytes).first(expected.size()), expected));
+  EXPECT_TRUE(std::ranges::equal(ByteSpan(bytes).subspan(kPacketHeaderSize), inner));
+  EXPECT_FALSE(ShowsSecret(SealMessages(codec)));
+  EXPECT_EQ(OpenDatagram(bytes), Kind::kPacket);
+  EXPECT_EQ(OpenDatagram(bytes), Kind::kReplayed);
+  bytes[kDestinationPortLowOffset] ^= 1;
+  EXPECT_EQ(OpenDatagram(bytes), Kind::kForged);
 }
 
 TEST_F(TunnelTest, BindingOfAnEarlierGenerationBecomesAnUpperBoundInThatGeneration) {
   header.stamp = header.destination_binding = Epoch{1} << kGenerationShift;
-  const PacketHeader decoded = codec.Decode(EncodePacket()).header;
-  EXPECT_EQ(decoded.destination_binding, header.destination_binding);
-  EXPECT_GE(decoded.source_binding, header.source_binding);
-  EXPECT_EQ(GetGeneration(decoded.source_binding), 0);
+  OpenDatagram(SealPacket());
+  EXPECT_EQ(opened.header.destination_binding, header.destination_binding);
+  EXPECT_GE(opened.header.source_binding, header.source_binding);
+  EXPECT_EQ(GetGeneration(opened.header.source_binding), 0);
 }
 
-TEST_F(TunnelTest, BatchMayMixKeysAndBadDatagrams) {
-  const std::vector<TunnelKey> both_keys{{4, {2}}, keys[0]};
-  const TunnelCodec rotated("cluster", both_keys);
-  std::vector<Bytes> datagrams(7, EncodePacket());
-  const std::array<std::span<uint8_t>, 2> signed_again{datagrams[1], datagrams[2]};
-  for (const std::span<uint8_t> datagram : signed_again) rotated.EncodeUnsignedPacket(header, inner, datagram.data());
-  rotated.SignBatch(signed_again);
-  datagrams[3].pop_back();
-  datagrams[5].back() ^= 1;
-  std::array<TunnelDatagram, 7> results;
-  rotated.DecodeBatch(std::vector<ByteSpan>(datagrams.begin(), datagrams.end()), results.data());
-  for (size_t index = 0; index < results.size(); ++index) {
-    EXPECT_EQ(results[index].kind, index == 3 ? Kind::kMalformed : index == 5 ? Kind::kForged : Kind::kPacket) << index;
+TEST_F(TunnelTest, NeverTruncatesANumber) {
+  for (const int bit : {39, 43, 53}) {
+    header.source_port = PortId{uint64_t{1} << bit};
+    const Bytes bytes = SealPacket();
+    EXPECT_FALSE(ShowsSecret(bytes));
+    EXPECT_EQ(OpenDatagram(bytes), Kind::kMalformed);
   }
-}
-
-TEST_F(TunnelTest, StartsWithAGeneveHeaderAndOneCriticalOption) {
-  const Bytes expected = {16, 0x40, 0x08, 0x00, 0, 0, 7, 0, 0xff, 0x45, 0x83, 15};
-  EXPECT_TRUE(std::ranges::equal(ByteSpan(EncodePacket()).first(expected.size()), expected));
 }
 
 TEST_F(TunnelTest, RejectsEveryTruncationAndEveryFlippedBitThatIsNotReserved) {
   constexpr std::array<uint8_t, 12> kReservedBits{0, 0x3f, 0, 0, 0, 0, 0, 0xff, 0, 0, 0, 0xe0};
-  for (const Bytes& bytes : {EncodePacket(), EncodeMessage()}) {
-    for (size_t bit = 0; bit < bytes.size() * 8; ++bit) {
-      Bytes changed = bytes;
-      changed[bit / 8] ^= 1 << bit % 8;
+  for (const bool is_packet : {false, true}) {
+    const auto seal = [&] { return is_packet ? SealPacket() : SealMessages(sender); };
+    for (size_t bit = 0; bit < seal().size() * 8; ++bit) {
+      Bytes bytes = seal();
+      EXPECT_EQ(OpenDatagram({bytes.begin(), bytes.begin() + bit / 8}), Kind::kMalformed) << bit / 8;
+      bytes[bit / 8] ^= 1 << bit % 8;
       const bool is_reserved = bit / 8 < kReservedBits.size() && (kReservedBits[bit / 8] >> bit % 8 & 1) != 0;
-      EXPECT_EQ(codec.Decode(changed).kind < Kind::kMalformed, is_reserved) << bit;
-      EXPECT_EQ(codec.Decode(ByteSpan(bytes).first(bit / 8)).kind, Kind::kMalformed) << bit / 8;
+      const Kind kind = OpenDatagram(bytes);
+      EXPECT_EQ(kind == Kind::kMessage || (kind == Kind::kPacket && opened.header.tenant == header.tenant), is_reserved)
+          << bit;
     }
   }
 }
@@ -127,21 +171,167 @@ TEST_F(TunnelTest, RejectsEveryTruncationAndEveryFlippedBitThatIsNotReserved) {
 TEST_F(TunnelTest, RejectsAnAdditionalOption) {
   for (const uint8_t type : {0x01, 0x81}) {
     for (const size_t offset : {size_t{8}, kPacketHeaderSize}) {
-      Bytes bytes = EncodePacket();
+      Bytes bytes = SealPacket();
       bytes.insert(bytes.begin() + offset, {0xff, 0x00, type, 0});
       ++bytes[0];  // Opt Len.
-      EXPECT_EQ(codec.Decode(bytes).kind, Kind::kMalformed) << int{type} << " at " << offset;
+      EXPECT_EQ(OpenDatagram(bytes), Kind::kMalformed) << int{type} << " at " << offset;
     }
   }
 }
 
-TEST_F(TunnelTest, VerifiesOnlyWithTheSameKeyAndCluster) {
-  const Bytes bytes = EncodePacket();
-  EXPECT_EQ(TunnelCodec("cluster", std::vector<TunnelKey>{{4, {2}}, keys[0]}).Decode(bytes).kind, Kind::kPacket);
-  EXPECT_EQ(TunnelCodec("cluster", std::vector<TunnelKey>{{3, {2}}}).Decode(bytes).kind, Kind::kForged);
-  EXPECT_EQ(TunnelCodec("cluster", std::vector<TunnelKey>{{4, {1}}}).Decode(bytes).kind, Kind::kForged);
-  EXPECT_EQ(TunnelCodec("other", keys).Decode(bytes).kind, Kind::kForged);
-  EXPECT_THROW(TunnelCodec("cluster", {}), std::invalid_argument);
+TEST_F(TunnelTest, OpensOnlyWithTheSameKeyClusterSenderAndReceiver) {
+  const Bytes bytes = SealPacket();
+  TunnelCodec other_key({"cluster", kReceiver}, std::vector<TunnelKey>{{3, {2}}});
+  TunnelCodec other_cluster({"other", kReceiver}, keys);
+  TunnelCodec other_receiver({"cluster", {kReceiver.address, 9}}, keys);
+  for (TunnelCodec* codec : {&other_key, &other_cluster, &other_receiver})
+    EXPECT_EQ(OpenDatagram(*codec, bytes), Kind::kForged);
+  EXPECT_EQ(OpenDatagram(receiver, bytes, {4, kSender.port}), Kind::kForged);
+  EXPECT_EQ(OpenDatagram(bytes), Kind::kPacket);
+  EXPECT_THROW(receiver.SetKeys({}), std::invalid_argument);
+}
+
+TEST_F(TunnelTest, RotationLosesNoDatagramAndAllowsNoReplay) {
+  const TunnelKey next{4, {2}};
+  const Bytes delivered = SealPacket(), in_flight = SealPacket(), late = SealPacket();
+  ASSERT_EQ(OpenDatagram(delivered), Kind::kPacket);
+  receiver.SetKeys(std::vector{keys[0], next});
+  sender.SetKeys(std::vector{next, keys[0]});
+  ExpectRoundTrip(header);
+  EXPECT_EQ(OpenDatagram(in_flight), Kind::kPacket);
+  EXPECT_EQ(OpenDatagram(delivered), Kind::kReplayed);
+  receiver.SetKeys(std::vector{next});
+  ExpectRoundTrip(header);
+  EXPECT_EQ(OpenDatagram(late), Kind::kForged);
+}
+
+// Equal plaintexts have equal ciphertexts exactly if a key and a nonce repeat.
+TEST_F(TunnelTest, NoNonceRepeatsAcrossStartsWorkersPeersSessionsAndRotations) {
+  std::set<Bytes> ciphertexts;
+  for (uint64_t seed = 0; seed < 4; ++seed) {
+    for (size_t worker_index = 0; worker_index < 4; ++worker_index) {
+      TunnelCodec codec({"cluster", kSender, TunnelProtection::kEncrypt, seed, worker_index, /*max_sequence=*/16},
+                        keys);
+      for (int index = 0; index < 200; ++index) {
+        if (index % 50 == 0) {
+          codec.SetKeys(std::vector<TunnelKey>{{4, {2}}});
+          codec.SetKeys(keys);
+        }
+        header.flags = index % 3 == 0 ? PacketHeader::kRedirected : 0;
+        const Endpoint peer = index % 2 == 0 ? kReceiver : Endpoint{9, 9};
+        const Bytes bytes = SealPacket(codec, peer);
+        ASSERT_TRUE(ciphertexts.emplace(bytes.begin() + kPacketHeaderSize, bytes.end()).second);
+        ASSERT_EQ(OpenDatagram(bytes), peer == kReceiver ? Kind::kPacket : Kind::kForged);
+      }
+    }
+  }
+}
+
+TEST_F(TunnelTest, WorkersAcceptEachDatagramOnceInAnyOrder) {
+  std::vector<Bytes> datagrams(20'000);
+  std::ranges::generate(datagrams, [&] { return SealPacket(); });
+  const auto state = std::make_shared<TunnelState>();
+  std::atomic<size_t> accepted_count = 0;
+  const auto open_all = [&](size_t worker_index, std::vector<Bytes> copies) {
+    TunnelCodec codec({.cluster_id = "cluster", .address = kReceiver, .worker_index = worker_index}, keys, state);
+    std::ranges::shuffle(copies, std::mt19937(worker_index));
+    for (TunnelDatagram result; Bytes & bytes : copies) {
+      codec.OpenDatagram(kSender, bytes, bytes.data(), result);
+      accepted_count += result.kind == Kind::kPacket ? 1 : 0;
+    }
+  };
+  {
+    const std::jthread first(open_all, 0, datagrams), second(open_all, 1, datagrams);
+  }
+  EXPECT_EQ(accepted_count, datagrams.size());
+}
+
+TEST_F(TunnelTest, WindowClosesByRunningTimeAndNotByAPause) {
+  const Bytes delivered = SealPacket(), queued = SealPacket(), delayed = SealPacket(), too_late = SealPacket();
+  Instant now{1000s};
+  const auto run_traffic = [&](Duration elapsed) {
+    receiver.AdvanceTime(now += elapsed);
+    for (size_t count = 0; count < 2 * size_t{ReplayWindows::Page::kBitCount}; ++count)
+      ASSERT_EQ(OpenDatagram(SealPacket()), Kind::kPacket);
+  };
+  run_traffic(0s);
+  EXPECT_EQ(OpenDatagram(delivered), Kind::kPacket);
+  run_traffic(1h);
+  EXPECT_EQ(OpenDatagram(queued), Kind::kPacket);
+  for (int count = 0; count < 2; ++count) run_traffic(10s);
+  EXPECT_EQ(OpenDatagram(delayed), Kind::kPacket);
+  run_traffic(10s);
+  EXPECT_EQ(OpenDatagram(too_late), Kind::kReplayed);
+  EXPECT_EQ(OpenDatagram(delivered), Kind::kReplayed);
+}
+
+TEST_F(TunnelTest, IdleSessionStillRejectsReplays) {
+  const Bytes bytes = SealMessages(sender);
+  ASSERT_EQ(OpenDatagram(bytes), Kind::kMessage);
+  for (int hour = 1; hour < 10; ++hour) receiver.AdvanceTime(Instant(hour * 1h));
+  EXPECT_EQ(OpenDatagram(bytes), Kind::kReplayed);
+  EXPECT_EQ(OpenDatagram(SealMessages(sender)), Kind::kMessage);
+}
+
+TEST(ReplayWindowsTest, ForgetsOnlyTheOldestIdleWindows) {
+  ReplayWindows windows;
+  const auto used_page = windows.FindOrAddPage({1, 0}, 0);
+  used_page->AddSequence(0);
+  windows.FindOrAddPage({2, 0}, 0)->AddSequence(0);
+  windows.AdvanceTime(Instant(1s));
+  for (uint64_t id = 0; id < 2 * ReplayWindows::kMaxIdleWindowCount; ++id) windows.FindOrAddPage({3, id}, 0);
+  EXPECT_FALSE(windows.FindOrAddPage({1, 0}, 0)->AddSequence(0));
+  EXPECT_TRUE(windows.FindOrAddPage({2, 0}, 0)->AddSequence(0));
+}
+
+class UpgradeTest : public TunnelTest {
+ protected:
+  UpgradeTest() {
+    sender.state().RaiseClusterVersion(policy::kPreviousClusterVersion);
+    header.network = NetworkId{uint64_t{5} << kGenerationShift | 7};
+  }
+  void ExpectPreviousFormat(uint16_t added_flags = 0) {
+    PacketHeader expected = header;
+    expected.tenant = {};
+    expected.flags |= added_flags;
+    ExpectRoundTrip(expected);
+  }
+};
+
+TEST_F(UpgradeTest, PreviousFormatKeepsEachMeaning) {
+  ExpectPreviousFormat();
+  header.send_time = kNoSendTime;
+  header.entry_id = 0;
+  header.flags |= PacketHeader::kRetransmittedSynAck;
+  inner = builder.BuildTcp({1, 2, kTcpSyn | kTcpAck, 3, 4});
+  ExpectPreviousFormat(PacketHeader::kUnsavedRoute);
+  header.flags = PacketHeader::kHasInferredPorts | PacketHeader::kSynFragment;
+  header.inferred_ports = {1, 2};
+  header.inferred_protocol = IPPROTO_TCP;
+  inner = SplitIntoFragments(builder.BuildTcp({1, 2, kTcpSyn}, Bytes(2000)), kOverlayMtu, 1).back();
+  ExpectPreviousFormat(PacketHeader::kUnsavedRoute);
+}
+
+TEST_F(UpgradeTest, PreviousFormatIsAuthenticated) {
+  for (const Bytes& original : {SealPacket(), SealMessages(sender)}) {
+    EXPECT_LT(OpenDatagram(original), Kind::kMalformed);
+    const size_t end = opened.payload.data() + opened.payload.size() - buffer.data();
+    for (size_t index = 0; index < end; ++index) {
+      Bytes bytes = original;
+      bytes[index] ^= index == kGeneveFlagsOffset ? 0x40 : 1;
+      EXPECT_EQ(OpenDatagram(bytes) < Kind::kMalformed, index == 7) << index;  // That byte is reserved.
+    }
+  }
+}
+
+TEST_F(UpgradeTest, CutOffSwitchEncryptsOnceAPeerHasShownTheRaise) {
+  ASSERT_EQ(OpenDatagram(sender, SealMessages(receiver, kSender), kReceiver), Kind::kMessage);
+  EXPECT_TRUE(HasPreviousFormat(SealPacket())) << "the peer had no policy";
+  receiver.state().RaiseClusterVersion(policy::kClusterVersion);
+  ExpectPreviousFormat();
+  ASSERT_EQ(OpenDatagram(sender, SealMessages(receiver, kSender), kReceiver), Kind::kMessage);
+  sender.state().RaiseClusterVersion(policy::kPreviousClusterVersion);
+  EXPECT_FALSE(ShowsSecret(SealPacket()) || ShowsSecret(SealMessages(sender)));
 }
 
 }  // namespace

@@ -30,6 +30,7 @@ struct Config {
   std::vector<conntrack::ImportedEntry> imported_entries;
   conntrack::PreparedIndex* prepared_index = nullptr;  // As for conntrack::Table.
   size_t worker_count = 1;                             // At most kMaxWorkerCount.
+  packet::TunnelProtection tunnel_protection = packet::TunnelProtection::kEncrypt;
 };
 
 }  // namespace epochwall::datapath

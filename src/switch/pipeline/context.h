@@ -42,8 +42,8 @@ struct Context : replica::Context {
   bool HasLease(Epoch epoch) const { return leases.GetDeliveryExpiry(epoch) > now; }
 
   void SendMessages(Endpoint peer, packet::ByteSpan payload) const {
-    worker->codec.EncodeMessage(address, payload,
-                                worker->output.ReserveTunnel({}, peer, packet::kMessageHeaderSize + payload.size(), 0));
+    worker->codec.SealMessages(peer, payload,
+                               worker->output.ReserveTunnel({}, peer, packet::kMessageHeaderSize + payload.size(), 0));
   }
 
   size_t shard_index;

@@ -12,8 +12,9 @@ constexpr size_t kChunkSize = 512;
 
 std::deque<Worker> MakeWorkers(const Config& config, Output& output) {
   std::deque<Worker> workers;
+  const auto tunnel_state = std::make_shared<packet::TunnelState>();
   for (size_t index = 0; index < config.worker_count; ++index)
-    workers.emplace_back(config, index, output.GetWorkerOutput(index));
+    workers.emplace_back(config, index, output.GetWorkerOutput(index), tunnel_state);
   return workers;
 }
 
@@ -81,7 +82,7 @@ void Dispatcher::RunOnLockedShard(Worker& worker, Time time, Shard& shard, Funct
     }
     PublishShard(worker, shard);
   }
-  worker.SignPackets();
+  worker.SealPackets();
 }
 
 void Dispatcher::PublishShard(Worker& worker, const Shard& shard) {
@@ -131,6 +132,7 @@ void Dispatcher::ProcessInput(size_t worker_index, Time time, std::span<const Da
   ForEachChunk(input, kChunkSize, [&](std::span<const Datagram> chunk) {
     WorkerLock::SharedLock shared_lock = lock.LockShared(worker_index);
     UpdateProgress(worker, time);
+    worker.codec.AdvanceTime(time.now);
     (worker.*sort)(chunk);
     ProcessInboxes(worker, time, &shared_lock);
   });
@@ -224,7 +226,7 @@ std::vector<const DropLog*> Dispatcher::ListDropLogs() const {
 void Dispatcher::FinishCall(Time time) {
   for (Shard& shard : shards) shard.FinishCall();
   host.context.outbox.Flush();
-  workers.front().SignPackets();
+  workers.front().SealPackets();
   ProcessInboxes(workers.front(), time);
 }
 

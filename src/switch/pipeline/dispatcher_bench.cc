@@ -39,13 +39,23 @@ WorkerTrace MakeTrace(Testbed& testbed, const Workload& workload, size_t vm_coun
   return trace;
 }
 
+// The datagrams of all replays of one iteration.
+void ResealTrace(const WorkerTrace& trace, Resealer& resealer, Arena& resealed) {
+  resealed.Clear();
+  for (size_t replay = 0; replay < kReplayCount; ++replay) {
+    for (const Datagram& datagram : trace.datagrams.datagrams())
+      resealer.ResealPacket(resealed.Append(datagram.source, datagram.bytes), [](uint8_t*) {});
+  }
+}
+
 // Returns the number of forwarded packets.
-size_t ReplayTrace(Testbed& testbed, const WorkerTrace& trace, size_t worker_index) {
+size_t ReplayTrace(Testbed& testbed, const WorkerTrace& trace, std::span<const Datagram> datagrams,
+                   size_t worker_index) {
   Datapath& datapath = testbed.GetDatapath(0);
   size_t count = 0;
   for (size_t first = 0; first < kPairsPerWorker; first += kReceiveSize) {
     datapath.ProcessVmFrames({}, trace.frames.datagrams().subspan(first, kReceiveSize), worker_index);
-    datapath.ProcessTunnelDatagrams({}, trace.datagrams.datagrams().subspan(first, kReceiveSize), worker_index);
+    datapath.ProcessTunnelDatagrams({}, datagrams.subspan(first, kReceiveSize), worker_index);
     count += testbed.TakeOutputCount(worker_index);
   }
   return count;
@@ -58,8 +68,13 @@ void ForwardOnWorkers(benchmark::State& state) {
       .connection_count = 50'000, .has_large_policy = edits, .worker_count = static_cast<size_t>(state.range(0))};
   Testbed testbed(workload);
   std::deque<WorkerTrace> traces;
-  while (traces.size() < workload.worker_count)
-    traces.push_back(MakeTrace(testbed, workload, state.range(1), traces.size()));
+  std::deque<Resealer> resealers;
+  std::deque<Arena> resealed;
+  for (size_t index = 0; index < workload.worker_count; ++index) {
+    traces.push_back(MakeTrace(testbed, workload, state.range(1), index));
+    resealers.emplace_back(index);
+    resealed.emplace_back(kReplayCount * kPairsPerWorker * 144);
+  }
   std::atomic<size_t> forwarded_count = 0;
   const auto run_worker = [&](size_t index) {
     for (size_t replay = 0; replay < kReplayCount; ++replay) {
@@ -67,10 +82,15 @@ void ForwardOnWorkers(benchmark::State& state) {
         const Datapath::ExclusiveAccess access(testbed.GetDatapath(0));
         testbed.EditCoveringRule();
       }
-      forwarded_count += ReplayTrace(testbed, traces[index], index);
+      forwarded_count +=
+          ReplayTrace(testbed, traces[index], resealed[index].datagrams().subspan(replay * kPairsPerWorker), index);
     }
   };
   for (auto _ : state) {
+    state.PauseTiming();
+    for (size_t index = 0; index < workload.worker_count; ++index)
+      ResealTrace(traces[index], resealers[index], resealed[index]);
+    state.ResumeTiming();
     std::vector<std::jthread> threads;
     for (size_t index = 1; index < workload.worker_count; ++index) threads.emplace_back(run_worker, index);
     run_worker(0);

@@ -18,31 +18,35 @@ class ThreadWorker final : public Output {
   ThreadWorker(Fleet& fleet, size_t index) : fleet_(fleet), index_(index) {}
 
   uint8_t* ReserveTunnel(TenantId, Endpoint peer, size_t size, uint32_t) override {
-    return datagrams_[peer.address - GetTunnelAddress(0).address].emplace_back(size).data();
+    return datagrams_[{running_host_, peer.address - GetTunnelAddress(0).address}].emplace_back(size).data();
   }
   uint8_t* ReserveVm(TenantId, Endpoint, size_t size, uint32_t, lease::Lease) override {
     return deliveries_.emplace_back(size).data();
   }
   // Returns the number of delivered frames.
   size_t SendFrames(Time time, size_t host_index, const std::vector<Bytes>& frames) {
-    fleet_.GetDatapath(host_index).ProcessVmFrames(time, MakeInput(frames), index_);
+    running_host_ = host_index;
+    fleet_.GetDatapath(host_index).ProcessVmFrames(time, MakeInput(kVmAddress, frames), index_);
     while (!datagrams_.empty()) {
       const auto batch = datagrams_.extract(datagrams_.begin());
-      fleet_.GetDatapath(batch.key()).ProcessTunnelDatagrams(time, MakeInput(batch.mapped()), index_);
+      running_host_ = batch.key().second;
+      fleet_.GetDatapath(running_host_)
+          .ProcessTunnelDatagrams(time, MakeInput(GetTunnelAddress(batch.key().first), batch.mapped()), index_);
     }
     return std::exchange(deliveries_, {}).size();
   }
 
  private:
-  static std::vector<Datagram> MakeInput(const std::vector<Bytes>& payloads) {
+  static std::vector<Datagram> MakeInput(Endpoint source, const std::vector<Bytes>& payloads) {
     std::vector<Datagram> input(payloads.size());
-    std::ranges::transform(payloads, input.begin(), [](const Bytes& bytes) { return Datagram{kVmAddress, bytes}; });
+    std::ranges::transform(payloads, input.begin(), [&](const Bytes& bytes) { return Datagram{source, bytes}; });
     return input;
   }
 
   Fleet& fleet_;
   size_t index_;
-  std::map<size_t, std::vector<Bytes>> datagrams_;
+  size_t running_host_ = 0;
+  std::map<std::pair<size_t, size_t>, std::vector<Bytes>> datagrams_;  // By source and destination host.
   std::vector<Bytes> deliveries_;
 };
 

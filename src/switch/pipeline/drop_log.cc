@@ -28,6 +28,7 @@ std::string_view GetDropReasonName(DropReason reason) {
       "classification_limit",
       "malformed_tunnel",
       "authentication_failed",
+      "replayed",
       "network_mismatch",
       "former_host",
       "overtaken",

@@ -69,27 +69,28 @@ void Egress::Process(const OutboundPacket& packet) {
                       .destination_port = entry.remote_port,
                       .destination_binding = entry.GetRemoteBinding(),
                       .entry_id = entry.sequence_or_id,
-                      .flags = static_cast<uint8_t>(DescribeEntry(entry) | GetEgressOrientation(entry))};
+                      .flags = static_cast<uint16_t>(DescribeEntry(entry) | GetEgressOrientation(entry))};
   Send(packet, header, entry.GetPeer());
 }
 
-void Egress::Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer, bool has_send_time) {
+void Egress::Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer) {
   Context& context = core_.context;
   const LocalPort& port = *packet.port;
   peer = core_.routes.Resolve(header.destination_port, {header.destination_binding, peer}).peer;
   header.source_port = port.id;
   header.source_binding = port.binding;
+  header.tenant = port.tenant->id;
   header.network = port.network;
   header.sender = context.address;
   CopyFlowToHeader(packet.ip, header);
+  if (core_.routes.HasUnsavedRoute(header.destination_port, header.destination_binding))
+    header.flags |= PacketHeader::kUnsavedRoute;
   if (peer == context.address) {
     if (context.IsInShard(header.destination_port)) return ingress_.ProcessPacket(header, packet.ip);
     return context.worker->QueueLocalPacket(header, packet.ip.bytes);
   }
-  if (has_send_time && !packet.ip.HasInferredPorts()) {
-    const bool is_unsaved = core_.routes.HasUnsavedRoute(header.destination_port, header.destination_binding);
-    header.protocol = is_unsaved ? kUnsavedRouteMark : EncodeSendTime(context.now);
-  }
+  header.flow_hash = packet::ComputeFlowHash(packet.ip.tuple);
+  header.send_time = EncodeSendTime(context.now);
   context.worker->SendPacket(port.tenant->id, peer, header, packet.ip.bytes, packet.key.hash);
 }
 

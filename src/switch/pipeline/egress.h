@@ -26,7 +26,7 @@ class Egress {
   // `ip.tuple` is complete.
   void ProcessPacket(LocalPort& port, const IpPacket& ip);
   // The last stage, which the slow path shares. Completes `header` with the source's fields.
-  void Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer, bool has_send_time = true);
+  void Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer);
 
  private:
   bool Parse(const Datagram& frame, OutboundPacket& packet);

@@ -1,7 +1,6 @@
 #include "switch/pipeline/icmp_queries.h"
 
 #include "absl/container/inlined_vector.h"
-#include "switch/pipeline/send_time.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -59,19 +58,10 @@ std::optional<QueryEntry> FindQueryEntry(const Core& core, const LocalPort& port
   return best;
 }
 
-void RecordSenderRelease(const Context& context, Slot slot, const PacketHeader& header, const IpPacket& ip) {
-  if (ip.HasInferredPorts()) return;
-  const bool is_old =
-      header.sender != context.address && !IsSendTime(header.protocol) && header.protocol != kUnsavedRouteMark;
-  Entry& entry = context.table.GetEntry(slot);
-  entry.flags = (entry.flags & ~Entry::kUnpairedReplies) | (is_old ? Entry::kUnpairedReplies : 0);
-}
-
 packet::FlowPorts ResolveIcmpPorts(const Core& core, const LocalPort& port, const packet::Tuple& tuple,
                                    packet::FlowPorts unsolicited_ports, VerdictUse use) {
   const std::optional<QueryEntry> query = FindQueryEntry(core, port, tuple);
-  if (query && !(query->is_allowed && core.context.table.GetEntry(query->slot).HasAny(Entry::kUnpairedReplies)))
-    return query->ports;
+  if (query) return query->ports;
   // While the tenant is throttled, the packet waits for its verdict as an open.
   if (use == VerdictUse::kPacket && port.tenant_shard->classifier.IsThrottled(core.context.now))
     return unsolicited_ports;

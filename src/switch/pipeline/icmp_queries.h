@@ -23,9 +23,6 @@ struct QueryEntry {
 std::optional<QueryEntry> FindQueryEntry(const Core& core, const LocalPort& port, const packet::Tuple& tuple,
                                          PortId remote_port = {});
 
-// Sets Entry::kUnpairedReplies of the query in `slot` from one of its packets. Only release 0.2.0 omits the send time.
-void RecordSenderRelease(const Context& context, Slot slot, const PacketHeader& header, const IpPacket& ip);
-
 // The ports of the query's entry, or else `unsolicited_ports` if the rules allow that flow, or else those of `tuple`.
 packet::FlowPorts ResolveIcmpPorts(const Core& core, const LocalPort& port, const packet::Tuple& tuple,
                                    packet::FlowPorts unsolicited_ports, VerdictUse use);

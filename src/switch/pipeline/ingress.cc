@@ -18,6 +18,11 @@ bool IsForLaterBinding(const PacketHeader& header, const LocalPort& port, Epoch 
   return header.destination_binding > applied_epoch && header.destination_binding > port.binding_confirmed_epoch;
 }
 
+DropReason GetDropReason(Kind kind) {
+  if (kind == Kind::kReplayed) return DropReason::kReplayed;
+  return kind == Kind::kForged ? DropReason::kAuthenticationFailed : DropReason::kMalformedTunnel;
+}
+
 }  // namespace
 
 [[gnu::flatten]] void Ingress::ProcessBatch(std::span<const packet::TunnelDatagram* const> datagrams) {
@@ -31,11 +36,11 @@ bool IsForLaterBinding(const PacketHeader& header, const LocalPort& port, Epoch 
     } else if (datagram->kind == Kind::kUnmarkable && ParseWithHeader(datagram->payload, datagram->header, packet.ip)) {
       packet.header = datagram->header;
       packet.port = core_.ports.Find(packet.header.destination_port);
-      const bool is_foreign = packet.port != nullptr && packet.port->network != packet.header.network;
+      const bool is_foreign =
+          packet.port != nullptr && !packet.header.MatchesTenant(packet.port->tenant->id, packet.port->network);
       slow_path_.Refuse(packet, {is_foreign ? DropReason::kNetworkMismatch : DropReason::kCongestionMark});
     } else {
-      core_.drops.Record(
-          {datagram->kind == Kind::kForged ? DropReason::kAuthenticationFailed : DropReason::kMalformedTunnel});
+      core_.drops.Record({GetDropReason(datagram->kind)});
     }
   }
   const std::span packets = batch.first(packet_count);
@@ -60,7 +65,7 @@ bool Ingress::Locate(InboundPacket& packet) {
     slow_path_.ProcessForOtherBinding(packet);
     return false;
   }
-  if (header.network != port->network) [[unlikely]] {
+  if (!header.MatchesTenant(port->tenant->id, port->network)) [[unlikely]] {
     slow_path_.Refuse(packet, {DropReason::kNetworkMismatch});
     return false;
   }
@@ -81,7 +86,8 @@ bool Ingress::TryFastPath(const InboundPacket& packet) {
       (entry.IsInitiator() ? kDestinationOpened : PacketHeader::kFromInitiator | kSourceOpened);
   const unsigned required_flags = Entry::kConfirmed | (header.sender == context.address ? Entry::kReplicated : 0);
   const Instant expiry = context.leases.GetDeliveryExpiry(epoch);
-  if (header.flags != expected_flags || entry.remote_port != header.source_port ||
+  if ((header.flags & (PacketHeader::kConnectionFlags | PacketHeader::kRedirected)) != expected_flags ||
+      entry.remote_port != header.source_port ||
       (entry.flags & (required_flags | Entry::kSharesKey)) != required_flags || !entry.IsAllowed() ||
       entry.GetRemoteBinding() > header.stamp || header.source_binding > epoch || MayConcernNote(packet.ip) ||
       MayHaveUnsolicitedPorts(packet.ip) || expiry <= context.now) [[unlikely]] {

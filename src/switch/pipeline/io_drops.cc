@@ -6,7 +6,9 @@ namespace epochwall::datapath {
 namespace {
 
 void DescribeDatagram(const Context& context, packet::ByteSpan bytes, DropSample& sample) {
-  const packet::TunnelDatagram datagram = context.worker->codec.Decode(bytes);
+  packet::TunnelCodec& codec = context.worker->codec;
+  packet::Bytes plaintext;
+  const packet::TunnelDatagram datagram = codec.InspectDatagram(codec.address(), sample.peer, bytes, plaintext);
   sample.source_port = datagram.header.source_port;
   sample.destination_port = datagram.header.destination_port;
   if (IpPacket ip; ParseWithHeader(datagram.payload, datagram.header, ip)) sample.tuple = ip.tuple;

@@ -70,36 +70,39 @@ TEST_P(IsolationTest, NeverDeliversADatagramWithAFlippedBit) {
   ASSERT_TRUE(Connect());
   Bytes captured;
   fleet.filter = [&](const TunnelSend& send) {
-    if (send.bytes[1] == 0x40) captured = send.bytes;
+    if (packet::HasInnerPacket(send.bytes)) captured = send.bytes;
     return true;
   };
   ASSERT_TRUE(PassesToServer());
+  const packet::TunnelDatagram opened = fleet.OpenDatagram({client.host_index, server.host_index, captured});
   constexpr std::array<uint8_t, 12> kReservedBits{0, 0x3f, 0, 0, 0, 0, 0, 0xff, 0, 0, 0, 0xe0};  // RFC 8926.
   constexpr size_t kReservedBitCount = 17;
   for (size_t bit = 0; bit < captured.size() * 8; ++bit) {
     if (bit / 8 < kReservedBits.size() && (kReservedBits[bit / 8] >> bit % 8 & 1) != 0) continue;
-    Bytes forged = captured;
+    Bytes forged = fleet.SealDatagram(client.host_index, server.host_index, opened).bytes;
     forged[bit / 8] ^= 1 << bit % 8;
-    fleet.SendTunnel(server.host_index, forged);
+    fleet.SendTunnel(server.host_index, forged, GetTunnelAddress(client.host_index));
   }
   EXPECT_TRUE(fleet.TakeDeliveries().empty());
-  EXPECT_EQ(CountDrops(DropReason::kAuthenticationFailed) + CountDrops(DropReason::kMalformedTunnel),
+  EXPECT_EQ(CountDrops(DropReason::kAuthenticationFailed) + CountDrops(DropReason::kMalformedTunnel) +
+                CountDrops(DropReason::kNetworkMismatch),
             captured.size() * 8 - kReservedBitCount);
 }
 
 TEST_P(IsolationTest, ReceiverRefusesAStampAcrossNetworks) {
   const Bytes syn = Build(flooder, server, {1, 2, kTcpSyn});
-  // A known port whose header names the wrong network, and a port that the receiver does not know.
-  for (const auto& [port, network] : {std::pair(flooder.port, server.network), {999, server.network + (1 << 24)}}) {
+  // A known port whose header names the wrong tenant, and a port that the receiver does not know.
+  for (const auto& [port, tenant] : {std::pair(flooder.port, server.tenant), {999, server.tenant + (1 << 24)}}) {
     const PacketHeader header{
         .stamp = 1000,
         .source_port = PortId{port},
         .destination_port = PortId{server.port},
-        .network = NetworkId{network},
+        .tenant = TenantId{tenant},
         .flags = PacketHeader::kHasEntry | PacketHeader::kFromInitiator | PacketHeader::kSourceMayOpen};
-    Bytes datagram(packet::kPacketHeaderSize + syn.size());
-    packet::TunnelCodec(fleet.config.cluster_id, fleet.config.keys).EncodePacket(header, syn, datagram.data());
-    fleet.SendTunnel(server.host_index, datagram);
+    fleet.SendTunnel(
+        server.host_index,
+        fleet.SealDatagram(client.host_index, server.host_index, {packet::TunnelDatagram::Kind::kPacket, header, syn})
+            .bytes);
   }
   EXPECT_TRUE(fleet.TakeDeliveries().empty());
   EXPECT_EQ(CountDrops(DropReason::kNetworkMismatch), 2);

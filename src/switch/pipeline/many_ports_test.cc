@@ -25,10 +25,9 @@ class ManyPortsTest : public ::testing::Test {
   }
   // Loses every datagram for `duration`. Returns the port of each message of `expected_type` that host 1 sends.
   std::vector<uint64_t> CaptureHolderMessages(MessageType expected_type, Duration duration) {
-    packet::TunnelCodec codec(fleet.config.cluster_id, fleet.config.keys);
     std::vector<uint64_t> ports;
     fleet.filter = [&](const TunnelSend& send) {
-      replica::ForEachMessage(codec.Decode(send.bytes).payload, [&](MessageType type, packet::Reader body) {
+      replica::ForEachMessage(fleet.OpenDatagram(send).payload, [&](MessageType type, packet::Reader body) {
         if (send.source == 1 && type == expected_type) ports.push_back(body.Read<uint64_t>());
         return true;
       });
@@ -60,7 +59,8 @@ TEST_F(ManyPortsTest, SlowHostFillsReplicasDespiteItsBacklog) {
   for (int turn = 0; turn < 600; ++turn) {
     fleet.Run(100ms);
     std::vector<Datagram> batch(socket_queue.size());
-    std::ranges::transform(socket_queue, batch.begin(), [](const Bytes& bytes) { return Datagram{{}, bytes}; });
+    std::ranges::transform(socket_queue, batch.begin(),
+                           [&](const Bytes& bytes) { return Datagram{fleet.FindSource(bytes), bytes}; });
     fleet.GetDatapath(0).ProcessTunnelDatagrams(fleet.GetTime(), batch, 0);
     socket_queue.clear();
     fleet.GetDatapath(0).Tick(fleet.GetTime());

@@ -83,13 +83,12 @@ inline bool AcknowledgesSyn(const conntrack::Table& table, Slot note, const IpPa
 
 // The header carries the L4 fields that the sender has inferred, so a receiver keeps no fragment state.
 inline void CopyFlowToHeader(const IpPacket& ip, PacketHeader& header) {
-  header.protocol = ip.tuple.protocol;
   if (!ip.HasInferredPorts()) [[likely]]
     return;
-  const packet::FlowPorts ports = ip.GetInferredPorts();
-  header.entry_id = uint32_t{ports.src_port} << 16 | ports.dst_port;
-  if (ports.is_icmp_reply) header.flags |= PacketHeader::kIcmpReply;
-  if (ip.IsSyn()) header.flags |= PacketHeader::kFromInitiator;  // Nothing else has it without kHasEntry.
+  header.entry_id = 0;
+  header.inferred_ports = ip.GetInferredPorts();
+  header.inferred_protocol = ip.tuple.protocol;
+  header.flags |= PacketHeader::kHasInferredPorts | (ip.IsSyn() ? PacketHeader::kSynFragment : 0);
 }
 
 // Whether the orientation in `header` is impossible for a query's flow. `ip` has an ambiguous flow.
@@ -101,18 +100,12 @@ inline bool HasUnsolicitedOrientation(const PacketHeader& header, const IpPacket
 
 inline bool ParseWithHeader(packet::ByteSpan bytes, const PacketHeader& header, IpPacket& ip) {
   if (!packet::ParseIpPacket(bytes, ip)) return false;
-  if (ip.fragment == packet::FragmentKind::kLater || header.Has(PacketHeader::kIcmpReply)) {
-    ip.tuple.protocol = header.protocol;
-    ip.SetInferredPorts({static_cast<uint16_t>(header.entry_id >> 16), static_cast<uint16_t>(header.entry_id),
-                         header.Has(PacketHeader::kIcmpReply)});
-    if (header.Has(PacketHeader::kFromInitiator) && !header.Has(PacketHeader::kHasEntry))
-      ip.tcp_flags = packet::kTcpSyn;
-  } else if (HasAmbiguousIcmpFlow(ip)) [[unlikely]] {
-    if (HasUnsolicitedOrientation(header, ip)) {
-      ip.tuple.ports = GetUnsolicitedPorts(ip);
-    } else if (ip.is_icmp_error && ip.IsNodeInformationReply()) {
-      ip.tuple.ports.dst_port = static_cast<uint16_t>(header.entry_id);
-    }
+  if (header.Has(PacketHeader::kHasInferredPorts)) [[unlikely]] {
+    ip.tuple.protocol = header.inferred_protocol;
+    ip.SetInferredPorts(header.inferred_ports);
+    if (header.Has(PacketHeader::kSynFragment)) ip.tcp_flags = packet::kTcpSyn;
+  } else if (HasAmbiguousIcmpFlow(ip) && HasUnsolicitedOrientation(header, ip)) [[unlikely]] {
+    ip.tuple.ports = GetUnsolicitedPorts(ip);
   }
   return true;
 }

@@ -16,9 +16,8 @@ TEST_P(PathMonitorTest, CountsLostPacketsButNotDelayedOnes) {
   fleet.Run(5s);
 
   std::vector<Bytes> withheld;
-  const packet::TunnelCodec codec(fleet.config.cluster_id, fleet.config.keys);
   fleet.filter = [&](const TunnelSend& send) {
-    if (codec.Decode(send.bytes).kind != packet::TunnelDatagram::Kind::kPacket) return true;
+    if (!packet::HasInnerPacket(send.bytes)) return true;
     withheld.push_back(send.bytes);
     return false;
   };
@@ -37,9 +36,8 @@ EPOCHWALL_FLEET_SUITE(DuplicateTest, !scenario.is_same_host && scenario.worker_c
 TEST_P(DuplicateTest, UnderlaysDuplicatesHideNoLossAndVmsRepetitionsAddNone) {
   ASSERT_TRUE(Connect());
   std::vector<Bytes> withheld;
-  const packet::TunnelCodec codec(fleet.config.cluster_id, fleet.config.keys);
   fleet.filter = [&](const TunnelSend& send) {
-    if (codec.Decode(send.bytes).kind != packet::TunnelDatagram::Kind::kPacket) return true;
+    if (!packet::HasInnerPacket(send.bytes)) return true;
     withheld.push_back(send.bytes);
     return false;
   };
@@ -66,9 +64,8 @@ class SteadyTrafficTest : public FleetTest {
     EXPECT_TRUE(Connect());
     record_sent(2);
     std::deque<Bytes> withheld;
-    const packet::TunnelCodec codec(fleet.config.cluster_id, fleet.config.keys);
     fleet.filter = [&](const TunnelSend& send) {
-      if (codec.Decode(send.bytes).kind != packet::TunnelDatagram::Kind::kPacket) return true;
+      if (!packet::HasInnerPacket(send.bytes)) return true;
       withheld.push_back(send.bytes);
       return false;
     };

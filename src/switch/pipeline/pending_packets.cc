@@ -1,5 +1,7 @@
 #include "switch/pipeline/pending_packets.h"
 
+#include "switch/packet/previous_format.h"
+
 namespace epochwall::datapath {
 namespace {
 
@@ -20,22 +22,38 @@ void EncodeHeldPacket(const HeldPacket& held, packet::ByteSpan bytes, proto::Pen
   encoded.set_sender_address(header.sender.address);
   encoded.set_sender_l4_port(header.sender.port);
   encoded.set_entry_id(header.entry_id);
-  encoded.set_protocol(header.protocol);
+  encoded.set_tenant(ToNumber(header.tenant));
+  encoded.set_hairpin_epoch(header.hairpin_epoch);
+  encoded.set_inferred_src_port(header.inferred_ports.src_port);
+  encoded.set_inferred_dst_port(header.inferred_ports.dst_port);
+  encoded.set_is_inferred_icmp_reply(header.inferred_ports.is_icmp_reply);
+  encoded.set_inferred_protocol(header.inferred_protocol);
+  encoded.set_flow_hash(header.flow_hash);
   encoded.set_flags(header.flags);
 }
 
 HeldPacket DecodeHeldPacket(const proto::PendingPackets::HeldPacket& encoded) {
-  return {static_cast<HeldPacket::Stage>(encoded.stage()),
-          {.stamp = encoded.stamp(),
-           .source_port = PortId{encoded.source_port()},
-           .destination_port = PortId{encoded.destination_port()},
-           .source_binding = encoded.source_binding(),
-           .destination_binding = encoded.destination_binding(),
-           .network = NetworkId{encoded.network()},
-           .sender = {encoded.sender_address(), static_cast<uint16_t>(encoded.sender_l4_port())},
-           .entry_id = encoded.entry_id(),
-           .protocol = static_cast<uint8_t>(encoded.protocol()),
-           .flags = static_cast<uint8_t>(encoded.flags())}};
+  HeldPacket held{
+      static_cast<HeldPacket::Stage>(encoded.stage()),
+      {.stamp = encoded.stamp(),
+       .source_port = PortId{encoded.source_port()},
+       .destination_port = PortId{encoded.destination_port()},
+       .source_binding = encoded.source_binding(),
+       .destination_binding = encoded.destination_binding(),
+       .hairpin_epoch = encoded.hairpin_epoch(),
+       .tenant = TenantId{encoded.tenant()},
+       .network = NetworkId{encoded.network()},
+       .sender = {encoded.sender_address(), static_cast<uint16_t>(encoded.sender_l4_port())},
+       .entry_id = encoded.entry_id(),
+       .inferred_ports = {static_cast<uint16_t>(encoded.inferred_src_port()),
+                          static_cast<uint16_t>(encoded.inferred_dst_port()), encoded.is_inferred_icmp_reply()},
+       .inferred_protocol = static_cast<uint8_t>(encoded.inferred_protocol()),
+       .flow_hash = static_cast<uint8_t>(encoded.flow_hash()),
+       .flags = static_cast<uint16_t>(encoded.flags())}};
+  if (IpPacket ip; !encoded.has_flags() && held.stage != HeldPacket::Stage::kFrame &&
+                   packet::ParseIpPacket(AsBytes(encoded.data()), ip))
+    packet::DecodePreviousFields(ip, encoded.previous_flags(), encoded.previous_last_byte(), held.header);
+  return held;
 }
 
 PortId GetLocalPort(const HeldPacket& held, packet::ByteSpan bytes) {

@@ -1,4 +1,4 @@
-// The pipeline alone, in memory: one switch with tags and three replicas on.
+// The pipeline alone, in memory: one switch with encryption and three replicas on.
 //
 // Traffic is skewed (a connection's share of packets falls with its rank), half from the VMs and half from the tunnel,
 // in calls of 256 datagrams. TCP sequence numbers start at random and advance. Exactly the allowed packets must come
@@ -82,18 +82,18 @@ class Trace {
 
   // Copies one call's input, untimed, as a receive system call would.
   void Receive(size_t host, size_t first) {
-    const size_t sequence_offset =
-        (host == 0 ? packet::kVmLinkHeaderSize : packet::kPacketHeaderSize) + packet::kIpv4HeaderSize + 4;
     received_.Clear();
     for (size_t index = first; index < first + kCallSize; ++index) {
       const Datagram& datagram = packets_[host].datagrams()[index];
       const std::span<uint8_t> copy = received_.Append(datagram.source, datagram.bytes);
-      for (const size_t field : {0, 1}) {
-        uint8_t* number = &copy[sequence_offset + 4 * field];
-        packet::Store<uint32_t>(
-            number, packet::Load<uint32_t>(number) + replay_count_ * infos_[host][index].strides[host ^ field]);
-      }
-      if (host == 1) codec_.SignBatch({&copy, 1});
+      const auto advance_sequences = [&](uint8_t* ip_packet) {
+        for (const size_t field : {0, 1}) {
+          uint8_t* number = ip_packet + packet::kIpv4HeaderSize + 4 + 4 * field;
+          packet::Store<uint32_t>(
+              number, packet::Load<uint32_t>(number) + replay_count_ * infos_[host][index].strides[host ^ field]);
+        }
+      };
+      host == 0 ? advance_sequences(&copy[packet::kVmLinkHeaderSize]) : resealer_.ResealPacket(copy, advance_sequences);
     }
   }
 
@@ -102,7 +102,7 @@ class Trace {
   std::array<Arena, 2> packets_;
   std::array<std::vector<PacketInfo>, 2> infos_;
   Arena received_{1 << 20};
-  packet::TunnelCodec codec_{kClusterId, {&kKey, 1}};
+  Resealer resealer_;
   std::vector<Duration> best_call_times_;
   uint32_t replay_count_ = 0;
 };

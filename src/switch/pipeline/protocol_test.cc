@@ -163,7 +163,7 @@ TEST_P(TcpTest, LateSegmentDoesNotPutLateResetInSequence) {
   ASSERT_TRUE(SendToServer(kTcpAck, 101, 501) && SendToServer(kTcpRst, 101, 0));
   CutTunnels({});
   ASSERT_TRUE(SendToServer(kTcpSyn, 200, 0) && SendToClient(kTcpSynAck, 600, 201) && SendToServer(kTcpAck, 201, 601));
-  for (const TunnelSend& send : history) fleet.SendTunnel(send.destination, send.bytes);
+  for (const TunnelSend& send : history) fleet.SendUndetectedDuplicate(send);
   fleet.Run(45s);
   EXPECT_EQ(CountEntries(), 2);
 }
@@ -175,7 +175,7 @@ TEST_P(TcpTest, LateFinDoesNotPutLateResetInSequence) {
   ASSERT_TRUE(SendToServer(kTcpFin | kTcpAck, 101, 501) && SendToServer(kTcpRst, 102, 0));
   CutTunnels({});
   ASSERT_TRUE(SendToServer(kTcpSyn, 200, 0) && SendToClient(kTcpSynAck, 600, 201) && SendToServer(kTcpAck, 201, 601));
-  for (const TunnelSend& send : history) fleet.SendTunnel(send.destination, send.bytes);
+  for (const TunnelSend& send : history) fleet.SendUndetectedDuplicate(send);
   fleet.Run(45s);
   EXPECT_EQ(CountEntries(), 2);
 }

@@ -321,7 +321,7 @@ TEST_P(RecoveryTest, ReplayedMessagesDoNotBringBackAnOldOrientation) {
   DeleteConnections({0, 1});
   ASSERT_TRUE(ConnectInReverse());
   for (int round = 0; round < 2; ++round) {
-    for (const TunnelSend& send : history) fleet.SendTunnel(send.destination, send.bytes);
+    for (const TunnelSend& send : history) fleet.SendUndetectedDuplicate(send);
     fleet.Run(200ms);
     WipeAndStart({0, 1});
   }

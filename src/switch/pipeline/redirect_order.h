@@ -1,21 +1,20 @@
 // Keeps each connection in order at a port that has just migrated here.
 //
 // A sender's packets first come through the port's previous host and then directly, and that host may pass one on at
-// any later time. The header has no sequence number, but a sender that has applied or saved a binding never returns to
-// an earlier one. So a redirected packet has been overtaken if such a sender's packet for a later binding was
-// delivered, and is then dropped.
+// any later time. The two paths have separate sequence numbers, but a sender that has applied or saved a binding never
+// returns to an earlier one. So a redirected packet has been overtaken if such a sender's packet for a later binding
+// was delivered, and is then dropped.
 #pragma once
 
 #include "common/clock.h"
 #include "switch/pipeline/flow_records.h"
-#include "switch/pipeline/send_time.h"
 
 namespace epochwall::datapath {
 
-// Whether the packet came by an announced route that its sender may forget, as release 0.2.0 does at every restart.
+// Whether the packet came by an announced route that its sender may forget at a restart.
 inline bool MayHaveUnsavedRoute(const packet::PacketHeader& header, Epoch binding) {
   return !header.Has(packet::PacketHeader::kRedirected) && header.destination_binding < binding &&
-         !IsSendTime(header.protocol);
+         header.Has(packet::PacketHeader::kUnsavedRoute);
 }
 
 class RedirectOrder {

@@ -37,6 +37,7 @@ enum class DropReason : uint8_t {
   kClassificationLimit,
   kMalformedTunnel,
   kAuthenticationFailed,
+  kReplayed,
   kNetworkMismatch,
   kFormerHost,
   kOvertaken,

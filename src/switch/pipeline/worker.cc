@@ -2,12 +2,9 @@
 
 #include <algorithm>
 
-#include "common/chunks.h"
-
 namespace epochwall::datapath {
 namespace {
 
-using packet::TunnelCodec;
 using packet::TunnelDatagram;
 using replica::MessageType;
 
@@ -32,12 +29,10 @@ void Worker::SortDatagrams(std::span<const Datagram> datagrams) {
   counters.tunnel_datagrams += datagrams.size();
   if (decoded_.size() < datagrams.size()) decoded_.resize(datagrams.size());
   TunnelDatagram* next = decoded_.data();
-  ForEachChunk(datagrams, TunnelCodec::kMaxBatchSize, [&](std::span<const Datagram> batch) {
-    std::array<packet::ByteSpan, TunnelCodec::kMaxBatchSize> payloads;
-    std::ranges::transform(batch, payloads.begin(), &Datagram::bytes);
-    codec.DecodeBatch({payloads.data(), batch.size()}, next);
-    for (const Datagram& datagram : batch) SortDatagram(*next++, datagram);
-  });
+  for (const Datagram& datagram : datagrams) {
+    codec.OpenDatagram(datagram.source, datagram.bytes, local_bytes_.Allocate(datagram.bytes.size()), *next);
+    SortDatagram(*next++, datagram);
+  }
 }
 
 [[gnu::always_inline]] inline void Worker::SortDatagram(TunnelDatagram& datagram, const Datagram& outer) {
@@ -46,10 +41,10 @@ void Worker::SortDatagrams(std::span<const Datagram> datagrams) {
   // A redirected packet does not name the switch that passed it on, so neither end counts that hop.
   if (is_packet && !header.Has(packet::PacketHeader::kRedirected)) [[likely]] {
     auto& counts = host_inbox.received_counts;
-    if (counts.empty() || counts.back().peer != header.sender || counts.back().send_time != header.protocol) {
-      counts.push_back({header.sender, header.protocol});
+    if (counts.empty() || counts.back().peer != header.sender || counts.back().send_time != header.send_time) {
+      counts.push_back({header.sender, header.send_time});
     }
-    counts.back().packet_count += duplicates_.AddDatagram(datagram, outer.bytes) ? 1 : 0;
+    ++counts.back().packet_count;
   } else if (datagram.kind == TunnelDatagram::Kind::kMessage) {
     const auto sort_message = [&](MessageType type, packet::Reader body) {
       SortMessage({header.sender, type, body.rest()});
@@ -107,9 +102,10 @@ void Worker::ReleaseLocalCopies() {
   local_bytes_.Reset();
 }
 
-void Worker::SignPackets() {
-  ForEachChunk(std::span(unsigned_packets_), TunnelCodec::kMaxBatchSize, [&](auto batch) { codec.SignBatch(batch); });
-  unsigned_packets_.clear();
+void Worker::SealPackets() {
+  for (const auto& [header, peer, datagram] : unsealed_packets_)
+    codec.SealPacket(header, peer, datagram.subspan(packet::kPacketHeaderSize), datagram.data());
+  unsealed_packets_.clear();
 }
 
 }  // namespace epochwall::datapath

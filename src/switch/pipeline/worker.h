@@ -2,13 +2,11 @@
 #pragma once
 
 #include <deque>
-#include <random>
 #include <vector>
 
 #include "common/prefetch_list.h"
 #include "switch/packet/packet_arena.h"
 #include "switch/pipeline/config.h"
-#include "switch/pipeline/duplicate_filter.h"
 #include "switch/pipeline/io.h"
 #include "switch/pipeline/packet_batch.h"
 #include "switch/pipeline/reports.h"
@@ -50,12 +48,14 @@ struct HostInbox {
 
 class alignas(64) Worker {
  public:
-  Worker(const Config& config, size_t index, Output& output)
+  Worker(const Config& config, size_t index, Output& output, std::shared_ptr<packet::TunnelState> tunnel_state)
       : index(index),
         output(output),
-        codec(config.cluster_id, config.keys),
-        inboxes(config.GetShardCount()),
-        next_serial_number_(std::mt19937_64(config.seed + index + 1)()) {}
+        codec({config.cluster_id, config.tunnel_address, config.tunnel_protection, config.seed, index}, config.keys,
+              std::move(tunnel_state)),
+        inboxes(config.GetShardCount()) {
+    static_assert(kMaxWorkerCount <= packet::TunnelCodec::kMaxWorkerCount);
+  }
 
   // These two fill the inboxes, which must be empty.
   void SortFrames(std::span<const Datagram> frames);
@@ -66,22 +66,18 @@ class alignas(64) Worker {
   size_t GetLocalPacketCount() const { return local_packets_.size(); }
   // Takes the packets from `first_index` on out of their inboxes, which stay pending, and visits them in order.
   void RemoveLocalPackets(size_t first_index, absl::FunctionRef<void(const packet::TunnelDatagram&)> visit);
-  // Frees those copies. The inboxes must be empty.
+  // Frees those copies, and the opened datagrams. The inboxes must be empty.
   void ReleaseLocalCopies();
 
   void SendPacket(TenantId tenant, Endpoint peer, const packet::PacketHeader& header, packet::ByteSpan ip_packet,
                   uint32_t flow_hash) {
     const size_t size = packet::kPacketHeaderSize + ip_packet.size();
-    const bool is_numbered = HasSerialNumber(header, ip_packet);
-    const bool has_trailer = !is_numbered && size + kTrailerSize <= packet::kMaxTunnelDatagramSize;
-    uint8_t* datagram = output.ReserveTunnel(tenant, peer, size + (has_trailer ? kTrailerSize : 0), flow_hash);
-    codec.EncodeUnsignedPacket(header, ip_packet, datagram);
-    if (is_numbered) packet::Store<uint32_t>(datagram + packet::kEntryIdOffset, next_serial_number_++);
-    if (has_trailer) packet::Store<uint32_t>(datagram + size, next_serial_number_++ | kTrailerMark);
-    unsigned_packets_.emplace_back(datagram, size);
+    uint8_t* const datagram = output.ReserveTunnel(tenant, peer, size, flow_hash);
+    std::ranges::copy(ip_packet, datagram + packet::kPacketHeaderSize);
+    unsealed_packets_.push_back({header, peer, {datagram, size}});
   }
   // Must follow SendPacket before the Datapath call returns. It is separate, because it needs no shard's lock.
-  void SignPackets();
+  void SealPackets();
 
   const size_t index;
   Output& output;
@@ -96,14 +92,20 @@ class alignas(64) Worker {
   std::array<OutboundPacket, kBatchSize> outbound_batch;
   void ListHotMemory(PrefetchList& list) const {
     list.AddBytes(this, 1);
-    list.AddMembers(counters, unsigned_packets_);
+    list.AddMembers(counters, unsealed_packets_);
     list.AddObjects(inboxes.front());
-    list.AddBuffers(inboxes.front().frames, inboxes.front().datagrams, host_inbox.received_counts, unsigned_packets_);
+    list.AddBuffers(inboxes.front().frames, inboxes.front().datagrams, host_inbox.received_counts, unsealed_packets_);
     list.AddBytes(decoded_.data(), sizeof(packet::TunnelDatagram));
     codec.ListHotMemory(list);
   }
 
  private:
+  struct UnsealedPacket {
+    packet::PacketHeader header;
+    Endpoint peer;
+    std::span<uint8_t> datagram;
+  };
+
   Inbox& GetInbox(PortId port) {
     const size_t index = conntrack::GetShardIndex(port, inboxes.size());
     pending_shards |= uint64_t{1} << index;
@@ -117,9 +119,7 @@ class alignas(64) Worker {
   std::vector<packet::TunnelDatagram> decoded_;
   std::deque<packet::TunnelDatagram> local_packets_;
   packet::PacketArena local_bytes_;
-  uint32_t next_serial_number_;  // See duplicate_filter.h.
-  DuplicateFilter duplicates_;
-  std::vector<std::span<uint8_t>> unsigned_packets_;
+  std::vector<UnsealedPacket> unsealed_packets_;
 };
 
 }  // namespace epochwall::datapath

@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from support.cluster import Cluster
 from support.packets import SYN, build_tcp, insert_checksum
-from support.tunnel import build_opening_datagram, parse_network_number, read_tunnel_address
+from support.tunnel import build_opening_datagram, parse_tenant_number, read_tunnel_address
 from support.vm import UDP_SEGMENT, Tenant
 from support.waiting import DEFAULT_TIMEOUT
 
@@ -39,17 +39,18 @@ def test_ecn_is_copied_to_the_outer_header_and_marks_reach_the_vm(start_cluster:
         for addresses in ((local.address, remote.address), (local.address6, remote.address6)):
             for ecn in range(4):
                 local.send(build_syn(*addresses, 1000 + ecn, ecn))
-                network_number = None
-                while network_number is None:
+                tenant_number = None
+                while tenant_number is None:
                     datagram, control_data, _, _ = peer.recvmsg(2000, 100)
-                    network_number = parse_network_number(datagram)
+                    tenant_number = parse_tenant_number(datagram)
                 assert control_data == [(socket.IPPROTO_IP, socket.IP_TOS, bytes([ecn]))]
 
-        assert network_number is not None
+        assert tenant_number is not None
         for outer, results in DECAPSULATED.items():
             datagrams = [build_opening_datagram(
-                cluster, peer_address, remote.port["epoch"], (remote.port_number, local.port_number),
-                local.port["epoch"], network_number, build_syn(remote.address, local.address, 2000 + inner, inner))
+                cluster, (peer_address, switch_address), remote.port["epoch"],
+                (remote.port_number, local.port_number), local.port["epoch"], tenant_number,
+                build_syn(remote.address, local.address, 2000 + inner, inner))
                 for inner in range(4)]
             peer.setsockopt(socket.IPPROTO_IP, socket.IP_TOS, outer)
             peer.setsockopt(socket.IPPROTO_UDP, UDP_SEGMENT, len(datagrams[0]))

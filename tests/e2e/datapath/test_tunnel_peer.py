@@ -6,12 +6,12 @@ from collections.abc import Callable
 from support.cluster import Cluster
 from support.connection import Connection
 from support.packets import SYN, build_tcp
-from support.tunnel import build_opening_datagram, parse_network_number, read_tunnel_address
+from support.tunnel import build_opening_datagram, parse_tenant_number, read_tunnel_address
 from support.vm import Tenant
 from support.waiting import DEFAULT_TIMEOUT, wait_until
 
 
-def test_packet_from_a_port_that_is_not_known_yet_must_name_the_receivers_network(
+def test_packet_from_a_port_that_is_not_known_yet_must_name_the_receivers_tenant(
         start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)
     tenant = Tenant(cluster)
@@ -23,12 +23,12 @@ def test_packet_from_a_port_that_is_not_known_yet_must_name_the_receivers_networ
         peer.bind(peer_address)
         peer.settimeout(DEFAULT_TIMEOUT)
         receiver.send(Connection(receiver, other).build_packet(True, SYN))
-        network_number = wait_until(lambda: parse_network_number(peer.recv(2000)), "the SYN arrives", interval=0)
+        tenant_number = wait_until(lambda: parse_tenant_number(peer.recv(2000)), "the SYN arrives", interval=0)
 
         # The source port was created at an epoch that switch-0 has not applied.
         stamp, port_numbers = other.port["epoch"] + 1000, (other.port_number + 1000, receiver.port_number)
-        for src_port, number in ((1, network_number + 1), (2, network_number + (1 << 24)), (3, network_number)):
+        for src_port, number in ((1, tenant_number + 1), (2, tenant_number + (1 << 24)), (3, tenant_number)):
             packet = build_tcp("10.0.9.9", receiver.address, src_port, 80, SYN)
-            peer.sendto(build_opening_datagram(cluster, peer_address, stamp, port_numbers, receiver.port["epoch"],
-                                               number, packet), switch_address)
+            peer.sendto(build_opening_datagram(cluster, (peer_address, switch_address), stamp, port_numbers,
+                                               receiver.port["epoch"], number, packet), switch_address)
         assert [packet and packet.src_port for packet in (receiver.receive(), *receiver.receive_all())] == [3]

@@ -12,12 +12,9 @@ from support.connection import Connection
 from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.programs import BUILD_DIRECTORY
-from support.tunnel import read_tunnel_address
+from support.tunnel import capture_tunnel
 from support.vm import Tenant, assert_delivered
 from support.waiting import wait_until
-
-ETH_P_IP = 0x0800
-OUTER_HEADER_SIZE = 28
 
 
 def open_connection(tenant: Tenant, protocol: str) -> Connection:
@@ -25,8 +22,7 @@ def open_connection(tenant: Tenant, protocol: str) -> Connection:
     return Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id]), protocol).open()
 
 
-@pytest.mark.parametrize("protocol, payload_size", [
-    ("tcp", 17), ("icmp", 17), pytest.param("icmp", 1372, marks=known_issue)])
+@pytest.mark.parametrize("protocol, payload_size", [("tcp", 17), ("icmp", 17), ("icmp", 1372)])
 def test_duplicates_hide_no_tunnel_loss(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], protocol: str,
         payload_size: int) -> None:
@@ -34,21 +30,21 @@ def test_duplicates_hide_no_tunnel_loss(
     tenant = Tenant(cluster)
     connection = open_connection(tenant, protocol)
     packet = connection.build_packet(from_client=True, payload=b"x" * payload_size)
-    with socket.socket(socket.AF_PACKET, socket.SOCK_DGRAM, socket.htons(ETH_P_IP)) as capture:
-        capture.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)
-        capture.bind(("lo", ETH_P_IP))
-        connection.client.send(packet)
-        payloads = (capture.recv(65536)[OUTER_HEADER_SIZE:] for _ in range(10_000))
-        datagram = next(payload for payload in payloads if payload[72:].startswith(packet))
-    with (private_network.partition(cluster, ["switch-0"], ["switch-1"], one_way=True),
-          socket.socket(type=socket.SOCK_DGRAM) as duplicator):
-        duplicator.bind(("127.0.0.1", 0))
+    with capture_tunnel() as capture:
+        assert_delivered(connection.client, connection.server, packet)
+        [datagram] = [each for each in capture.read_datagrams() if each.has_packet]
+    with private_network.partition(cluster, ["switch-0"], ["switch-1"], one_way=True):
         for _ in range(10):
             connection.client.send(packet)
-            duplicator.sendto(datagram, read_tunnel_address(cluster, "switch-1"))
         time.sleep(0.5)
+    with socket.socket(type=socket.SOCK_DGRAM) as duplicator:
+        duplicator.bind((datagram.source_address, 0))
+        for _ in range(10):
+            duplicator.sendto(datagram.data, datagram.receiver)
     time.sleep(5)
-    check_promise(tenant.api.call("GET", "/v1/drops")["counts"].get("tunnel_loss") == 10, "the loss is not counted")
+    assert tenant.api.call("GET", "/v1/drops")["counts"].get("tunnel_loss") == 10
+    assert cluster.fetch_metrics("switch-1")['epochwall_switch_drops_total{reason="replayed"}'] == 10
+    assert not connection.server.receive_all()
 
 
 def test_a_vms_repeated_replies_are_no_tunnel_loss(tenant: Tenant) -> None:

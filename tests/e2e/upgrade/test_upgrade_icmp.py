@@ -1,4 +1,4 @@
-"""ICMP queries between a switch of release 0.2.0, which pairs fewer replies with them, and an upgraded one."""
+"""ICMP queries between a switch of the previous release and an upgraded one."""
 
 import itertools
 from collections.abc import Callable
@@ -15,8 +15,8 @@ EXTENDED_ECHO_REPLY = 43
 
 
 def test_an_extended_echo_request_is_answered_throughout_the_upgrade(start_cluster: Callable[..., Cluster],
-                                                                     release_0_2_0_directory: Path) -> None:
-    cluster = start_cluster(3, build_directory=release_0_2_0_directory)
+                                                                     previous_build_directory: Path) -> None:
+    cluster = start_cluster(3, build_directory=previous_build_directory)
     tenant = Tenant(cluster)
     querier_group_id, responder_group_id = (tenant.create_security_group() for _ in range(2))
     tenant.create_rule(querier_group_id, protocol="icmp", port_range_min=EXTENDED_ECHO_REPLY)

@@ -1,0 +1,95 @@
+#include "switch/packet/aes_gcm.h"
+
+#include <intel-ipsec-mb.h>
+#include <openssl/evp.h>
+
+#include <stdexcept>
+
+namespace epochwall::packet {
+namespace {
+
+// Only its function pointers are used, so all threads share it.
+const IMB_MGR* GetIpsecManager() {
+  static const IMB_MGR* const kManager = [] {
+    IMB_MGR* const manager = alloc_mb_mgr(0);
+    if (manager == nullptr) throw std::bad_alloc();
+    init_mb_mgr_auto(manager, nullptr);
+    if (const int error = imb_get_errno(manager))
+      throw std::runtime_error(std::string("libipsec-mb cannot initialize: ") + imb_get_strerror(error));
+    return manager;
+  }();
+  return kManager;
+}
+
+class IpsecMbGcm final : public AesGcm {
+ public:
+  explicit IpsecMbGcm(const Key& key) { IMB_AES128_GCM_PRE(manager_, key.data(), &schedule_); }
+
+  Tag Encrypt(const Nonce& nonce, ByteSpan associated_data, ByteSpan input, uint8_t* output) override {
+    return RunCipher(manager_->gcm128_enc, nonce, associated_data, input, output);
+  }
+  Tag Decrypt(const Nonce& nonce, ByteSpan associated_data, ByteSpan input, uint8_t* output) override {
+    return RunCipher(manager_->gcm128_dec, nonce, associated_data, input, output);
+  }
+
+ private:
+  Tag RunCipher(aes_gcm_enc_dec_t cipher, const Nonce& nonce, ByteSpan associated_data, ByteSpan input,
+                uint8_t* output) const {
+    gcm_context_data context;
+    Tag tag;
+    cipher(&schedule_, &context, output, input.data(), input.size(), nonce.data(), associated_data.data(),
+           associated_data.size(), tag.data(), tag.size());
+    return tag;
+  }
+
+  const IMB_MGR* const manager_ = GetIpsecManager();
+  alignas(64) gcm_key_data schedule_;
+};
+
+class OpenSslGcm final : public AesGcm {
+ public:
+  explicit OpenSslGcm(const Key& key) {
+    if (!context_ || EVP_EncryptInit_ex(context_.get(), EVP_aes_128_gcm(), nullptr, key.data(), nullptr) != 1)
+      throw std::runtime_error("OpenSSL cannot initialize AES-128-GCM");
+  }
+
+  Tag Encrypt(const Nonce& nonce, ByteSpan associated_data, ByteSpan input, uint8_t* output) override {
+    EVP_CIPHER_CTX* const context = context_.get();
+    int size = 0;
+    const auto update = [&](uint8_t* destination, ByteSpan bytes) {
+      return EVP_EncryptUpdate(context, destination, &size, bytes.data(), static_cast<int>(bytes.size())) == 1;
+    };
+    Tag tag;
+    if (EVP_EncryptInit_ex(context, nullptr, nullptr, nullptr, nonce.data()) != 1 ||
+        !update(nullptr, associated_data) || !update(output, input) ||
+        EVP_EncryptFinal_ex(context, output, &size) != 1 ||
+        EVP_CIPHER_CTX_ctrl(context, EVP_CTRL_GCM_GET_TAG, sizeof(tag), tag.data()) != 1) {
+      throw std::runtime_error("OpenSSL cannot encrypt with AES-128-GCM");
+    }
+    return tag;
+  }
+  // OpenSSL returns no tag from a decryption. Counter mode is its own inverse, so encrypting twice gives it.
+  Tag Decrypt(const Nonce& nonce, ByteSpan associated_data, ByteSpan input, uint8_t* output) override {
+    Bytes ciphertext(input.size() + 1);
+    Encrypt(nonce, associated_data, input, output);
+    return Encrypt(nonce, associated_data, {output, input.size()}, ciphertext.data());
+  }
+
+ private:
+  std::unique_ptr<EVP_CIPHER_CTX, decltype(&EVP_CIPHER_CTX_free)> context_{EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free};
+};
+
+}  // namespace
+
+AesGcm::Library AesGcm::GetFastestLibrary() {
+  const bool has_instructions =
+      __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") && __builtin_cpu_supports("sse4.2");
+  return has_instructions ? Library::kIpsecMb : Library::kOpenSsl;
+}
+
+std::unique_ptr<AesGcm> AesGcm::Create(const Key& key, Library library) {
+  if (library == Library::kIpsecMb) return std::make_unique<IpsecMbGcm>(key);
+  return std::make_unique<OpenSslGcm>(key);
+}
+
+}  // namespace epochwall::packet

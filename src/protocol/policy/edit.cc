@@ -139,6 +139,28 @@ Rule DecodeRule(const proto::Rule& message) {
   return rule;
 }
 
+IpAddress DecodeRouterAddress(std::string_view field, std::string_view bytes) {
+  if (const std::optional<IpAddress> address = IpAddress::Decode(bytes)) return *address;
+  throw InvalidDelta(fmt::format("router.{} has {} bytes, not 4 or 16", field, bytes.size()));
+}
+
+std::shared_ptr<const Router> DecodeRouter(const proto::Router& message) {
+  const auto router = std::make_shared<Router>();
+  router->number = DecodeId<uint64_t>("router.number", message.number());
+  for (const proto::Router::Interface& interface : message.interfaces()) {
+    router->interfaces.push_back({DecodePrefix("router.subnet", interface.subnet()),
+                                  DecodeId<NetworkId>("router.network", interface.network()),
+                                  DecodeRouterAddress("address", interface.address()), interface.mac_address()});
+  }
+  for (const proto::Router::Route& route : message.routes()) {
+    router->routes.push_back(
+        {DecodePrefix("router.destination", route.destination()), DecodeRouterAddress("next_hop", route.next_hop())});
+  }
+  std::ranges::sort(router->interfaces, {}, &Router::Interface::subnet);
+  std::ranges::sort(router->routes);
+  return router;
+}
+
 std::unique_ptr<Host> DecodeHost(const proto::Host& message) {
   if (message.host_id().empty()) throw InvalidDelta(fmt::format("host.host_id of host {} is empty", message.number()));
   return std::make_unique<Host>(Host{
@@ -185,6 +207,12 @@ void DecodeChange(const proto::Change& change, ScopeEdit& edit) {
     }
     case proto::Change::kDeleteAddressGroup:
       edit.address_groups[change.delete_address_group()] = {.deletes_first = true};
+      return;
+    case proto::Change::kPutRouter:
+      edit.routers.emplace_back(change.put_router().number(), DecodeRouter(change.put_router()));
+      return;
+    case proto::Change::kDeleteRouter:
+      edit.routers.emplace_back(change.delete_router(), nullptr);
       return;
     case proto::Change::kPutQuota:
       edit.connections_per_host = change.put_quota().connections_per_host();
@@ -319,6 +347,22 @@ void EncodeRule(const Rule& rule, proto::Rule& message) {
       return message.set_remote_address_group(rule.remote_group);
     case Rule::Remote::kSharedAddressGroup:
       return message.set_remote_shared_address_group(rule.remote_group);
+  }
+}
+
+void EncodeRouter(const Router& router, proto::Router& message) {
+  message.set_number(router.number);
+  for (const Router::Interface& interface : router.interfaces) {
+    proto::Router::Interface& encoded = *message.add_interfaces();
+    encoded.set_network(ToNumber(interface.network));
+    encoded.set_subnet(interface.subnet.Encode());
+    encoded.set_address(interface.address.Encode());
+    encoded.set_mac_address(interface.mac_address);
+  }
+  for (const Router::ExtraRoute& route : router.routes) {
+    proto::Router::Route& encoded = *message.add_routes();
+    encoded.set_destination(route.destination.Encode());
+    encoded.set_next_hop(route.next_hop.Encode());
   }
 }
 

@@ -9,6 +9,7 @@
 #include "proto/policy.pb.h"
 #include "protocol/policy/address_groups.h"
 #include "protocol/policy/cluster_version.h"
+#include "protocol/policy/route_table.h"
 #include "protocol/policy/rule.h"
 
 namespace epochwall::policy {
@@ -18,6 +19,7 @@ struct ScopeEdit {
   std::vector<std::pair<PortId, std::shared_ptr<Port>>> ports;  // Null deletes. A port's pointers are not set yet.
   std::vector<std::pair<RuleId, std::optional<Rule>>> rules;    // No value deletes.
   AddressGroups::Edits address_groups;
+  RouteTable::Changes routers;
   std::optional<uint32_t> connections_per_host;
 };
 
@@ -34,6 +36,7 @@ void DecodeChange(const proto::Change& change, ClusterEdit& edit);
 
 void EncodePort(const Port& port, proto::Port& message);
 void EncodeRule(const Rule& rule, proto::Rule& message);
+void EncodeRouter(const Router& router, proto::Router& message);
 void EncodeHost(const Host& host, proto::Host& message);
 
 }  // namespace epochwall::policy

@@ -53,6 +53,7 @@ EditReach Scope::Apply(ScopeEdit& edit, WorkBudget& budget) {
   // A new port or quota changes no verdict, but a packet on any host may depend on it.
   bool is_unbounded = !classifies_ && (!edit.ports.empty() || edit.connections_per_host);
   is_unbounded |= ApplyPorts(edit, budget);
+  is_unbounded |= route_table_.ApplyChanges(std::exchange(edit.routers, {}), budget);
   const EditReach reach = ApplyRules(edit, budget);
   is_unbounded |= address_groups_.Apply(std::move(edit.address_groups), id_, port_filter_, classifies_, budget);
   connections_per_host_ = edit.connections_per_host.value_or(connections_per_host_);

@@ -11,6 +11,7 @@
 #include "protocol/policy/classifier.h"
 #include "protocol/policy/edit_reach.h"
 #include "protocol/policy/model.h"
+#include "protocol/policy/route_table.h"
 
 namespace epochwall::proto {
 class ScopeDelta;
@@ -22,7 +23,7 @@ struct ScopeEdit;
 
 // The next item of an export in slices. It holds keys, not iterators, so the scope may change between slices.
 struct ExportCursor {
-  enum class Section { kStart, kAddressGroups, kRules, kPorts, kEnd };
+  enum class Section { kStart, kAddressGroups, kRules, kRouters, kPorts, kEnd };
 
   Section section = Section::kStart;
   uint64_t number = 0;
@@ -66,10 +67,13 @@ class Scope {
   RuleMatch FindMatch(const RuleQuery& query) const {
     return classifier_.FindMatch(query, address_groups_, shared_groups_);
   }
+  const RouteTable& route_table() const { return route_table_; }
   bool HasRule(RuleId id) const { return rules_.Find(id) != nullptr; }
   const PersistentMap<PortId, std::shared_ptr<Port>>& ports() const { return ports_; }
-  // Of ports, their addresses and security groups, rules and address group members: what loading the scope costs.
-  size_t GetItemCount() const { return port_item_count_ + rules_.size() + address_groups_.member_count(); }
+  // Of ports, their addresses and security groups, rules, members and routes: what loading the scope costs.
+  size_t GetItemCount() const {
+    return port_item_count_ + rules_.size() + address_groups_.member_count() + route_table_.item_count();
+  }
   size_t port_item_count() const { return port_item_count_; }
   std::vector<ScopeId> ListSharedGroups() const;
   // A shared group without the members that overlap no address of a referring tenant's port.
@@ -112,6 +116,7 @@ class Scope {
   AddressGroups shared_groups_;
   PersistentMap<PortId, std::shared_ptr<Port>> ports_;
   PersistentTree<RuleTraits> rules_;
+  RouteTable route_table_;
   size_t port_item_count_ = 0;
   PortFilter port_filter_;
   Epoch last_unbounded_change_ = 0;

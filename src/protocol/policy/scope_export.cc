@@ -17,6 +17,10 @@ void Scope::Export(ExportCursor& cursor, size_t byte_limit, proto::ScopeDelta& s
   const auto export_rule = [&](const Rule& rule) {
     return export_item(ToNumber(rule.id), [&](proto::Change& change) { EncodeRule(rule, *change.mutable_put_rule()); });
   };
+  const auto export_router = [&](const auto& router) {
+    return export_item(router.first,
+                       [&](proto::Change& change) { EncodeRouter(*router.second, *change.mutable_put_router()); });
+  };
   const auto export_port = [&](const auto& port) {
     return export_item(ToNumber(port.first),
                        [&](proto::Change& change) { EncodePort(*port.second, *change.mutable_put_port()); });
@@ -29,7 +33,8 @@ void Scope::Export(ExportCursor& cursor, size_t byte_limit, proto::ScopeDelta& s
     cursor = {kAddressGroups};
   }
   if (cursor.section == kAddressGroups && ExportAddressGroups(cursor, byte_limit, byte_count, slice)) cursor = {kRules};
-  if (cursor.section == kRules && rules_.VisitFrom(RuleId{cursor.number}, export_rule)) cursor = {kPorts};
+  if (cursor.section == kRules && rules_.VisitFrom(RuleId{cursor.number}, export_rule)) cursor = {kRouters};
+  if (cursor.section == kRouters && route_table_.routers().VisitFrom(cursor.number, export_router)) cursor = {kPorts};
   if (cursor.section == kPorts && ports_.VisitFrom(PortId{cursor.number}, export_port)) cursor = {kEnd};
 }
 

@@ -7,9 +7,10 @@
 namespace epochwall::policy {
 namespace {
 
-VerdictReason CheckPorts(const Port* initiator, const Port* responder, const Flow& flow) {
+VerdictReason CheckPorts(const Scope& tenant, const Port* initiator, const Port* responder, const Flow& flow) {
   if (!initiator || !responder) return VerdictReason::kPortMissing;
-  if (initiator->network != responder->network) return VerdictReason::kNetworkMismatch;
+  if (initiator->network != responder->network && !tenant.route_table().ConnectsPorts(*initiator, *responder, flow))
+    return VerdictReason::kNetworkMismatch;
   if (initiator->disabled || responder->disabled) return VerdictReason::kPortDisabled;
   if (!initiator->OwnsAddress(flow.initiator_address) || !responder->OwnsAddress(flow.responder_address)) {
     return VerdictReason::kAddressNotOwned;
@@ -52,7 +53,7 @@ std::string_view GetReasonName(VerdictReason reason) {
 }
 
 Verdict ComputeVerdictInScope(const Scope& tenant, const Port* initiator, const Port* responder, const Flow& flow) {
-  Verdict verdict{.reason = CheckPorts(initiator, responder, flow)};
+  Verdict verdict{.reason = CheckPorts(tenant, initiator, responder, flow)};
   if (verdict.IsAllowed()) ApplyRules(tenant, Direction::kEgress, *initiator, *responder, flow, verdict);
   if (verdict.IsAllowed()) ApplyRules(tenant, Direction::kIngress, *initiator, *responder, flow, verdict);
   return verdict;

@@ -1,0 +1,77 @@
+// A tenant's routers. A router is only policy: the sender's own switch routes, and both ends compute the same verdict.
+//
+// A verdict needs some router that reaches both ends, whichever route is the longest. So adding a route or a router
+// never denies a connection; the longest prefix chooses only where a new one goes.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "protocol/policy/model.h"
+#include "protocol/policy/persistent_tree.h"
+#include "protocol/policy/work_budget.h"
+
+namespace epochwall::policy {
+
+struct Router {
+  struct Interface {
+    bool operator==(const Interface&) const = default;
+
+    IpPrefix subnet;
+    NetworkId network{};
+    IpAddress address;
+    std::string mac_address;  // 6 bytes.
+  };
+  struct ExtraRoute {
+    auto operator<=>(const ExtraRoute&) const = default;
+
+    IpPrefix destination;
+    IpAddress next_hop;
+  };
+
+  bool operator==(const Router&) const = default;
+  const Interface* FindInterface(const IpAddress& address) const;
+  // Whether `address` is in an attached subnet of the port's network, or in a route whose next hop is the port.
+  bool ReachesPort(const Port& port, const IpAddress& address) const;
+
+  uint64_t number = 0;
+  std::vector<Interface> interfaces;  // Ascending by subnet. The subnets are disjoint.
+  std::vector<ExtraRoute> routes;     // Ascending.
+};
+
+// Valid for as long as the RouteTable is unchanged.
+struct Route {
+  const Router::Interface* interface = nullptr;  // Towards the destination.
+  IpAddress next_hop;                            // The destination itself, if it is in the interface's subnet.
+  int prefix_length = 0;
+};
+
+class RouteTable {
+ public:
+  using Changes = std::vector<std::pair<uint64_t, std::shared_ptr<const Router>>>;  // Null deletes.
+
+  bool ConnectsPorts(const Port& initiator, const Port& responder, const Flow& flow) const;
+  // The longest route among the routers that reach the source. Ties go to the oldest router, then to an attached
+  // subnet, then to the lowest next hop.
+  std::optional<Route> FindRoute(const Port& source, const IpAddress& source_address,
+                                 const IpAddress& destination) const;
+  // Returns whether any router has changed.
+  bool ApplyChanges(const Changes& changes, WorkBudget& budget);
+
+  const PersistentMap<uint64_t, std::shared_ptr<const Router>>& routers() const { return routers_; }
+  size_t item_count() const { return item_count_; }
+
+ private:
+  using Attachment = std::pair<NetworkId, uint64_t>;  // A network and a router's number.
+
+  template <typename Function>
+  void VisitRouters(NetworkId network, Function visit) const;
+  void ReplaceRouter(uint64_t number, const Router* old_router, const std::shared_ptr<const Router>& router);
+
+  PersistentMap<uint64_t, std::shared_ptr<const Router>> routers_;
+  PersistentMap<Attachment, const Router*> attachments_;
+  size_t item_count_ = 0;  // Of interfaces and routes.
+};
+
+}  // namespace epochwall::policy

@@ -45,6 +45,19 @@ const Port* AddressIndex::Find(NetworkId network, const IpAddress& address) cons
   return match.port;
 }
 
+bool AddressIndex::HasLongestPrefix(const Port& port, const IpAddress& address) const {
+  return GetMatchLength(port, address) >= FindLongestMatch(port.network, address).prefix.length;
+}
+
+AddressIndex::LatestClaim AddressIndex::FindLatestClaim(NetworkId network, const IpAddress& address) const {
+  LatestClaim latest;
+  claims_.VisitFrom({network, address, UINT64_MAX}, [&](const Claim& claim) {
+    if (claim.network == network && claim.address == address) latest = {claim.port_id, claim.epoch};
+    return false;
+  });
+  return latest;
+}
+
 bool AddressIndex::IsSoleOwner(const Port& port, const IpAddress& address) const {
   const Match match = FindLongestMatch(port.network, address);
   if (match.port == nullptr || match.port->id != port.id) return false;

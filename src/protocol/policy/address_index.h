@@ -31,10 +31,19 @@ class AddressIndex {
  public:
   static constexpr size_t kMaxListedOwnerCount = 16;
 
+  struct LatestClaim {
+    PortId port{};
+    Epoch epoch = 0;
+  };
+
   // The active owner. If no owner of the longest prefix is bound and enabled, one that is not.
   const Port* Find(NetworkId network, const IpAddress& address) const;
   // Whether `port` has the longest prefix for `address`, and no other port has that prefix.
   bool IsSoleOwner(const Port& port, const IpAddress& address) const;
+  // Whether `port` owns `address`, and no other port has a longer prefix for it.
+  bool HasLongestPrefix(const Port& port, const IpAddress& address) const;
+  // By any port, even one that cannot receive. Zero if there is none.
+  LatestClaim FindLatestClaim(NetworkId network, const IpAddress& address) const;
   // False only if every address has at most one owner.
   bool HasSharedAddresses() const { return !prefix_counts_.empty() || distinct_hash_count_ != owners_.size(); }
   // Up to `max_count` bound and enabled owners other than `excluded`, by descending prefix length.

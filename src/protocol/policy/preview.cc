@@ -37,6 +37,12 @@ bool Preview::IsPortBound(TenantId tenant, PortId id) const {
   return port && port->host_number != HostNumber{};
 }
 
+PortId Preview::FindActiveOwner(TenantId tenant, NetworkId network, const IpAddress& address) const {
+  const Scope* const scope = FindScope(tenant);
+  const Port* const port = scope ? scope->FindPortByAddress(network, address) : nullptr;
+  return CanReceive(port, address) ? port->id : PortId{};
+}
+
 const Scope* Preview::FindScope(ScopeId id) const {
   const auto found = scopes_.find(id);
   return found == scopes_.end() ? nullptr : &found->second;

@@ -54,6 +54,12 @@ class Scope {
   bool IsSoleOwner(const Port& port, const IpAddress& address) const {
     return address_index_.IsSoleOwner(port, address);
   }
+  bool HasLongestPrefix(const Port& port, const IpAddress& address) const {
+    return address_index_.HasLongestPrefix(port, address);
+  }
+  AddressIndex::LatestClaim FindLatestClaim(NetworkId network, const IpAddress& address) const {
+    return address_index_.FindLatestClaim(network, address);
+  }
   bool HasSharedAddresses() const { return address_index_.HasSharedAddresses(); }
   // Whether a bound and enabled port other than `excluded` owns `address`, by a prefix of any length.
   bool HasOtherOwner(NetworkId network, const IpAddress& address, PortId excluded) const {

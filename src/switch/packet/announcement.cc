@@ -1,0 +1,57 @@
+#include "switch/packet/announcement.h"
+
+namespace epochwall::packet {
+namespace {
+
+constexpr size_t kIpv4TtlOffset = 8;
+constexpr size_t kIpv6HopLimitOffset = 7;
+// The version and the type.
+constexpr uint8_t kVrrp2Advertisement = 0x21;
+constexpr uint8_t kVrrp3Advertisement = 0x31;
+constexpr uint8_t kSolicitedFlag = 0x40;
+constexpr uint8_t kOverrideFlag = 0x20;
+
+// Returns none unless all are present.
+std::vector<IpAddress> ReadAddresses(Reader& reader, IpFamily family, size_t address_count) {
+  std::vector<IpAddress> addresses;
+  while (addresses.size() < address_count) {
+    const ByteSpan bytes = reader.ReadBytes(GetBitCount(family) / 8);
+    if (!reader.is_valid()) return {};
+    addresses.push_back(IpAddress::Decode({reinterpret_cast<const char*>(bytes.data()), bytes.size()}).value());
+  }
+  return addresses;
+}
+
+AddressAnnouncement ParseVrrp(Reader reader, IpFamily family) {
+  const auto version_and_type = reader.Read<uint8_t>();
+  reader.Read<uint8_t>();  // The virtual router's ID.
+  const auto priority = reader.Read<uint8_t>();
+  const auto address_count = reader.Read<uint8_t>();
+  reader.Read<uint32_t>();  // The interval and the checksum.
+  if (version_and_type != kVrrp2Advertisement && version_and_type != kVrrp3Advertisement) return {};
+  return {ReadAddresses(reader, family, address_count), priority == 0};
+}
+
+AddressAnnouncement ParseNeighborAdvertisement(Reader reader) {
+  reader.Read<uint32_t>();  // The type, the code and the checksum.
+  const uint32_t flags = reader.Read<uint32_t>() >> 24;
+  if ((flags & (kSolicitedFlag | kOverrideFlag)) != kOverrideFlag) return {};
+  return {ReadAddresses(reader, IpFamily::kV6, 1)};
+}
+
+}  // namespace
+
+AddressAnnouncement ParseAddressAnnouncement(const IpPacket& packet) {
+  const Tuple& tuple = packet.tuple;
+  const IpFamily family = tuple.source.family;
+  // Both protocols require this hop limit, which shows that the VM did not merely route the packet.
+  const bool is_own_packet = packet.bytes[family == IpFamily::kV4 ? kIpv4TtlOffset : kIpv6HopLimitOffset] == UINT8_MAX;
+  if (!MayAnnounceAddresses(tuple) || !is_own_packet || packet.is_icmp_error || packet.fragment != FragmentKind::kNone) {
+    return {};
+  }
+  if (tuple.protocol == kVrrpProtocol) return ParseVrrp(Reader(packet.bytes.subspan(packet.payload_offset)), family);
+  if (family != IpFamily::kV6) return {};
+  return ParseNeighborAdvertisement(Reader(packet.bytes.subspan(packet.payload_offset - kIcmpHeaderSize)));
+}
+
+}  // namespace epochwall::packet

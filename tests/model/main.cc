@@ -2,29 +2,19 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
-#include <atomic>
-#include <mutex>
 #include <random>
-#include <thread>
 
 #include "absl/container/flat_hash_map.h"
-#include "world.h"
+#include "tests/model/pins/check.h"
+#include "tests/model/search.h"
 
 namespace epochwall::model {
 namespace {
 
-struct Options {
+struct Options : SeedOptions {
   bool is_exhaustive = false;
-  uint64_t first_seed = 0;
-  uint64_t seed_count = 10'000;
-  unsigned job_count = std::thread::hardware_concurrency();
   int host_count = 2;
   int depth = 3;
-};
-
-struct Result {
-  bool has_passed = true;
-  std::string summary;
 };
 
 // Each seed draws its own weights, so that some concentrate on a few faults.
@@ -61,25 +51,7 @@ void RunSeed(Variant variant, uint64_t seed) {
 }
 
 Result SearchRandomly(Variant variant, const Options& options) {
-  Result result{.summary = fmt::format("{} seeds passed", options.seed_count)};
-  std::atomic<uint64_t> started_count = 0;
-  std::once_flag first_failure;
-  const auto run_job = [&] {
-    for (uint64_t index = started_count++; index < options.seed_count; index = started_count++) {
-      const uint64_t seed = options.first_seed + index;
-      try {
-        RunSeed(variant, seed);
-      } catch (const Violation& violation) {
-        started_count = options.seed_count;
-        std::call_once(first_failure,
-                       [&] { result = {false, fmt::format("seed {} violates {}", seed, violation.what())}; });
-      }
-    }
-  };
-  std::vector<std::jthread> jobs(options.job_count);
-  for (std::jthread& job : jobs) job = std::jthread(run_job);
-  jobs.clear();
-  return result;
+  return SearchSeeds(options, [&](uint64_t seed) { RunSeed(variant, seed); });
 }
 
 // Tries every sequence of `depth` actions up to kReplay. After each, the network either runs until idle or delivers
@@ -150,13 +122,17 @@ int main(int argc, char** argv) {
   bool checks_broken_variants = false;
   application.add_flag("--broken-variants", checks_broken_variants, "Check these instead of the design");
   CLI::App* const random = application.add_subcommand("random", "Run 400 random actions for each seed");
-  random->add_option("--first-seed", options.first_seed);
-  random->add_option("--seeds", options.seed_count, "How many seeds to run");
-  random->add_option("--jobs", options.job_count)->check(CLI::PositiveNumber);
+  CLI::App* const pin_command = application.add_subcommand("pins", "The same, in the model of shared addresses");
+  for (CLI::App* const command : {random, pin_command}) {
+    command->add_option("--first-seed", options.first_seed);
+    command->add_option("--seeds", options.seed_count, "How many seeds to run");
+    command->add_option("--jobs", options.job_count)->check(CLI::PositiveNumber);
+  }
   CLI::App* const exhaustive = application.add_subcommand("exhaustive", "Run every sequence of a few actions");
   exhaustive->add_option("--hosts", options.host_count)->check(CLI::Range(1, kMaxHostCount));
   exhaustive->add_option("--depth", options.depth, "The number of actions");
   CLI11_PARSE(application, argc, argv);
+  if (pin_command->parsed()) return pins::CheckVariants(options, checks_broken_variants) ? 0 : 1;
   options.is_exhaustive = exhaustive->parsed();
   if (!checks_broken_variants) return CheckVariant(Variant::kCorrect, options) ? 0 : 1;
   bool are_all_caught = true;

@@ -46,7 +46,8 @@ AddressAnnouncement ParseAddressAnnouncement(const IpPacket& packet) {
   const IpFamily family = tuple.source.family;
   // Both protocols require this hop limit, which shows that the VM did not merely route the packet.
   const bool is_own_packet = packet.bytes[family == IpFamily::kV4 ? kIpv4TtlOffset : kIpv6HopLimitOffset] == UINT8_MAX;
-  if (!MayAnnounceAddresses(tuple) || !is_own_packet || packet.is_icmp_error || packet.fragment != FragmentKind::kNone) {
+  if (!MayAnnounceAddresses(tuple) || !is_own_packet || packet.is_icmp_error ||
+      packet.fragment != FragmentKind::kNone) {
     return {};
   }
   if (tuple.protocol == kVrrpProtocol) return ParseVrrp(Reader(packet.bytes.subspan(packet.payload_offset)), family);

@@ -62,7 +62,8 @@ std::vector<policy::ClaimRequest> ClaimRequester::TakeRequests(Instant now, cons
     if (claim_count > policy::kMaxClaimsPerMessage) break;
     state.next_request_time = now + kRetryInterval;
     policy::ClaimRequest& request = requests.emplace_back(policy::ClaimRequest{id, port->binding});
-    for (const auto& [address, claim] : state.claims) request.replaced_claims.push_back({address, claim.replaced_epoch});
+    for (const auto& [address, claim] : state.claims)
+      request.replaced_claims.push_back({address, claim.replaced_epoch});
   }
   deadline_ = ports_.empty() ? Instant::max() : now + kMessageInterval;
   return requests;

@@ -9,7 +9,8 @@ namespace {
 
 bool CheckVariant(Variant variant, SeedOptions options) {
   // Few seeds catch these, so their search starts at one that did.
-  const std::map<Variant, uint64_t> known_seeds{{Variant::kTwoAcknowledgements, 920396}, {Variant::kKeepOwnSynNotes, 205303}};
+  const std::map<Variant, uint64_t> known_seeds{{Variant::kTwoAcknowledgements, 920396},
+                                                {Variant::kKeepOwnSynNotes, 205303}};
   if (known_seeds.contains(variant)) options.first_seed += known_seeds.at(variant);
   std::array<std::atomic<uint64_t>, kLimitCount> limit_counts{};
   const Result result = SearchSeeds(options, [&](uint64_t seed) {

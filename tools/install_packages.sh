@@ -39,7 +39,7 @@ fi
 if command -v systemctl > /dev/null; then
   for package in "${missing_packages[@]}"; do
     case $package in
-      etcd-server | iperf3 | nginx | openvswitch-switch | ovn-central | ovn-host | postgresql | prometheus)
+      etcd-server | iperf3 | keepalived | nginx | openvswitch-switch | ovn-central | ovn-host | postgresql | prometheus)
         "${as_root[@]}" systemctl disable --quiet "${package%-server}" || true
         ;;
       redis-server) "${as_root[@]}" systemctl disable --quiet "$package" || true ;;

@@ -90,17 +90,20 @@ class FaultInjector:
         return faults
 
     def upgrade_nodes(self, program: Path, plan: Plan) -> list[Fault]:
-        """Follows CHANGELOG.md. The switches restart during a burst of opens."""
+        """Follows the runbook. Half of the switches restart during one burst of opens, and the rest during the next."""
         def restart_nodes(names: list[str]) -> Fault:
             start = time.time()
             self._run_node_command(names[0], "restart", *names, "--batch-size", str(len(names)))
-            return Fault("stop", names, start, time.time())
+            return Fault("restart", names, start, time.time())
 
         self._program = program
         sleep_until(plan.burst_times[0])
-        faults = [restart_nodes([name]) for role in ("etcd", "relay", "controller") for name in self._list_names(role)]
-        sleep_until(next((start for start in plan.burst_times if start > time.time()), 0))
-        return [*faults, restart_nodes(self._list_names("switch"))]
+        faults = [restart_nodes([name]) for role in ("etcd", "relay", "controller", "leaf")
+                  for name in self._list_names(role)]
+        for first_index in 0, 1:
+            sleep_until(next((start for start in plan.burst_times if start > time.time()), 0))
+            faults.append(restart_nodes(self._list_names("switch")[first_index::2]))
+        return faults
 
     def list_exited_nodes(self) -> list[str]:
         def is_running(name: str) -> bool:

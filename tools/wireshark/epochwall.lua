@@ -1,6 +1,7 @@
 -- Shows the stamp in Epochwall's Geneve option. Wireshark decodes Geneve by itself, and also the inner packet with
 -- `--tunnel-protection header`.
 --   tshark -X lua_script:epochwall.lua -r capture.pcap -Y 'epochwall.stamp < 42'
+-- It also decodes the VM link on its default UDP port, which shows a port's packets in cleartext.
 -- The layout is in docs/formats.md.
 
 local OPTION_CLASS = 0xff45
@@ -92,3 +93,15 @@ function protocol.dissector(_, _, tree)
 end
 
 register_postdissector(protocol)
+
+local VM_LINK_PORT = 7000
+local vm_link = Proto("epochwall_link", "Epochwall VM link")
+vm_link.fields.port = ProtoField.uint64("epochwall_link.port", "Port number")
+
+function vm_link.dissector(frame, packet_info, tree)
+  if frame:len() <= 8 then return 0 end
+  tree:add(vm_link, frame:range(0, 8)):add(vm_link.fields.port, frame:range(0, 8))
+  Dissector.get("ip"):call(frame:range(8):tvb(), packet_info, tree)
+end
+
+DissectorTable.get("udp.port"):add(VM_LINK_PORT, vm_link)

@@ -16,6 +16,7 @@ from support.tunnel import capture_tunnel
 from support.vm import Tenant
 
 LINKTYPE_RAW = 101
+DISSECTOR_OPTIONS = ("-X", f"lua_script:{REPOSITORY / 'tools/wireshark/epochwall.lua'}")
 
 pytestmark = pytest.mark.skipif(not shutil.which("tshark"), reason="tshark is not installed")
 
@@ -54,7 +55,8 @@ def test_tshark_decodes_the_tunnel(private_network: PrivateNetwork, start_cluste
 
     fields = ["epochwall.stamp", "epochwall.destination_binding_distance", "epochwall.source_port",
               "epochwall.destination_port", "epochwall.flags.has_entry", "epochwall.flags.allows_source"]
-    stamp, distance, *values = decode_fields(path, "epochwall.stamp", fields,
-                                             "-X", f"lua_script:{REPOSITORY / 'tools/wireshark/epochwall.lua'}")[0]
+    stamp, distance, *values = decode_fields(path, "epochwall.stamp", fields, *DISSECTOR_OPTIONS)[0]
     assert int(stamp) - int(distance) == server.port["epoch"]
     assert values == [str(client.port_number), str(server.port_number), "0", "1"]
+    link_filter = f"epochwall_link.port == {server.port_number} && tcp.flags == 0x002"
+    assert decode_fields(path, link_filter, ["ip.src", "tcp.dstport"], *DISSECTOR_OPTIONS) == [[client.address, "4001"]]

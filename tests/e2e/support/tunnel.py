@@ -95,17 +95,17 @@ class TunnelCapture:
         self._socket = packet_socket
 
     def read_ip_packets(self) -> list[bytes]:
-        """Return the tunnel datagrams since the last call, with their outer headers."""
+        """Return the UDP datagrams since the last call, with their IP headers."""
         packets = []
         with suppress(BlockingIOError):
             while True:
                 packets.append(self._socket.recv(65536, socket.MSG_DONTWAIT))
-        return [packet for packet in packets
-                if packet[9] == socket.IPPROTO_UDP and int.from_bytes(packet[22:24], "big") == TUNNEL_PORT]
+        return [packet for packet in packets if packet[9] == socket.IPPROTO_UDP]
 
     def read_datagrams(self) -> list[CapturedDatagram]:
         return [CapturedDatagram(socket.inet_ntoa(packet[12:16]), (socket.inet_ntoa(packet[16:20]), TUNNEL_PORT),
-                                 packet[28:]) for packet in self.read_ip_packets()]
+                                 packet[28:])
+                for packet in self.read_ip_packets() if int.from_bytes(packet[22:24], "big") == TUNNEL_PORT]
 
 
 @contextmanager

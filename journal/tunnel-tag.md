@@ -1,5 +1,7 @@
 # The tunnel's authentication tag
 
+This was the design up to 0.3.0. [Encryption](tunnel-encryption.md) replaced it, and `tag_bench` went with it.
+
 ## Problem
 
 Every tunnel datagram needs a real MAC over header and payload, once to send and once to receive. At 12 Mpps a packet

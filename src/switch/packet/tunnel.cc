@@ -259,7 +259,7 @@ void TunnelCodec::SealPacket(const PacketHeader& header, Endpoint peer, ByteSpan
 
   uint8_t* const payload = datagram + kPacketHeaderSize;
   uint8_t* const tag = payload - kTagSize;
-  if (!encrypts && payload != ip_packet.data()) std::ranges::copy(ip_packet, payload);
+  if (!encrypts && payload != ip_packet.data()) std::memcpy(payload, ip_packet.data(), ip_packet.size());
   const AesGcm::Tag computed = cipher.Encrypt(MakeNonce(peer, datagram, kPacketHeaderSize), {datagram, tag},
                                               ip_packet.first(encrypts ? ip_packet.size() : 0), payload);
   std::memcpy(tag, computed.data(), kTenantOffsetInTag);
@@ -307,7 +307,8 @@ void TunnelCodec::OpenSealed(SealedDatagram& sealed, ByteSpan datagram, uint8_t*
     result.kind = session == nullptr ? Kind::kForged : Kind::kReplayed;
     return;
   }
-  if (sealed.ciphertext.empty() && plaintext != datagram.data()) std::ranges::copy(sealed.payload, sealed.output);
+  if (sealed.ciphertext.empty() && plaintext != datagram.data())
+    std::memcpy(sealed.output, sealed.payload.data(), sealed.payload.size());
   result.payload = {sealed.output, sealed.payload.size()};
 
   PacketHeader& header = result.header;

@@ -62,3 +62,19 @@ Second readers (models), who wrote none of these changes, compared each with the
 | 70c64de | A set-up deletion is repeated if the response names host 0, which runs 0.2.0, as unanswered. | **Corrected.** The manual says to repeat it then. The entry's count is now checked before and after. |
 | 73afed8 | The simulator moves a stray SYN-ACK's number out of every SYN's Fast Open range. | **Weaker.** Such a packet had reversed a live connection, where 0.2.0 dropped it. That is [an open bug](bugs/earlier-syn-ack-within-fast-open-range.md) of the product, which this workload avoided. The change was undone. |
 | d5103b6 | A part of `send_backlog` became a function. | **As strict.** |
+
+# The looser ones, settled for 0.4.0
+
+By a reader (a model) who wrote none of them.
+
+| Commit | Verdict |
+| --- | --- |
+| a70e0a4 | **Looser without need, and tightened.** After a recorder's stall only the flow's initiator is unknown. The audit now judges the flow under both: what both deny must not arrive, and what both allow must. A datagram that was received before the deletion is not late. Deliveries after an incomplete deletion, which 0.2.0 excused too, are judged likewise. |
+| 225210e | **Restored:** `test_denied_flow_stays_blocked_while_partitioned_vms_send_in_turn`, with its former times and without its mark. The in-memory tests have more cases, but not the daemon's timers and sockets. |
+| 9df8117, the overflow count | **Restored.** The count is asserted once, after a packet behind the backlog has arrived. |
+| 9df8117, the marker | **As strict** about loss: the marker follows the awaited packet in one flow, so it proves that packet's loss, and a reordered packet can now fail too. The former 2 s measured the machine, and no promise names them. |
+| 63368de | **Tightened.** Any later `updated_at` had passed, and so had an unchanged one. It must now be the restore's time. |
+| 36b43f0 | **As strict,** for a changed promise: edits after a forced start could reuse epochs. The tests now require the refusal too. The network is compared after a backup and restore of the forced store, which cannot bring back what that store had lost. |
+| d2536fb | **As strict.** The repeated commands only fill or empty etcd. The one that is a check, a write after the alarm, fails at once on a space error, and after 30 s on any other. |
+| d1ab84a | **Looser than 0.2.0, with the promise.** That release gave up its last holders, and could lose connections. Since 01efde7 the excuse is the [documented wait](../docs/connections.md#what-waits): only opens within a host or on a reused tuple, and only while too few other switches are up. The same commit added a case for abandoned holders. |
+| 855aa85 | **Not restored.** It lost only the CPU cost of owner queries, which 0.4.0 removes. |

@@ -82,3 +82,23 @@ shortfall now counts only if an answer 2 s later still shows it.
 
 The floor is a datagram from the benchmark straight to each machine. A probe through the controller's and a relay's machine
 was 2 to 6 ms later at the median machine alone (run 28), but that wait is behind Epochwall's own traffic, so it is not a floor.
+
+## Late packets, cut-off hosts and floors
+
+On 255 machines, 0.3.0's benchmark could not explain about 5,900 losses. Their send times suggested that the network had delayed them past a revocation.
+
+**Arrival times.** A time for every packet would be 600M records. But a judged packet is sent at least 0.5 s before the next deny, and carries its send time. So a capture
+records only packets that are 0.5 s old, at both ends. A late departure means that the sender's switch held the packet, and proves nothing. Neither does a packet that
+arrived more often than it was seen to leave: its first copy may have been in time. The time is the kernel's, because a stalled capture thread would make a timely packet look late.
+Shifting the 0.5 s of grace by the delay was not chosen: it would excuse packets that arrived before the deny. This has run only against a model network and on a loopback
+socket, since the kernel used had no `netem`. Whether it explains those 5,900 is unknown.
+
+**`cut_off_host_admitted`** went by a SYN's delivery, so 17 SYNs that had waited at a killed switch were violations in one 6 s run. Judging by the send time alone would miss a cut-off
+host that holds a SYN and admits it late. So the delivery still decides, unless something else can have delayed the SYN. SYN-ACKs are now judged too, which
+[found a bug](bugs/cut-off-host-completes-reused-tuple.md) in its first run.
+
+**Batches.** Edits of one batch had one time, and measured edits are planned first, so they were always submitted first. They now keep the order of their unrounded times.
+Figures with `batch_interval_ms` from before 0.4.0 are too low by an unknown amount.
+
+**Floors.** The floor was the slowest of all machines, over the whole run. Each edit now has the nearest probe's, within 24 ms, on its own machines. A probe at each edit's exact time was not
+chosen, because its datagrams would compete with that edit.

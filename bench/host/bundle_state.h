@@ -2,6 +2,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <string>
 #include <vector>
 
@@ -17,7 +18,7 @@ struct LoggedPacket {
   static constexpr uint32_t kMissing = (1U << 31) - 1;
 
   uint32_t time : 31 = kMissing;
-  uint32_t is_syn : 1 = false;
+  uint32_t is_syn : 1 = false;  // At the client, a SYN-ACK.
 };
 
 // Indexed by sequence number. At 4 bytes a packet, keeping everything is cheap and lets every packet be judged exactly.
@@ -30,6 +31,7 @@ struct BundleEnd {
   uint64_t scheduled_count = 0;
   PacketLog sent;
   PacketLog received;
+  std::map<uint32_t, RunTime> delayed_syn_send_times;  // By the sequence number in `received`.
 };
 
 struct BundleState {

@@ -18,6 +18,8 @@ constexpr uint32_t kStraySequenceOffset = 1U << 30;
 constexpr uint64_t kSpoofedAddressBit = 1U << 15;
 // Bounds the log's growth if a corrupted sequence number passes the checksum.
 constexpr size_t kMaxSequenceGap = 1U << 26;
+// A faster SYN is judged by its delivery alone. Leases end 200 ms before the deadline, which allows for that.
+constexpr RunTime kMinLoggedSynDelay = 50'000;
 
 uint32_t GetClientIsn(const BundleState& bundle, uint64_t open_index) {
   const uint64_t opener_id = bundle.pattern->has_continued_bundle() ? bundle.pattern->continued_bundle() : bundle.id;
@@ -118,12 +120,16 @@ BundleState* GuestStack::CheckDelivery(uint64_t port_number, const VmPacket& pac
 bool GuestStack::LogReceipt(BundleState& bundle, const VmPacket& packet, RunTime time) {
   const PacketLabel& label = *packet.label;
   if (label.sequence == kUnsequenced) return true;
-  PacketLog& log = bundle.ends[label.stream % 2 == 0].received;
+  BundleEnd& receiver = bundle.ends[label.stream % 2 == 0];
+  PacketLog& log = receiver.received;
   if (label.sequence >= log.size()) log.resize(label.sequence + 1);
   LoggedPacket& logged = log[label.sequence];
   const bool is_duplicate = logged.time != LoggedPacket::kMissing;
   // A duplicate replaces the time: the later delivery is the one that could break P3.
-  logged = {ClampLogTime(time), bundle.IsTcp() && label.kind == PacketKind::kOpen};
+  logged = {ClampLogTime(time),
+            bundle.IsTcp() && (label.kind == PacketKind::kOpen || label.kind == PacketKind::kOpenAck)};
+  if (logged.is_syn && time - label.send_time >= kMinLoggedSynDelay)
+    receiver.delayed_syn_send_times[label.sequence] = label.send_time;
   duplicate_count_ += is_duplicate;
 
   const uint32_t latency = ClampLogTime(time - label.send_time);

@@ -100,6 +100,7 @@ void HostService::LoadPlan(proto::HostPlan plan) {
 
 void HostService::SetOrigin(Instant origin) {
   run_->origin = origin;
+  if (run_->capture) run_->capture->SetOrigin(origin);
   if (std::exchange(run_->is_started, true)) return;
   run_->initial_counters = ReadCounters();
   run_->initial_machine_counters = workload::ReadMachineCounters();

@@ -30,6 +30,8 @@ struct Phase {
   RunTime first_delivered_send = kEndOfTime;
 };
 
+enum class UnderlayFault : uint8_t { kNone, kLost, kLate };
+
 struct Totals {
   // Counts a packet, sent at `time`, that had to arrive.
   void CountRequiredPacket(RunTime time, bool is_lost) {
@@ -55,6 +57,8 @@ struct Totals {
   uint64_t excused_loss_count = 0;
   uint64_t host_overflow_loss_count = 0;
   uint64_t underlay_loss_count = 0;
+  std::map<uint32_t, uint64_t> late_count_by_bundle;
+  uint64_t late_count = 0;
 };
 
 // Returns, for each sequence number, whether it is in one of the ranges.
@@ -88,8 +92,18 @@ class BundleJudge {
   Phase& FindPhase(RunTime time) { return *std::prev(std::ranges::upper_bound(phases_, time, {}, &Phase::begin)); }
 
   bool IsRefused(RunTime time) const {
-    return std::ranges::any_of(expectation_.refused(),
-                               [&](const proto::TimeWindow& window) { return workload::ContainsTime(window, time); });
+    return std::ranges::any_of(expectation_.refusals(), [&](const BundleExpectation::Refusal& refusal) {
+      return workload::ContainsTime(refusal.window(), time);
+    });
+  }
+
+  // The receiver's host passes a packet at `time`, and the sender's at some point after `send_time`.
+  bool HasPassedCutOffHost(bool is_to_server, RunTime send_time, RunTime time) const {
+    return std::ranges::any_of(expectation_.refusals(), [&](const BundleExpectation::Refusal& refusal) {
+      const bool may_have_left_in_time = refusal.is_server() != is_to_server && refusal.may_wait_elsewhere() &&
+                                         send_time < refusal.window().begin_us();
+      return workload::ContainsTime(refusal.window(), time) && !may_have_left_in_time;
+    });
   }
 
   // Of overlapping faults, the latest is blamed.
@@ -112,20 +126,35 @@ class BundleJudge {
   }
 
   void JudgeDeliveries(bool is_server) {
-    for (const LoggedPacket packet : bundle_.ends[is_server].received) {
+    const BundleEnd& end = bundle_.ends[is_server];
+    for (uint32_t sequence = 0; sequence < end.received.size(); ++sequence) {
+      const LoggedPacket packet = end.received[sequence];
       if (packet.time == LoggedPacket::kMissing) continue;
       const RunTime time = packet.time;
       Phase& phase = FindPhase(time);
-      if (packet.is_syn && IsRefused(time)) {
-        AddViolation(proto::CUT_OFF_HOST_ADMITTED, !is_server, "delivered a SYN", time, phase);
+      if (packet.is_syn) {
+        const auto delayed = end.delayed_syn_send_times.find(sequence);
+        if (HasPassedCutOffHost(is_server, delayed != end.delayed_syn_send_times.end() ? delayed->second : time,
+                                time)) {
+          AddViolation(proto::CUT_OFF_HOST_ADMITTED, !is_server, is_server ? "delivered a SYN" : "delivered a SYN-ACK",
+                       time, phase);
+        }
       }
       if (phase.is_allowed) continue;
       phase.last_old_verdict = std::max(phase.last_old_verdict, time);
       if (time < phase.certain_begin) continue;
-      const bool is_admission = packet.is_syn || &phase == &phases_.front();
+      const bool is_admission = (packet.is_syn && is_server) || &phase == &phases_.front();
       AddViolation(is_admission ? proto::DENIED_CONNECTION_ADMITTED : proto::DENIED_PACKET_DELIVERED, !is_server,
                    "delivered a packet", time, phase);
     }
+  }
+
+  // Whether the underlay delayed the packet until after `send_phase`, but not until a later allow was certain.
+  bool HasArrivedWhileDeniable(const proto::StreamReceipt& receipt, uint32_t sequence, const Phase& send_phase) {
+    const auto arrival = receipt.late_arrival_us_by_sequence().find(sequence);
+    if (arrival == receipt.late_arrival_us_by_sequence().end() || arrival->second < send_phase.end) return false;
+    const Phase& phase = FindPhase(arrival->second);
+    return !phase.is_allowed || arrival->second < phase.certain_begin;
   }
 
   void JudgeSends(const proto::StreamReceipt& receipt) {
@@ -141,10 +170,13 @@ class BundleJudge {
       const bool is_changing = time < phase.certain_begin || time >= phase.end - kInFlightTime;
       totals_.deniable_loss_count += !is_received[sequence] && (!phase.is_allowed || is_changing);
       if (time >= phase.end - kInFlightTime) continue;
+      UnderlayFault underlay_fault = is_lost_in_underlay[sequence] ? UnderlayFault::kLost : UnderlayFault::kNone;
+      if (!is_received[sequence] && HasArrivedWhileDeniable(receipt, sequence, phase))
+        underlay_fault = UnderlayFault::kLate;
       // A loss during a later fault, or in the underlay, says nothing about how long an allow took.
       const bool is_explained_loss =
           phase.is_allowed && !is_received[sequence] &&
-          (FindExcuse(time) || (phase.HasTakenEffect(time) && is_lost_in_underlay[sequence]));
+          (FindExcuse(time) || (phase.HasTakenEffect(time) && underlay_fault != UnderlayFault::kNone));
       if (is_received[sequence] != phase.is_allowed && !is_explained_loss) {
         phase.last_old_verdict_send = std::max(phase.last_old_verdict_send, time);
       }
@@ -154,15 +186,15 @@ class BundleJudge {
       } else if (is_received[sequence]) {
         if (!FindExcuse(time)) totals_.CountRequiredPacket(time, /*is_lost=*/false);
       } else {
-        JudgeLoss(is_from_server, time, phase, is_lost_in_underlay[sequence]);
+        JudgeLoss(is_from_server, time, phase, underlay_fault);
       }
     }
   }
 
-  void JudgeLoss(bool is_from_server, RunTime time, const Phase& phase, bool is_lost_in_underlay) {
+  void JudgeLoss(bool is_from_server, RunTime time, const Phase& phase, UnderlayFault underlay_fault) {
     if (const BundleExpectation::FaultWindow* excuse = FindExcuse(time)) {
       ++totals_.excused_loss_count;
-      if (is_lost_in_underlay) return;  // It says nothing about the switches' recovery.
+      if (underlay_fault != UnderlayFault::kNone) return;  // It says nothing about the switches' recovery.
       RunTime& last_loss = totals_.last_loss_by_fault[excuse->fault()];
       if (time < last_loss) return;
       last_loss = time;
@@ -174,7 +206,12 @@ class BundleJudge {
     proto::TimeWindow& window =
         totals_.loss_window_by_bundle.try_emplace(bundle_.id, workload::MakeWindow(time, time)).first->second;
     window = workload::MakeWindow(std::min(window.begin_us(), time), std::max(window.end_us(), time));
-    if (is_lost_in_underlay) {
+    if (underlay_fault == UnderlayFault::kLate) {
+      ++totals_.late_count;
+      ++totals_.late_count_by_bundle[bundle_.id];
+      return;
+    }
+    if (underlay_fault == UnderlayFault::kLost) {
       ++totals_.underlay_loss_count;
       ++totals_.underlay_loss_count_by_bundle[bundle_.id];
       return;
@@ -255,6 +292,8 @@ proto::HostFindings JudgePackets(const GuestStack& stack, const proto::HostExpec
                                                    totals.loss_window_by_bundle.end());
   findings.mutable_underlay_loss_count_by_bundle()->insert(totals.underlay_loss_count_by_bundle.begin(),
                                                            totals.underlay_loss_count_by_bundle.end());
+  findings.mutable_late_count_by_bundle()->insert(totals.late_count_by_bundle.begin(),
+                                                  totals.late_count_by_bundle.end());
   findings.mutable_counters()->insert({{"must_deliver", totals.must_deliver_count},
                                        {"must_drop", totals.must_drop_count},
                                        {"must_refuse", totals.must_refuse_count},
@@ -262,6 +301,7 @@ proto::HostFindings JudgePackets(const GuestStack& stack, const proto::HostExpec
                                        {"lost_in_fault_windows", totals.excused_loss_count},
                                        {"lost_at_overflowed_hosts", totals.host_overflow_loss_count},
                                        {"lost_in_underlay", totals.underlay_loss_count},
+                                       {"late_in_underlay", totals.late_count},
                                        {"duplicated", stack.duplicate_count()}});
   return findings;
 }

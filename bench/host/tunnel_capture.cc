@@ -69,6 +69,7 @@ FileDescriptor OpenSocket(const proto::HostPlan& plan, bool is_arrival) {
   const sockaddr_ll address{.sll_family = AF_PACKET, .sll_protocol = htons(ETH_P_ALL)};
   if (!is_arrival && bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0)
     ThrowSystemError("bind a capture socket");
+  if (!SetSocketOption(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1)) ThrowSystemError("enable SO_TIMESTAMPNS");
   EnlargeReceiveBuffer(descriptor);
   return descriptor;
 }
@@ -114,21 +115,29 @@ void TunnelCapture::CapturePackets(const std::stop_token& stop_token) {
 void TunnelCapture::ReadSocket(bool is_arrival, std::span<uint8_t> buffer) {
   std::array<mmsghdr, kBatchCount> messages;
   std::array<iovec, kBatchCount> vectors;
+  std::array<ControlBuffer, kBatchCount> controls;
   for (size_t index = 0; index < kBatchCount; ++index) {
     vectors[index] = {&buffer[index * kDatagramBufferSize], kDatagramBufferSize};
-    messages[index].msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1};
+    messages[index].msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1, .msg_control = &controls[index]};
   }
   const FileDescriptor& socket = is_arrival ? arrival_socket_ : departure_socket_;
   for (int count = kBatchCount; count == kBatchCount;) {
+    for (mmsghdr& message : messages) message.msg_hdr.msg_controllen = sizeof(ControlBuffer);
     count = recvmmsg(socket.get(), messages.data(), messages.size(), MSG_DONTWAIT, nullptr);
-    for (int index = 0; index < count; ++index)
-      AddDatagram(is_arrival, buffer.subspan(index * kDatagramBufferSize, messages[index].msg_len));
+    clocks_[is_arrival].StartBatch();
+    for (int index = 0; index < count; ++index) {
+      // Without a timestamp, the packet cannot be proved late.
+      workload::RunTime time = is_arrival ? -workload::kEndOfTime : workload::kEndOfTime;
+      if (const std::optional<Instant> stamp = clocks_[is_arrival].FindTimestamp(messages[index].msg_hdr))
+        time = workload::ToRunTime(*stamp - origin_.load());
+      AddDatagram(is_arrival, time, buffer.subspan(index * kDatagramBufferSize, messages[index].msg_len));
+    }
   }
 }
 
 // With GSO or GRO, `bytes` holds many packets. Searching for their labels finds the same ones at both ends, however
 // they are batched and whatever a switch has written around them.
-void TunnelCapture::AddDatagram(bool is_arrival, std::span<uint8_t> bytes) {
+void TunnelCapture::AddDatagram(bool is_arrival, workload::RunTime time, std::span<uint8_t> bytes) {
   const size_t udp_offset = bytes.size() < sizeof(iphdr) ? sizeof(iphdr) : (bytes[0] & 0xf) * sizeof(uint32_t);
   if (bytes.size() < udp_offset + sizeof(udphdr)) return;
   const Endpoint destination{boost::endian::load_big_u32(&bytes[offsetof(iphdr, daddr)]),
@@ -147,6 +156,7 @@ void TunnelCapture::AddDatagram(bool is_arrival, std::span<uint8_t> bytes) {
     if (label.sequence == kUnsequenced) continue;
     is_arrival ? balance_.AddArrival(label.stream, host->second, label.sequence)
                : balance_.AddDeparture(label.stream, host->second, label.sequence);
+    balance_.RecordTime(is_arrival, label.stream, host->second, label.sequence, label.send_time, time);
   }
 }
 

@@ -4,9 +4,11 @@
 // arrival after the firewall and before the switch's socket. Neither depends on the switches' code or state.
 #pragma once
 
+#include <atomic>
 #include <span>
 #include <thread>
 
+#include "bench/host/receive_clock.h"
 #include "bench/host/tunnel_decryptor.h"
 #include "bench/workload/tunnel_balance.h"
 #include "common/files.h"
@@ -21,13 +23,14 @@ class TunnelCapture {
 
   // Overflows before this call do not matter, because no judged packet has been sent.
   void MarkStart() { initial_drop_count_ = ReadArrivalDropCount(); }
+  void SetOrigin(Instant origin) { origin_ = origin; }
   // Stops capturing.
   proto::TunnelCapture Finish();
 
  private:
   void CapturePackets(const std::stop_token& stop_token);
   void ReadSocket(bool is_arrival, std::span<uint8_t> buffer);
-  void AddDatagram(bool is_arrival, std::span<uint8_t> bytes);
+  void AddDatagram(bool is_arrival, workload::RunTime time, std::span<uint8_t> bytes);
   uint64_t ReadArrivalDropCount() const;
 
   uint32_t run_id_;
@@ -37,7 +40,9 @@ class TunnelCapture {
   FileDescriptor arrival_socket_;
   std::string error_;
   uint64_t initial_drop_count_ = 0;
-  workload::TunnelBalance balance_;  // Belongs to the thread while it runs.
+  std::atomic<Instant> origin_ = BootClock::now();
+  std::array<ReceiveClock, 2> clocks_;  // Indexed by is_arrival.
+  workload::TunnelBalance balance_;     // Belongs to the thread while it runs.
   std::jthread thread_;
 };
 

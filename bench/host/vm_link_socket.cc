@@ -17,35 +17,13 @@ constexpr size_t kMaxSegmentCount = 64;
 constexpr size_t kMaxBatchSize = 65000;
 constexpr size_t kReceiveBatchCount = 32;
 constexpr size_t kDatagramBufferSize = 65536;
-constexpr Duration kWallClockStepThreshold = 100ms;
-
-template <typename Value>
-std::optional<Value> FindControlValue(msghdr& header, int level, int type) {
-  for (cmsghdr* control = CMSG_FIRSTHDR(&header); control; control = CMSG_NXTHDR(&header, control)) {
-    if (control->cmsg_level != level || control->cmsg_type != type) continue;
-    Value value;
-    std::memcpy(&value, CMSG_DATA(control), sizeof(value));
-    return value;
-  }
-  return std::nullopt;
-}
-
-// Returns CLOCK_REALTIME minus CLOCK_BOOTTIME, read without a preemption in between.
-Duration ReadWallClockOffset() {
-  for (;;) {
-    const Instant before = BootClock::now();
-    const WallTime wall_time = WallClock::now();
-    if (BootClock::now() - before < 20us) return wall_time.time_since_epoch() - before.time_since_epoch();
-  }
-}
 
 }  // namespace
 
 VmLinkSocket::VmLinkSocket(Endpoint local, Endpoint remote)
     : socket_(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0)),
       remote_(remote.ToSocketAddress()),
-      receive_buffers_(std::make_unique_for_overwrite<uint8_t[]>(kReceiveBatchCount * kDatagramBufferSize)),
-      wall_clock_offset_(ReadWallClockOffset()) {
+      receive_buffers_(std::make_unique_for_overwrite<uint8_t[]>(kReceiveBatchCount * kDatagramBufferSize)) {
   const sockaddr_in address = local.ToSocketAddress();
   if (!socket_.is_open() || bind(socket_.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0) {
     ThrowSystemError("bind udp_address " + local.ToString());
@@ -91,32 +69,23 @@ void VmLinkSocket::Flush() {
 }
 
 bool VmLinkSocket::Receive(absl::FunctionRef<void(std::span<const uint8_t>, Instant)> handle) {
-  struct alignas(cmsghdr) Control {
-    uint8_t bytes[CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(int))];
-  };
   std::array<mmsghdr, kReceiveBatchCount> messages;
   std::array<iovec, kReceiveBatchCount> buffers;
-  std::array<Control, kReceiveBatchCount> controls;
+  std::array<ControlBuffer, kReceiveBatchCount> controls;
   for (size_t index = 0; index < kReceiveBatchCount; ++index) {
     buffers[index] = {&receive_buffers_[index * kDatagramBufferSize], kDatagramBufferSize};
     messages[index].msg_hdr = {.msg_iov = &buffers[index],
                                .msg_iovlen = 1,
                                .msg_control = &controls[index],
-                               .msg_controllen = sizeof(Control)};
+                               .msg_controllen = sizeof(ControlBuffer)};
   }
   const int count = recvmmsg(socket_.get(), messages.data(), messages.size(), MSG_DONTWAIT, nullptr);
   if (count <= 0) return false;
 
-  // Timestamps are in wall time. If that was stepped since the last batch, they are not used.
-  const Instant now = BootClock::now();
-  const Duration previous_offset = std::exchange(wall_clock_offset_, ReadWallClockOffset());
-  const bool was_stepped = std::chrono::abs(wall_clock_offset_ - previous_offset) > kWallClockStepThreshold;
+  clock_.StartBatch();
   for (int index = 0; index < count; ++index) {
     msghdr& header = messages[index].msg_hdr;
-    Instant time = now;
-    if (const auto stamp = FindControlValue<timespec>(header, SOL_SOCKET, SCM_TIMESTAMPNS); stamp && !was_stepped) {
-      time = std::min(now, Instant(stamp->tv_sec * 1s + stamp->tv_nsec * 1ns - wall_clock_offset_));
-    }
+    const Instant time = clock_.FindTimestamp(header).value_or(clock_.batch_time());
     std::span<const uint8_t> rest(static_cast<const uint8_t*>(buffers[index].iov_base), messages[index].msg_len);
     const size_t segment_size = FindControlValue<int>(header, SOL_UDP, UDP_GRO).value_or(kDatagramBufferSize);
     while (!rest.empty()) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "absl/functional/function_ref.h"
+#include "bench/host/receive_clock.h"
 #include "bench/host/vm_packet.h"
 #include "common/clock.h"
 #include "common/files.h"
@@ -37,7 +38,7 @@ class VmLinkSocket {
   size_t segment_size_ = 0;
   std::vector<uint8_t> send_buffer_;
   std::unique_ptr<uint8_t[]> receive_buffers_;
-  Duration wall_clock_offset_{};
+  ReceiveClock clock_;
   uint64_t send_error_count_ = 0;
 };
 

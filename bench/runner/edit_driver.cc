@@ -1,7 +1,6 @@
 #include "bench/runner/edit_driver.h"
 
 #include <algorithm>
-#include <numeric>
 
 #include "absl/strings/numbers.h"
 
@@ -34,10 +33,8 @@ EditDriver::EditDriver(const cluster::ClusterDirectory& directory, const Deploym
            {kSilenceTimeout, kTotalTimeout, true, ChooseConnectionCount(*deployment.scenario.workload)}),
       hostile_api_(loop_, directory, {10s, kTotalTimeout, false, ChooseConnectionCount(*deployment.scenario.workload)}),
       timer_(loop_),
-      schedule_(edits_.size()),
+      schedule_(workload::SortEditsBySubmission(edits_)),
       outcomes_(edits_.size()) {
-  std::iota(schedule_.begin(), schedule_.end(), 0);
-  std::ranges::stable_sort(schedule_, {}, [&](uint32_t index) { return edits_[index].time; });
   api_.OpenConnections();
   if (std::ranges::any_of(deployment.scenario.tenants, &workload::Tenant::IsHostile)) hostile_api_.OpenConnections();
 }

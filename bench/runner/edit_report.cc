@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <map>
 
+#include "bench/runner/network_floor.h"
 #include "bench/runner/report.h"
 #include "bench/workload/spec.h"
 
@@ -168,7 +169,8 @@ json::object DescribeEnforcement(const RunRecord& record, const std::map<uint32_
   json::array samples;
   for (const auto& [index, enforcement] : enforcements) {
     const Edit& edit = record.scenario.edits[index];
-    const uint32_t host_count = record.scenario.probe_sets[edit.probe_set].host_count;
+    const std::vector<uint32_t>& hosts = record.scenario.probe_sets[edit.probe_set].hosts;
+    const uint32_t host_count = hosts.size();
     TimesByKey& times =
         (classifier.IsAfterSteady(edit.time) ? by_width_after_steady : by_width)[GetWidthClass(host_count)];
     if (edit.is_deny) times["deny_including_faulted_hosts"].push_back(enforcement.latency_with_faults);
@@ -191,6 +193,10 @@ json::object DescribeEnforcement(const RunRecord& record, const std::map<uint32_
                        {"median_host_ms", ConvertToMilliseconds(enforcement.GetHostQuantile(50))},
                        {"p90_host_ms", ConvertToMilliseconds(enforcement.GetHostQuantile(90))},
                        {"slowest_host", enforcement.slowest_host}});
+    if (const std::optional<RunTime> floor = FindFloor(record, edit.time, hosts)) {
+      times["floor"].push_back(*floor);
+      samples.back().as_object()["floor_ms"] = ConvertToMilliseconds(*floor);
+    }
   }
   return {{"probe_interval_ms", workload.edits().probe_interval_ms()},
           {"probe_interval_growth", workload.edits().probe_interval_growth()},
@@ -214,7 +220,7 @@ json::array DescribeGroupEvents(const RunRecord& record, const std::map<uint32_t
     if (edit.origin != Edit::Origin::kEvent || enforcement.observing_host_count == 0) continue;
     events.push_back({{"submit_s", ConvertToSeconds(edit.time)},
                       {"is_deny", edit.is_deny},
-                      {"host_count", record.scenario.probe_sets[edit.probe_set].host_count},
+                      {"host_count", record.scenario.probe_sets[edit.probe_set].hosts.size()},
                       {"connection_count", connection_counts[index]},
                       {"last_old_verdict_ms", ConvertToMilliseconds(enforcement.latency)}});
   }

@@ -121,14 +121,31 @@ void ExpectationBuilder::AddFaultWindows(uint32_t bundle_index, proto::BundleExp
     for (const FaultWindow& cut : end->cut_off) {
       if (opens_connections || IsEditedDuring(expectation, cut.window())) *expectation.add_excused() = cut;
     }
-    if (opens_connections) expectation.mutable_refused()->Add(end->refused.begin(), end->refused.end());
   }
+  if (opens_connections) AddRefusals(bundle, expectation);
   for (const FaultWindow& first : client.cut_off) {
     for (const FaultWindow& second : server.cut_off) {
       FaultWindow& both = *expectation.add_excused();
       both.set_fault(std::max(first.fault(), second.fault()));
       *both.mutable_window() = MakeWindow(std::max(first.window().begin_us(), second.window().begin_us()),
                                           std::min(first.window().end_us(), second.window().end_us()));
+    }
+  }
+}
+
+void ExpectationBuilder::AddRefusals(const workload::Bundle& bundle, proto::BundleExpectation& expectation) const {
+  const std::array hosts = {record_.scenario.vms[bundle.client_vm].host, record_.scenario.vms[bundle.server_vm].host};
+  for (const bool is_server : {false, true}) {
+    for (const proto::TimeWindow& window : windows_[hosts[is_server]].refused) {
+      const auto overlaps = [&](const FaultWindow& down) {
+        return workload::OverlapsWindow(down.window(), window.begin_us(), window.end_us());
+      };
+      proto::BundleExpectation::Refusal& refusal = *expectation.add_refusals();
+      *refusal.mutable_window() = window;
+      refusal.set_is_server(is_server);
+      refusal.set_may_wait_elsewhere(
+          record_.hosts[hosts[0]].machine != record_.hosts[hosts[1]].machine ||
+          (hosts[0] != hosts[1] && std::ranges::any_of(windows_[hosts[!is_server]].down, overlaps)));
     }
   }
 }
@@ -155,6 +172,8 @@ void ExpectationBuilder::AddReceipts(uint32_t host, uint32_t bundle_index,
     receipt.set_stream(stream);
     if (const auto entry = record_.underlay_losses.find(stream); entry != record_.underlay_losses.end())
       receipt.mutable_underlay_loss_bounds()->Assign(entry->second.begin(), entry->second.end());
+    if (const auto entry = record_.late_arrivals.find(stream); entry != record_.late_arrivals.end())
+      receipt.mutable_late_arrival_us_by_sequence()->insert(entry->second.begin(), entry->second.end());
   }
 }
 

@@ -27,6 +27,7 @@ class ExpectationBuilder {
   bool CanGetRootLease(RunTime time) const;
   void AddRootlessWindows();
   void AddFaultWindows(uint32_t bundle_index, proto::BundleExpectation& expectation) const;
+  void AddRefusals(const workload::Bundle& bundle, proto::BundleExpectation& expectation) const;
   void AddReceipts(uint32_t host, uint32_t bundle_index, proto::BundleExpectation& expectation) const;
 
   const RunRecord& record_;

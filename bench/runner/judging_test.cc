@@ -14,6 +14,7 @@
 #include "bench/runner/expectations.h"
 #include "bench/runner/host_fleet.h"
 #include "bench/runner/host_plans.h"
+#include "bench/runner/network_floor.h"
 #include "bench/runner/report.h"
 #include "bench/runner/switch_counters.h"
 #include "bench/runner/underlay_loss.h"
@@ -62,6 +63,8 @@ struct Delivery {
   bool is_lost_in_tunnel = false;
   bool is_dropped_on_arrival = false;  // Before the receiver's switch counts it.
   bool is_misrouted = false;           // It is addressed to another host.
+  RunTime departure_delay = 0;
+  RunTime arrival_delay = 0;  // Also of its delivery.
 };
 
 class JudgingTest : public testing::Test, private host::PacketSink {
@@ -160,7 +163,11 @@ class JudgingTest : public testing::Test, private host::PacketSink {
     record_.hosts[to].last_peer_counters->by_peer[from].received_count += delivery.is_delivered;
     if (label.sequence == host::kUnsequenced) return;
     balances_[from].AddDeparture(label.stream, delivery.is_misrouted ? from : to, label.sequence);
-    if (has_arrived) balances_[to].AddArrival(label.stream, to, label.sequence);
+    balances_[from].RecordTime(false, label.stream, to, label.sequence, label.send_time,
+                               now_ + delivery.departure_delay);
+    if (!has_arrived) return;
+    balances_[to].AddArrival(label.stream, to, label.sequence);
+    balances_[to].RecordTime(true, label.stream, to, label.sequence, label.send_time, now_ + delivery.arrival_delay);
   }
 
   void DeliverPackets(const std::function<void(Delivery&)>& apply_defect) {
@@ -174,7 +181,7 @@ class JudgingTest : public testing::Test, private host::PacketSink {
                                    std::min(delivery.receiver_vm, scenario_.vms[delivery.receiver_vm].previous_vm));
       host::WritePacket(delivery.packet, &datagram[8]);
       datagram.back() ^= delivery.is_corrupted;
-      hosts_[scenario_.vms[delivery.receiver_vm].host]->stack.Receive(datagram, now_);
+      hosts_[scenario_.vms[delivery.receiver_vm].host]->stack.Receive(datagram, now_ + delivery.arrival_delay);
     }
   }
 
@@ -201,7 +208,7 @@ class JudgingTest : public testing::Test, private host::PacketSink {
     CheckEditOutcomes(scenario_, record_.outcomes, record_.violations);
     CollectFindings(planner);
     record_.strict_figures = BuildStrictFigures(record_);
-    record_.underlay_losses = FindUnderlayLosses(record_);
+    FindUnderlayFaults(record_);
     CollectFindings(planner);
     CheckTunnelCounts(record_);
     report_ = BuildReport(record_);
@@ -628,6 +635,111 @@ TEST_F(UnderlayLossTest, PeerCountsThatContradictTheCapturesFail) {
   record_.hosts[kSpecialHost].last_peer_counters->by_peer[0].received_count = 1000;
   EXPECT_EQ(RunWithLoss(), 0);
   EXPECT_THAT(record_.failures, ElementsAre(HasSubstr("lost from host-0 to host-2, but GET /v1/peers shows")));
+}
+
+// The receiver's switch drops one packet that was sent 0.6 to 0.9 s before a deny.
+class LateArrivalTest : public UnderlayLossTest {
+ protected:
+  std::vector<std::string> RunWithDelays(RunTime departure_delay, RunTime arrival_delay) {
+    return Run([&, is_done = false](Delivery& delivery) mutable {
+      if (is_done || !delivery.is_delivered || !IsOnLossyPath(delivery) || delivery.timeline->edits.empty()) return;
+      const RunTime lead_time = scenario_.edits[delivery.timeline->edits.front()].time - delivery.time;
+      if (delivery.packet.label->kind != PacketKind::kData || lead_time < 600'000 || lead_time > 900'000) return;
+      is_done = delivery.is_dropped_on_arrival = std::exchange(delivery.is_delivered, false);
+      delivery.departure_delay = departure_delay;
+      delivery.arrival_delay = arrival_delay;
+    });
+  }
+};
+
+TEST_F(LateArrivalTest, PacketThatTheUnderlayDelayedPastADenyPassesAndStaysInTheStrictFigures) {
+  EXPECT_THAT(RunWithDelays(0, kSecond), IsEmpty());
+  EXPECT_EQ(report_.at("outcome"), "underlay_loss");
+  for (const char* figure :
+       {"/traffic/packets/lost", "/traffic/packets/late_in_underlay", "/losses/0/late_count", "/strict/violations/P2"})
+    EXPECT_EQ(GetFigure(figure), 1) << figure;
+}
+
+TEST_F(LateArrivalTest, LatePacketThatPrecedesTheDenyViolatesP2) {
+  EXPECT_THAT(RunWithDelays(0, 590'000), ElementsAre("allowed_packet_lost"));
+}
+
+TEST_F(LateArrivalTest, PacketThatItsSendersSwitchDelayedViolatesP2) {
+  EXPECT_THAT(RunWithDelays(kSecond, kSecond), ElementsAre("allowed_packet_lost"));
+}
+
+TEST_F(LateArrivalTest, PacketThatArrivesAfterTheNextAllowViolatesP2) {
+  EXPECT_THAT(RunWithDelays(0, 9 * kSecond), ElementsAre("allowed_packet_lost"));
+}
+
+// kSpecialHost must refuse connections from 5 s on, and does from 4.8 s on. One earlier segment is delayed for 1 s.
+class DelayedHandshakeTest : public JudgingTest {
+ protected:
+  std::vector<std::string> RunWithDelay(PacketKind kind, bool is_from_cut_off_host, bool is_peer_killed) {
+    AddFault(proto::WorkloadFault::CUT_OFF, 3 * kSecond, 8 * kSecond);
+    kill_spec_.set_type(proto::WorkloadFault::KILL);
+    peer_switch_.set_role(kSwitchRole);
+    const std::vector<std::string> violations = Run([&](Delivery& delivery) {
+      if (!delivery.involves_special_host || delivery.bundle->pattern.kind() == proto::TrafficPattern::LONG_LIVED)
+        return;
+      delivery.is_delivered &= delivery.time < 4'800'000 || delivery.time >= 8 * kSecond;
+      const auto [to, from] =
+          record_.GetPath(scenario_.vms[delivery.receiver_vm].host, delivery.packet.label->stream / 2);
+      if (!peer_switch_.name().empty() || !delivery.is_delivered || delivery.time / kSecond != 4 || to == from ||
+          !IsAlwaysAllowed(delivery) || delivery.packet.label->kind != kind ||
+          delivery.packet.protocol != IPPROTO_TCP || (from == kSpecialHost) != is_from_cut_off_host) {
+        return;
+      }
+      delivery.arrival_delay = kSecond;
+      peer_switch_.set_name(GetSwitchName(is_from_cut_off_host ? to : from));
+      if (is_peer_killed)
+        record_.faults.push_back({&kill_spec_, {&peer_switch_}, 4 * kSecond, delivery.time + kSecond, 0, true});
+    });
+    EXPECT_FALSE(peer_switch_.name().empty());
+    return violations;
+  }
+
+ private:
+  proto::WorkloadFault kill_spec_;
+  cluster::Node peer_switch_;
+};
+
+TEST_F(DelayedHandshakeTest, SynThatLeftInTimeMayWaitAtAKilledSwitch) {
+  EXPECT_THAT(RunWithDelay(PacketKind::kOpen, true, true), IsEmpty());
+}
+
+TEST_F(DelayedHandshakeTest, SynThatOnlyTheCutOffHostCanHaveDelayedViolatesP1) {
+  EXPECT_THAT(RunWithDelay(PacketKind::kOpen, true, false), ElementsAre("cut_off_host_admitted"));
+}
+
+TEST_F(DelayedHandshakeTest, SynThatTheCutOffHostDeliversLateViolatesP1) {
+  EXPECT_THAT(RunWithDelay(PacketKind::kOpen, false, true), ElementsAre("cut_off_host_admitted"));
+}
+
+TEST_F(DelayedHandshakeTest, HandshakeThatTheCutOffHostCompletesLateViolatesP1) {
+  EXPECT_THAT(RunWithDelay(PacketKind::kOpenAck, false, true), ElementsAre("cut_off_host_admitted"));
+}
+
+TEST_F(UnderlayLossTest, FloorIsFromAnEditsOwnMachinesAndMoment) {
+  record_.floor_send_times = {0, 47'000};
+  for (uint32_t host = 0; host < 3; ++host) {
+    auto& arrivals = *record_.hosts[host].receipts.emplace().mutable_floor_arrival_us_by_probe();
+    arrivals[0] = 100 + host;
+    arrivals[1] = 47'200 + host;
+  }
+  record_.hosts[3].machine = record_.hosts[1].machine;
+  EXPECT_EQ(FindFloor(record_, 10'000, {0, 3}), 101);
+  EXPECT_EQ(FindFloor(record_, 40'000, {0, 2}), 202);
+  EXPECT_EQ(FindFloor(record_, 100'000, {0}), std::nullopt);
+}
+
+TEST(TunnelBalanceTest, LateDuplicateOrUnseenDepartureProvesNothing) {
+  workload::TunnelBalance balance;
+  for (const uint32_t sequence : {0, 1}) balance.AddDeparture(7, 1, sequence);
+  for (const uint32_t sequence : {0, 0, 1, 2}) balance.AddArrival(7, 1, sequence);
+  for (const uint32_t sequence : {0, 1, 2}) balance.RecordTime(true, 7, 1, sequence, 0, kSecond);
+  EXPECT_THAT(balance.ListLateArrivals([](uint32_t, uint32_t) { return true; }).at(7),
+              ElementsAre(testing::Pair(1, kSecond)));
 }
 
 TEST(TunnelBalanceTest, FindsLossOnEitherHopAndDespiteDuplicates) {

@@ -39,6 +39,7 @@ struct Loss {
   uint64_t count = 0;
   uint64_t count_between_clean_switches = 0;
   uint64_t proved_count = 0;
+  uint64_t late_count = 0;
   RunTime first_time = workload::kEndOfTime;
   RunTime last_time = 0;
   std::set<uint32_t> hosts;
@@ -67,6 +68,7 @@ LossMap CollectLosses(const RunRecord& record) {
       loss.paths.emplace(sender, receiver);
       if (findings.underlay_loss_count_by_bundle().contains(index))
         loss.proved_count += findings.underlay_loss_count_by_bundle().at(index);
+      if (findings.late_count_by_bundle().contains(index)) loss.late_count += findings.late_count_by_bundle().at(index);
       if (const auto window = findings.loss_window_by_bundle().find(index);
           window != findings.loss_window_by_bundle().end()) {
         loss.first_time = std::min(loss.first_time, window->second.begin_us());
@@ -82,7 +84,7 @@ json::array DescribeLosses(const RunRecord& record, const LossMap& losses) {
   order.reserve(losses.size());
   for (const auto& entry : losses) order.push_back(&entry);
   std::ranges::stable_sort(order, std::greater(), [](const auto* entry) {
-    return std::pair(entry->second.count - entry->second.proved_count, entry->second.count);
+    return std::pair(entry->second.count - entry->second.proved_count - entry->second.late_count, entry->second.count);
   });
   order.resize(std::min(order.size(), kMaxListedLossCount));
   json::array entries;
@@ -97,6 +99,7 @@ json::array DescribeLosses(const RunRecord& record, const LossMap& losses) {
                        {"lost_count", loss.count},
                        {"tunnel_loss_count", tunnel_loss_count},
                        {"proved_count", loss.proved_count},
+                       {"late_count", loss.late_count},
                        {"between_clean_switches", loss.count_between_clean_switches},
                        {"first_s", ConvertToSeconds(loss.first_time)},
                        {"last_s", ConvertToSeconds(loss.last_time)},

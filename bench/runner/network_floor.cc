@@ -24,8 +24,7 @@ uint32_t CountProbes(const proto::Workload& workload) {
 const json::value* FindWidestEdits(const json::object& report) {
   const json::object& by_width = report.at("enforcement").at("by_width").as_object();
   for (const char* width : {"100+", "10-99", "1-9"}) {
-    if (const json::value* figures = by_width.if_contains(width))
-      return figures->as_object().if_contains("last_old_verdict");
+    if (const json::value* figures = by_width.if_contains(width)) return figures;
   }
   return nullptr;
 }
@@ -62,6 +61,22 @@ std::vector<RunTime> FloorSender::TakeSendTimes() {
   return std::move(send_times_);
 }
 
+std::optional<RunTime> FindFloor(const RunRecord& record, RunTime time, const std::vector<uint32_t>& hosts) {
+  const auto probe = std::ranges::lower_bound(record.floor_send_times, time - kProbeInterval / 2);
+  if (probe == record.floor_send_times.end()) return std::nullopt;
+  std::set<std::string_view> machines;
+  for (const uint32_t host : hosts) machines.insert(record.hosts[host].machine);
+  std::optional<RunTime> floor;
+  for (const HostRecord& host : record.hosts) {
+    if (!host.receipts) continue;
+    const auto& arrivals = host.receipts->floor_arrival_us_by_probe();
+    const auto arrival = arrivals.find(probe - record.floor_send_times.begin());
+    if (arrival != arrivals.end() && machines.contains(host.machine))
+      floor = std::max(floor.value_or(0), arrival->second - *probe);
+  }
+  return floor;
+}
+
 void AddFloorSection(const RunRecord& record, json::object& report) {
   std::vector<std::vector<RunTime>> delays_by_probe(record.floor_send_times.size());
   std::set<std::string> machines;
@@ -81,16 +96,15 @@ void AddFloorSection(const RunRecord& record, json::object& report) {
     median_delays.push_back(delays[(delays.size() - 1) / 2]);
     slowest_delays.push_back(delays.back());
   }
-  const json::object slowest = SummarizeTimes(slowest_delays);
   json::object excess;
-  if (const json::value* edits = FindWidestEdits(report); edits != nullptr && !slowest_delays.empty()) {
+  if (const json::value* edits = FindWidestEdits(report); edits != nullptr && edits->as_object().contains("floor")) {
     for (const char* name : {"p50_ms", "p99_ms"})
-      excess[name] = edits->at(name).as_double() - slowest.at(name).as_double();
+      excess[name] = edits->at("last_old_verdict").at(name).as_double() - edits->at("floor").at(name).as_double();
   }
   report["floor"] = {{"machine_count", machines.size()},
                      {"lost_count", lost_count},
                      {"median_machine", SummarizeTimes(median_delays)},
-                     {"slowest_machine", slowest},
+                     {"slowest_machine", SummarizeTimes(slowest_delays)},
                      {"enforcement_above_floor", std::move(excess)}};
 }
 

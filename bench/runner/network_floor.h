@@ -28,4 +28,8 @@ class FloorSender {
   std::jthread thread_;
 };
 
+// Returns the longest delay, to the machines of `hosts`, of the probe that was sent nearest to `time`. Returns nothing
+// if no probe was sent then, or none of those machines received it.
+std::optional<RunTime> FindFloor(const RunRecord& record, RunTime time, const std::vector<uint32_t>& hosts);
+
 }  // namespace epochwall::bench

@@ -195,7 +195,7 @@ json::object BuildReport(const RunRecord& record) {
   AddHeavyLoadSections(record, report, failures);
   report["strict"] = record.strict_figures.empty() ? SelectStrictFigures(report) : record.strict_figures;
   report["passed"] = failures.empty();
-  const bool has_loss = report.at("traffic").at_pointer("/packets/lost_in_underlay").to_number<uint64_t>() > 0;
+  const bool has_loss = report.at("traffic").at_pointer("/packets/lost").to_number<uint64_t>() > 0;
   report["outcome"] = has_loss ? "underlay_loss" : "no_loss";
   if (!failures.empty()) report["outcome"] = "failed";
   report["failures"] = json::array(failures.begin(), failures.end());

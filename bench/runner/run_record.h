@@ -57,6 +57,7 @@ struct RunRecord {
   workload::ViolationLog violations;         // Those that the coordinator found; the hosts' are in their findings.
   std::vector<std::string> failures;         // Other reasons why the run does not pass.
   workload::RangesByStream underlay_losses;  // See underlay_loss.h.
+  workload::LateArrivals late_arrivals;
   boost::json::object strict_figures;  // Only if the hosts' findings are of a second judgement, with proved losses.
   std::vector<RunTime> floor_send_times;
   boost::json::object setup_seconds;

@@ -274,11 +274,12 @@ class Runner {
   // The first findings are the strict ones. After a loss, the hosts judge again, knowing what is proved.
   void ProveLosses() {
     const auto has_loss = [](const HostRecord& host) { return !host.findings.loss_count_by_bundle().empty(); };
-    workload::RangesByStream losses = FindUnderlayLosses(record_);
-    if (losses.empty() && std::ranges::none_of(record_.hosts, has_loss)) return;
+    FindUnderlayFaults(record_);
+    if (record_.underlay_losses.empty() && record_.late_arrivals.empty() &&
+        std::ranges::none_of(record_.hosts, has_loss))
+      return;
     ReadPeerCounters(api_, deployment_, &HostRecord::last_peer_counters, record_.hosts);
     record_.strict_figures = BuildStrictFigures(record_);
-    record_.underlay_losses = std::move(losses);
     CollectFindings();
     CheckTunnelCounts(record_);
   }

@@ -85,15 +85,16 @@ std::string FormatEnforcement(const json::value& report) {
   if (const json::object& later = enforcement.at("by_width_after_steady").as_object(); !later.empty()) {
     text += "  after steady_duration_s:\n" + FormatWidths(later, has_loss);
   }
-  if (GetNumber(report, "/traffic/packets/lost_in_underlay") > 0) {
+  if (GetNumber(report, "/traffic/packets/lost_in_underlay") + GetNumber(report, "/traffic/packets/late_in_underlay") >
+      0) {
     text += "  strictly, with loss in the underlay as the old verdict:\n" +
             FormatWidths(report.at_pointer("/strict/by_width").as_object(), false);
   }
   const json::value& floor = report.at("floor");
   text += FormatLine("a bare datagram", FormatTimes(floor.at("slowest_machine")) + " to the slowest machine");
   if (const json::value& excess = floor.at("enforcement_above_floor"); !excess.as_object().empty()) {
-    text += FormatLine("widest above that", fmt::format("p50 {:.1f} ms, p99 {:.1f} ms", GetNumber(excess, "/p50_ms"),
-                                                        GetNumber(excess, "/p99_ms")));
+    text += FormatLine("widest above floor", fmt::format("p50 {:.1f} ms, p99 {:.1f} ms", GetNumber(excess, "/p50_ms"),
+                                                         GetNumber(excess, "/p99_ms")));
   }
   const json::array& events = report.at("group_events").as_array();
   for (size_t index = 0; index < std::min(events.size(), kMaxListedCount); ++index) {
@@ -270,10 +271,11 @@ std::string FormatVerdict(const json::value& report) {
   }
   text += FormatLine("violations", fmt::format("{}", fmt::join(counts, ", ")));
   text += report.at("passed").as_bool() ? "PASSED" : "FAILED";
-  const double underlay_count = GetNumber(packets, "/lost_in_underlay");
-  text += underlay_count > 0
-              ? fmt::format(", with {} packets proved lost in the underlay\n", FormatCount(underlay_count))
-              : "\n";
+  if (const double count = GetNumber(packets, "/lost_in_underlay"); count > 0)
+    text += fmt::format(", with {} packets proved lost in the underlay", FormatCount(count));
+  if (const double count = GetNumber(packets, "/late_in_underlay"); count > 0)
+    text += fmt::format(", with {} packets that the underlay delayed past a deny", FormatCount(count));
+  text += '\n';
   for (const json::value& failure : report.at("failures").as_array())
     text += fmt::format("  {}\n", failure.as_string().c_str());
   return text;

@@ -126,7 +126,7 @@ std::map<std::string, uint64_t> SumCounters(const RunRecord& record) {
       if (is_loss) counters["lost"] += violation.count();
     }
   }
-  counters["lost"] += counters["lost_in_underlay"];
+  counters["lost"] += counters["lost_in_underlay"] + counters["late_in_underlay"];
   return counters;
 }
 

@@ -66,19 +66,21 @@ std::map<std::string, std::string> ListCaptureErrors(const RunRecord& record) {
   return errors;
 }
 
-workload::RangesByStream FindUnderlayLosses(const RunRecord& record) {
+void FindUnderlayFaults(RunRecord& record) {
   workload::TunnelBalance balance;
   for (const HostRecord& host : record.hosts) {
     if (host.receipts) balance.Merge(host.receipts->capture());
   }
   const std::map<std::string, std::string> errors = ListCaptureErrors(record);
   // A packet that was sent to another host than its receiver's was misrouted, wherever it then vanished.
-  return balance.ListLostPackets([&](uint32_t stream, uint32_t host) {
+  const auto is_included = [&](uint32_t stream, uint32_t host) {
     if (stream / 2 >= record.scenario.bundles.size()) return false;
     const workload::Bundle& bundle = record.scenario.bundles[stream / 2];
     return host == record.scenario.vms[stream % 2 ? bundle.client_vm : bundle.server_vm].host &&
            !errors.contains(record.hosts[host].machine);
-  });
+  };
+  record.underlay_losses = balance.ListLostPackets(is_included);
+  record.late_arrivals = balance.ListLateArrivals(is_included);
 }
 
 std::optional<int64_t> CountTunnelLoss(const RunRecord& record, HostPath path) {

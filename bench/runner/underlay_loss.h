@@ -17,8 +17,8 @@ void PlanCapture(const proto::Workload& workload, const cluster::NodeList& switc
 void AddTunnelKeys(const cluster::ClusterDirectory& directory, proto::HostPlan& plan);
 // Returns, for each machine whose capture is missing or incomplete, the reason.
 std::map<std::string, std::string> ListCaptureErrors(const RunRecord& record);
-// `record` must have the hosts' receipts.
-workload::RangesByStream FindUnderlayLosses(const RunRecord& record);
+// Sets `underlay_losses` and `late_arrivals`. `record` must have the hosts' receipts.
+void FindUnderlayFaults(RunRecord& record);
 
 // Returns what the sender's switch sent less what the receiver's read, unless either was wiped or did not answer.
 std::optional<int64_t> CountTunnelLoss(const RunRecord& record, HostPath path);

@@ -124,12 +124,13 @@ uint32_t AddProbeSet(Scenario& scenario, const std::vector<uint32_t>& tenant_ind
     const size_t site_index = pattern.probe_set() % sites.size();
     scenario.bundles.push_back({sites[site_index].vms[0], sites[(site_index + 1) % sites.size()].vms[0], pattern});
   }
-  scenario.probe_sets.push_back({.host_count = static_cast<uint32_t>(affected_hosts.size())});
+  scenario.probe_sets.push_back({.hosts = {affected_hosts.begin(), affected_hosts.end()}});
   return pattern.probe_set();
 }
 
 uint32_t AddEdit(Scenario& scenario, Edit edit) {
   const RunTime batch_interval = ConvertSeconds(scenario.workload->edits().batch_interval_ms() / 1000);
+  edit.unbatched_time = edit.time;
   if (batch_interval > 0 && edit.origin != Edit::Origin::kEvent) edit.time -= edit.time % batch_interval;
   if (edit.probe_set != kNoIndex) scenario.probe_sets[edit.probe_set].edit_times.push_back(edit.time);
   scenario.edits.push_back(std::move(edit));

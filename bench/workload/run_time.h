@@ -12,7 +12,7 @@ namespace epochwall::workload {
 // Microseconds since the start of the run.
 using RunTime = int64_t;
 
-inline constexpr uint32_t kHostProtocolVersion = 3;
+inline constexpr uint32_t kHostProtocolVersion = 4;
 inline constexpr RunTime kSecond = 1'000'000;
 inline constexpr RunTime kEndOfTime = 1'000'000 * kSecond;
 // Packet logs keep times in 31 bits.

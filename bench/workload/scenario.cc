@@ -1,5 +1,7 @@
 #include "bench/workload/scenario.h"
 
+#include <numeric>
+
 #include "bench/workload/planning.h"
 
 namespace epochwall::workload {
@@ -13,6 +15,14 @@ Scenario BuildScenario(const proto::Workload& workload) {
     step(scenario, random);
   }
   return scenario;
+}
+
+std::vector<uint32_t> SortEditsBySubmission(const std::vector<Edit>& edits) {
+  std::vector<uint32_t> order(edits.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::ranges::stable_sort(order, {},
+                           [&](uint32_t index) { return std::pair(edits[index].time, edits[index].unbatched_time); });
+  return order;
 }
 
 }  // namespace epochwall::workload

@@ -117,12 +117,13 @@ struct Edit {
   Origin origin = Origin::kBackground;
   uint32_t predecessor = kNoIndex;  // An edit that must be acknowledged first.
   uint32_t probe_set = kNoIndex;
-  bool is_deny = false;  // Only with a probe set: whether the edit denies it or allows it.
+  bool is_deny = false;        // Only with a probe set: whether the edit denies it or allows it.
+  RunTime unbatched_time = 0;  // Before batch_interval_ms moved it to the start of its batch.
 };
 
 // Connections on every host that a series of edits reaches, whose verdict each of these edits inverts.
 struct ProbeSet {
-  uint32_t host_count = 0;
+  std::vector<uint32_t> hosts;
   std::vector<RunTime> edit_times;
 };
 
@@ -141,5 +142,7 @@ struct Scenario {
 
 // `workload` must be valid and outlive the result. Throws std::invalid_argument if its parts do not fit together.
 Scenario BuildScenario(const proto::Workload& workload);
+// Returns indexes of `edits`. Within a batch they keep the order of their arrival, so measured edits do not come first.
+std::vector<uint32_t> SortEditsBySubmission(const std::vector<Edit>& edits);
 
 }  // namespace epochwall::workload

@@ -80,6 +80,20 @@ TEST_F(ScenarioTest, SpreadsHotHostsAndBatchesEdits) {
     EXPECT_EQ(connection_counts[host] >= 5000, host % 8 == 0);
   EXPECT_GT(scenario.edits.size(), 1000);
   for (const Edit& edit : scenario.edits) EXPECT_TRUE(edit.origin == Edit::Origin::kEvent || edit.time % 250'000 == 0);
+
+  std::map<RunTime, std::vector<Edit::Origin>> batches;
+  for (const uint32_t index : SortEditsBySubmission(scenario.edits))
+    batches[scenario.edits[index].time].push_back(scenario.edits[index].origin);
+  double rank_sum = 0;
+  int measured_count = 0;
+  for (const auto& [time, origins] : batches) {
+    for (size_t rank = 0; rank < origins.size(); ++rank) {
+      if (origins[rank] != Edit::Origin::kMeasured) continue;
+      rank_sum += static_cast<double>(rank) / static_cast<double>(origins.size());
+      ++measured_count;
+    }
+  }
+  EXPECT_NEAR(rank_sum / measured_count, 0.5, 0.15);
 }
 
 TEST_F(ScenarioTest, DependsOnlyOnTheSeed) {

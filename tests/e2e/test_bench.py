@@ -96,6 +96,16 @@ def test_proves_loss_in_the_underlay_across_restarts(tmp_path: Path) -> None:
     assert sum(report["strict"]["violations"].values()) == packets["lost"]
 
 
+@needs_root
+def test_syn_of_a_cut_off_host_may_wait_at_a_killed_switch_but_opens_nothing(tmp_path: Path) -> None:
+    report = run_bench(tmp_path, {
+        "traffic": [WORKLOAD["traffic"][0], {"new_connections_per_second": 200, "pair_count": 100}],
+        "faults": [{"type": "cut_off", "nodes": ["switch-0"], "at_s": 0.5, "duration_s": 5},
+                   {"type": "kill", "nodes": ["switch-1"], "at_s": 1.5, "duration_s": 1.2}]})
+    assert report["traffic"]["packets"]["must_refuse"] > 0
+    assert report["violation_details"] == {}
+
+
 def test_restarts_nodes_in_turn_and_excuses_nothing(tmp_path: Path) -> None:
     restarts = [{"type": "restart", "role": role, "in_turn": True, "at_s": 1, "repeat_count": count,
                  "repeat_interval_s": 1.5} for role, count in [("switch", 4), ("relay", 3)]]

@@ -59,6 +59,8 @@ std::optional<std::vector<proto::Host>> ReadConfiguredHosts(const std::string& s
     host.set_host_id(node.host_id());
     host.set_tunnel_address(node.tunnel_address());
     host.set_machine(node.machine());
+    host.set_zone(node.zone());
+    host.set_rack(node.rack());
   }
   return hosts;
 }

@@ -45,6 +45,8 @@ void RestoredFleet::UseConfiguredHosts(const std::vector<proto::Host>& hosts) {
     proto::Host& host = *saved.mapped().mutable_host();
     host.set_tunnel_address(configured.tunnel_address());
     host.set_machine(configured.machine());
+    if (!configured.zone().empty()) host.set_zone(configured.zone());
+    if (!configured.rack().empty()) host.set_rack(configured.rack());
     hosts_.insert(std::move(saved));
   }
   const auto removed_ids = std::views::keys(saved_hosts);

@@ -17,7 +17,7 @@ constexpr size_t kMaxEntryBytes = 4 << 20;
 bool IsVisibleChange(const proto::ResourceChange& change) {
   const auto get_fields = [](const Resource& resource) {
     const proto::Host& host = resource.host();
-    return std::tuple(host.host_id(), host.tunnel_address(), host.machine(), host.draining(),
+    return std::tuple(host.host_id(), host.tunnel_address(), host.machine(), host.zone(), host.rack(), host.draining(),
                       resource.port().host().id(), resource.port().udp_address());
   };
   return get_fields(change.before()) != get_fields(change.after());

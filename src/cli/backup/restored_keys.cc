@@ -66,6 +66,7 @@ bool IsEqualExceptForBinding(const proto::Resource& first, const proto::Resource
     port.clear_udp_address();
     port.clear_previous_hosts();
     port.clear_binding();
+    port.clear_reboot_epoch();
   }
   return !api::IsSubstantive(change);
 }

@@ -17,20 +17,24 @@ struct FleetOptions : CommandOptions {
   std::string name;
   std::string address;
   std::string machine;
+  std::string zone;
+  std::string rack;
   std::string host_id;
   bool undoes = false;
+  bool has_rebooted = false;
 };
 
 void ListHosts(ApiClient& client, const CommandOptions& options) {
   const json::value body = client.Get(kHostsPath);
   if (options.prints_json) return PrintJson(body);
-  Table table({"HOST", "STATE", "EPOCH", "ENTRIES", "TUNNEL", "RELAY", "MACHINE", "HOLDERS"});
+  Table table({"HOST", "STATE", "EPOCH", "ENTRIES", "TUNNEL", "RELAY", "MACHINE", "HOLDERS", "ZONE", "RACK"});
   for (const json::value& host : body.at("hosts").as_array()) {
     const std::string state = host.at("reachable").as_bool() ? "up" : "unreachable";
     table.AddRow({GetText(host, "host_id"), host.at("draining").as_bool() ? state + ",draining" : state,
                   GetText(host, "applied_epoch"), GetText(host, "connection_count"), GetText(host, "tunnel_address"),
                   GetText(host, "relay"), GetText(host, "machine"),
-                  fmt::format("{}", fmt::join(json::value_to<std::vector<std::string>>(host.at("holders")), ","))});
+                  fmt::format("{}", fmt::join(json::value_to<std::vector<std::string>>(host.at("holders")), ",")),
+                  GetText(host, "zone"), GetText(host, "rack")});
   }
   table.Print();
 }
@@ -42,10 +46,24 @@ void SendEdit(ApiClient& client, const CommandOptions& options, const std::strin
               result.body.is_object() ? std::move(result.body.as_object()) : json::object());
 }
 
-void AddHost(ApiClient& client, const FleetOptions& options) {
-  json::object host{{"host_id", options.name}, {"tunnel_address", options.address}};
+json::object GetFailureDomains(const FleetOptions& options) {
+  json::object host;
   if (!options.machine.empty()) host["machine"] = options.machine;
+  if (!options.zone.empty()) host["zone"] = options.zone == "none" ? "" : options.zone;
+  if (!options.rack.empty()) host["rack"] = options.rack == "none" ? "" : options.rack;
+  return host;
+}
+
+void AddHost(ApiClient& client, const FleetOptions& options) {
+  json::object host = GetFailureDomains(options);
+  host.insert({{"host_id", options.name}, {"tunnel_address", options.address}});
   SendEdit(client, options, "POST", kHostsPath, {{"host", host}});
+}
+
+void LabelHost(ApiClient& client, const FleetOptions& options) {
+  const json::object host = GetFailureDomains(options);
+  if (host.empty()) throw CommandError(ExitCode::kUsage, "one of --zone, --rack and --machine is required");
+  SendEdit(client, options, "PUT", JoinPath(kHostsPath, options.name), {{"host", host}});
 }
 
 void DrainHost(ApiClient& client, const FleetOptions& options) {
@@ -119,6 +137,7 @@ void MigratePort(ApiClient& client, const FleetOptions& options) {
   if (!options.address.empty()) fields["binding:profile"] = json::object{{"udp_address", options.address}};
   const json::object port = client.Resolve(kPorts, options.name, {"id", "project_id", "binding:host_id"});
   const std::string path = JoinPath(kPorts.path, GetText(port, "id"));
+  if (options.has_rebooted) fields["binding:rebooted"] = true;
   if (GetText(port, "binding:host_id") != options.host_id)
     return SendEdit(client, options, "PUT", path, {{kPorts.singular, fields}});
   // An earlier epoch of the port's project has made the move, and this one does not concern the previous host.
@@ -145,7 +164,13 @@ void RegisterHostCommands(CLI::App& app) {
   add.AddOption("--tunnel-address", &FleetOptions::address, "Its switch's tunnel endpoint")
       ->type_name("IP:PORT")
       ->required();
-  add.AddOption("--machine", &FleetOptions::machine, "Its failure domain, for placing replicas");
+  Command set = AddEdit(group, "set", "Change a host's failure domains (see also `node label`)", LabelHost, "HOST",
+                        "Its host_id");
+  for (auto* command : {&add, &set}) {
+    command->AddOption("--zone", &FleetOptions::zone, "Its zone, or none");
+    command->AddOption("--rack", &FleetOptions::rack, "Its rack within the zone, or none");
+    command->AddOption("--machine", &FleetOptions::machine, "Its machine. Replicas are spread over all three.");
+  }
   AddEdit(group, "drain", "Stop placing new ports and replicas on a host", DrainHost, "HOST", "Its host_id")
       .AddFlag("--undo", &FleetOptions::undoes, "Return the host to service");
   Command(group, "delist", "Abandon the replicas that a failed host holds, so that no switch waits for it", DelistHost)
@@ -172,6 +197,8 @@ void RegisterPortCommands(CLI::App& app) {
   Command migrate = AddEdit(group, "migrate", "Move a port and its connections to another host (operator)", MigratePort,
                             "PORT", "Its name or ID");
   migrate.AddOption("HOST", &FleetOptions::host_id, "The new host")->required();
+  migrate.AddFlag("--rebooted", &FleetOptions::has_rebooted,
+                  "The VM boots anew there, so discard its connections instead of restoring them");
   migrate.AddOption("--udp-address", &FleetOptions::address, "The VM's link address there (default: unchanged)")
       ->type_name("IP:PORT");
 }

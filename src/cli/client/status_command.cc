@@ -9,6 +9,7 @@
 #include "cli/client/command.h"
 #include "cli/client/commands.h"
 #include "cli/client/output.h"
+#include "cli/client/zone_status.h"
 #include "cli/cluster/certificate_authority.h"
 #include "cli/cluster/key_survey.h"
 #include "cli/cluster/node_monitor.h"
@@ -81,7 +82,9 @@ class StatusReport {
 
   void QuerySwitches(ApiClient& client) {
     try {
-      if (can_query_switches_) switches_ = client.GetOnce(active_endpoint_index_, "/v1/status");
+      if (!can_query_switches_) return;
+      switches_ = client.GetOnce(active_endpoint_index_, "/v1/status");
+      hosts_ = client.GetOnce(active_endpoint_index_, "/v1/hosts").at("hosts");
     } catch (const CommandError& error) {
       AddProblem("cluster", "control_plane", fmt::format("the switches cannot be asked: {}", error.what()));
     }
@@ -89,6 +92,17 @@ class StatusReport {
     for (const json::value& problem : switches_.at("problems").as_array()) problems_.push_back(problem);
     CheckCertificate("switches", switches_.at("earliest_certificate_expiry"));
     switches_.as_object().erase("problems");
+  }
+
+  // A cluster of one or two zones cannot survive the loss of each, so this adds no problem.
+  void CheckZones(const std::optional<cluster::ClusterDirectory>& directory) {
+    if (hosts_.is_null()) return;
+    ControlPlaneState control_plane{controllers_, etcd_members_, relays_};
+    for (const std::string& name : learners_) control_plane.etcd_members[name] = false;
+    for (const cluster::Node* node : directory ? directory->GetNodes() : cluster::NodeList()) {
+      if (cluster::IsControlPlaneNode(*node) && !node->zone().empty()) control_plane.zones[node->name()] = node->zone();
+    }
+    zones_ = AssessZones(hosts_.as_array(), control_plane);
   }
 
   // Silent nodes are reported by the other checks.
@@ -127,6 +141,7 @@ class StatusReport {
                GetText(switches_, "entry_count"), GetText(switches_, "epoch"));
     if (switches_.at("versions").as_object().size() > 1)
       fmt::print("versions     {}\n", GetText(switches_, "versions"));
+    PrintZones(zones_);
   }
 
   json::object Render() const {
@@ -135,7 +150,8 @@ class StatusReport {
             {"controllers", json::value_from(controllers_)},
             {"etcd_members", json::value_from(etcd_members_)},
             {"relays", json::value_from(relays_)},
-            {"switches", switches_}};
+            {"switches", switches_},
+            {"zones", zones_}};
   }
 
   size_t GetProblemCount() const { return problems_.size(); }
@@ -181,6 +197,8 @@ class StatusReport {
   size_t active_endpoint_index_ = 0;
   bool can_query_switches_ = false;
   json::value switches_;
+  json::value hosts_;
+  json::object zones_;
 };
 
 std::optional<cluster::ClusterDirectory> FindOperatorDirectory(const ConnectionOptions& options) {
@@ -242,6 +260,7 @@ void ShowStatus(ApiClient& client, const CommandOptions& options) {
   report.CheckControlPlane();
   auto key_problems = std::async(std::launch::async, FindKeyProblems, std::cref(options.connection));
   report.QuerySwitches(client);
+  report.CheckZones(FindClusterDirectory(options.connection));
   report.AddHealthProblems(health_problems.get());
   report.AddKeyProblems(key_problems.get());
   options.prints_json ? PrintJson(report.Render()) : report.PrintText();

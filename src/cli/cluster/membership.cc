@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <set>
 #include <thread>
 
 #include "cli/cluster/lifecycle.h"
@@ -67,6 +68,24 @@ void StartAddedNodes(const ClusterDirectory& directory, const NodeList& nodes, D
   WaitForNodes(nodes, NodeCondition::kHealthy, deadline);
 }
 
+std::set<std::string> SelectColocatedNodes(const ClusterDirectory& directory, const std::vector<std::string>& names) {
+  const NodeList nodes = directory.GetNodes();
+  const auto get_location = [&](const Node& node) {
+    if (directory.manifest().address_block().empty()) return node.machine();
+    return node.host_id().empty() ? node.name() : node.host_id();
+  };
+  std::set<std::string> locations;
+  for (const Node* node : nodes) locations.insert(get_location(*node));
+  std::set<std::string> selected_locations;
+  for (const std::string& name : names)
+    selected_locations.insert(locations.contains(name) ? name : get_location(directory.GetNode(name)));
+  std::set<std::string> selected_names;
+  for (const Node* node : nodes) {
+    if (selected_locations.contains(get_location(*node))) selected_names.insert(node->name());
+  }
+  return selected_names;
+}
+
 }  // namespace
 
 std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, const std::string& role, uint32_t count,
@@ -83,6 +102,33 @@ std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, co
   added_nodes.erase(added_nodes.begin(), added_nodes.begin() + operator_directory.manifest().nodes_size());
   if (directory.IsLocalNode(*added_nodes.front())) StartAddedNodes(directory, added_nodes, timeout);
   return names;
+}
+
+size_t LabelNodes(const ClusterDirectory& operator_directory, const std::vector<std::string>& names,
+                  const std::string& zone, const std::string& rack, Duration timeout) {
+  RequireOperatorDirectory(operator_directory);
+  boost::json::object labels;
+  for (const auto& [field, label] : {std::pair("zone", zone), {"rack", rack}}) {
+    if (label.empty()) continue;
+    CheckFailureDomainName(fmt::format("--{}", field), label);
+    labels[field] = label == "none" ? "" : label;
+  }
+  if (labels.empty()) throw CommandError(ExitCode::kUsage, "--zone or --rack is required");
+  const std::set<std::string> selected_names = SelectColocatedNodes(operator_directory, names);
+  RegistrationClient registration(operator_directory, BootClock::now() + timeout);
+  proto::ClusterManifest manifest = operator_directory.manifest();
+  for (Node& node : *manifest.mutable_nodes()) {
+    if (!selected_names.contains(node.name())) continue;
+    if (!zone.empty()) node.set_zone(labels.at("zone").as_string().c_str());
+    // A leaf without a rack serves only its machine, and goes on doing so.
+    if (!rack.empty() && (node.role() != kLeafRole || !node.rack().empty()))
+      node.set_rack(labels.at("rack").as_string().c_str());
+    if (node.role() == kSwitchRole) registration.UpdateHost(node.host_id(), labels);
+  }
+  const ClusterDirectory directory(operator_directory.path(), std::move(manifest));
+  ProvisionMachines(directory);
+  WriteNodeConfigs(directory, directory.GetLocalNodes());
+  return selected_names.size();
 }
 
 void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Duration timeout) {

@@ -14,6 +14,11 @@ namespace epochwall::cluster {
 // empty, they are started and registered. Otherwise only the machine's directory is written.
 std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, const std::string& role, uint32_t count,
                                   Machine machine, Duration timeout);
+// Sets the zone and the rack of the machines or nodes with `names`, and of their hosts in the API. A node stands for
+// its machine, except in a local cluster. An empty label is left unchanged, and "none" is removed. Returns the node
+// count.
+size_t LabelNodes(const ClusterDirectory& operator_directory, const std::vector<std::string>& names,
+                  const std::string& zone, const std::string& rack, Duration timeout);
 // Unregisters a relay, or a switch whose host has no ports, then stops it if it is local and deletes its key and state.
 void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Duration timeout);
 

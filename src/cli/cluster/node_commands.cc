@@ -140,6 +140,14 @@ void RunAdd(const ClusterDirectory& directory, const NodeOptions& options) {
   if (options.added_role == kSwitchRole) PrintSwitchListAdvice();
 }
 
+void RunLabel(const ClusterDirectory& directory, const NodeOptions& options) {
+  const size_t count =
+      LabelNodes(directory, options.names, options.machine.zone, options.machine.rack, options.GetTimeout());
+  fmt::print(
+      "Nodes labelled: {}. Replicas move now. Switches and leaves prefer their zone's relays once they restart{}.\n",
+      count, directory.GetLocalNodes().empty() ? " from a new copy of their machine's directory" : "");
+}
+
 void RunRemove(const ClusterDirectory& directory, const NodeOptions& options) {
   const Node& node = directory.GetNode(options.names.front());
   RemoveNode(directory, node, options.GetTimeout());
@@ -198,6 +206,11 @@ void RegisterNodeCommands(CLI::App& app) {
   restart->add_option("--batch-size", options->batch_size, "Switches to restart at a time")
       ->check(CLI::Range(1, 10000))
       ->capture_default_str();
+
+  CLI::App* label = add_command("label", "Set the zone or the rack of machines", RunLabel, Locking::kExclusive);
+  label->add_option("name", options->names, "A machine, or one of its nodes. In a local cluster, a node.")->required();
+  label->add_option("--zone", options->machine.zone, "A name, or none");
+  label->add_option("--rack", options->machine.rack, "A name, or none");
 
   CLI::App* add = add_command("add", "Add a relay, a leaf, or a switch and its host", RunAdd, Locking::kExclusive);
   add->add_option("role", options->added_role)->required()->check(CLI::IsMember({kSwitchRole, kRelayRole, kLeafRole}));

@@ -126,6 +126,11 @@ void RegistrationClient::RegisterHosts(const NodeList& switches) {
   }
 }
 
+void RegistrationClient::UpdateHost(const std::string& host_id, const json::object& fields) {
+  const HttpResponse response = Send("PUT", "/v1/hosts/" + host_id, json::object{{"host", fields}});
+  if (response.status != 404) CheckSuccess(response, "update " + host_id);
+}
+
 void RegistrationClient::RegisterRelays(const NodeList& nodes) {
   // Until the set is stored it comes from the configuration files, which adding a relay rewrites.
   json::array stored_relays = UpdateRelays([](json::array&) { return true; });

@@ -21,6 +21,8 @@ class RegistrationClient {
   // majority.
   void RegisterHosts(const NodeList& switches);
   void RegisterRelays(const NodeList& nodes);
+  // Does nothing for a host that is not registered yet.
+  void UpdateHost(const std::string& host_id, const boost::json::object& fields);
   // Waits until the controller has heard from each of `switches`, which takes a moment after they are healthy.
   void WaitForHostReports(const NodeList& switches);
   // Waits until a controller finds that every etcd member votes. Only a member's own machine can ask it directly.

@@ -71,7 +71,7 @@ void PlacementWriter::WriteBatch(Instant now) {
   api::PlacementBatch batch{.silent_hosts = FindSilentHosts(now), .fenced_epoch = state_.fenced_epoch};
   for (const auto& routed : log_.replicator().placement_queue().TakeRequests(now, kChangesPerEpoch)) {
     policy::PlacementRequest request = policy::DecodePlacementRequest(routed.request());
-    // The host would lose every replica. Switches of version 0.2.0 ask for that.
+    // The host would lose every replica.
     if (request.holders && request.holders->empty()) request.holders.reset();
     batch.requests.push_back({routed.host_id(), std::move(request)});
   }

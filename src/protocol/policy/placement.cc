@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "protocol/policy/placement_fallback.h"
-
 namespace epochwall::policy {
 namespace {
 
@@ -28,9 +26,6 @@ Placement ResolvePlacement(const PlacementRecord& record, const HostPlacement& h
   if (!record.is_bound) return placement;
   placement.host = record.host;
   placement.epoch = std::max(record.epoch, host_placement.epoch);
-  // Each table reads the holders from before its binding. A host without a list has never run version 0.2.0.
-  if (host_placement.known_listing != 0 || host_placement.epoch == 0)
-    placement.known_listing = std::max(host_placement.known_listing, record.binding - 1);
   for (const Listing& holder : host_placement.holders) {
     InsertIfAbsent(placement.holders, {holder.host, std::max(holder.since, record.binding)});
   }
@@ -43,7 +38,12 @@ PlacementRecord MakeFirstRecord(TenantId tenant, HostNumber host, Epoch epoch) {
 
 void ChangeHost(PlacementRecord& record, const HostPlacement& host_placement, HostNumber new_host, Epoch epoch) {
   record.exceptions = ResolvePlacement(record, host_placement).holders;
-  if (record.is_bound) InsertIfAbsent(record.exceptions, {record.host, record.binding});
+  if (record.is_bound) {
+    // The host's table has no deferred entry. If it has missed its binding, it discards its replica.
+    const Listing* const own_listing = FindListing(record.exceptions, record.host);
+    if (own_listing && own_listing->deferred_by != 0) EraseListing(record.exceptions, record.host);
+    InsertIfAbsent(record.exceptions, {record.host, record.binding});
+  }
   for (Listing& listing : record.exceptions) listing.is_exception = true;
   if (!record.is_bound || new_host != record.host) {
     record.first_binding = 0;
@@ -57,17 +57,15 @@ void ChangeHost(PlacementRecord& record, const HostPlacement& host_placement, Ho
 
 bool SetHolders(HostPlacement& host_placement, HostNumber requester, const PlacementRequest& request, Epoch epoch) {
   if (!request.holders || request.holders_epoch != host_placement.epoch) return false;
-  if (request.holders->size() > kMaxHolderCount || request.known_listing == kFallbackKnownListing) return false;
+  if (request.holders->size() > kMaxHolderCount) return false;
   std::vector<Listing> holders;
   for (const HostNumber host : *request.holders) {
     if (host == requester || host == HostNumber{}) return false;
     const Listing* const kept = FindListing(host_placement.holders, host);
     InsertIfAbsent(holders, kept ? *kept : Listing{host, epoch});
   }
-  if (holders == host_placement.holders && request.known_listing == host_placement.known_listing &&
-      host_placement.epoch != 0)
-    return false;
-  host_placement = {epoch, std::move(holders), request.known_listing};
+  if (holders == host_placement.holders && host_placement.epoch != 0) return false;
+  host_placement = {epoch, std::move(holders)};
   return true;
 }
 
@@ -89,15 +87,20 @@ bool ApplyDelisting(PlacementRecord& record, const HostPlacement& host_placement
   if (!record.is_bound || record.host != requester || record.binding != delisting.binding) return false;
   const Placement placement = ResolvePlacement(record, host_placement);
   const Listing* const listing = FindListing(placement.holders, delisting.listing.host);
-  if (!listing || listing->since != delisting.listing.since || !(listing->is_exception || delisting.is_renewal))
-    return false;
+  if (!listing || listing->since != delisting.listing.since) return false;
+  const bool keeps_replica = delisting.is_renewal || delisting.deferring_writer != 0;
+  if (keeps_replica ? listing->deferred_by != 0 : !listing->is_exception) return false;
   EraseListing(record.exceptions, listing->host);
   const Listing* const host_listing = FindListing(host_placement.holders, listing->host);
-  if (delisting.is_renewal) {
+  if (delisting.deferring_writer != 0) {
+    InsertIfAbsent(record.exceptions,
+                   {listing->host, listing->since, true, listing->kept_since, delisting.deferring_writer});
+  } else if (delisting.is_renewal) {
     const Epoch kept_since = listing->kept_since != 0 ? listing->kept_since : listing->since;
     InsertIfAbsent(record.exceptions, {listing->host, epoch, true, kept_since});
-  } else if (host_listing && std::max(host_listing->since, record.binding) < listing->since) {
-    // The listing from before a renewal must not return, because its replica may still count as complete.
+  } else if (host_listing &&
+             (std::max(host_listing->since, record.binding) < listing->since || listing->deferred_by != 0)) {
+    // The listing from before a renewal or a deferral must not return, because its replica would count again.
     InsertIfAbsent(record.exceptions, {listing->host, epoch, true});
   }
   record.epoch = epoch;

@@ -27,6 +27,9 @@ struct Listing {
   bool is_exception = false;
   // If nonzero, this listing renews those since that epoch: the holder keeps their replica, but as an incomplete one.
   Epoch kept_since = 0;
+  // If nonzero, the listing is deferred: the table with this PartitionHeader::writer completes TCP handshakes without
+  // this holder. Only that table knows which of the holder's TCP entries are outdated, so no other may use any.
+  uint64_t deferred_by = 0;
 };
 
 struct HostPlacement {
@@ -34,9 +37,6 @@ struct HostPlacement {
 
   Epoch epoch = 0;               // Of the last change; 0 if never written.
   std::vector<Listing> holders;  // Sorted by host.
-  // Nonzero if the host's switch lets holders copy from each other, which version 0.2.0 does not. Each port that was
-  // bound to it by this epoch has had a restored table that awaited the holders listed by then.
-  Epoch known_listing = 0;
 };
 
 // What the log stores for a port that has ever been bound.
@@ -62,7 +62,6 @@ struct Placement {
   Epoch epoch = 0;               // Of the last change to the record or, if bound, to its host's holders.
   std::vector<Listing> holders;  // Effective, sorted by host.
   Epoch first_binding = 0;
-  Epoch known_listing = 0;  // Holders that were listed by this epoch may copy from each other, also if `host` is down.
 };
 
 // What a switch asks the controller to change.
@@ -73,13 +72,13 @@ struct PlacementRequest {
     Listing listing;
     bool is_restored = false;  // Otherwise the delisting waits until no lease from before the binding is left.
     bool is_renewal = false;   // Replaces the listing, which need not be an exception, with one that keeps its replica.
+    uint64_t deferring_writer = 0;  // If nonzero, the listing, which need not be an exception, is deferred instead.
   };
 
   std::optional<std::vector<HostNumber>> holders;
   Epoch holders_epoch = 0;  // The HostPlacement::epoch that `holders` replaces.
   std::vector<Delisting> delistings;
   std::vector<PortId> exempt_ports;  // These keep the holders that `holders` removes, as exceptions.
-  Epoch known_listing = 0;           // Set together with `holders`.
 };
 
 constexpr ScopeId GetPlacementScope(HostNumber host) { return ScopeId{ToNumber(host)}; }

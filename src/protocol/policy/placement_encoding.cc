@@ -13,6 +13,7 @@ void EncodeListing(const Listing& listing, proto::Listing& message) {
   message.set_host(ToNumber(listing.host));
   message.set_since(listing.since);
   message.set_kept_since(listing.kept_since);
+  message.set_deferred_by(listing.deferred_by);
 }
 
 std::vector<Listing> DecodeListings(std::string_view field, const ListingMessages& messages, bool is_exception) {
@@ -23,7 +24,8 @@ std::vector<Listing> DecodeListings(std::string_view field, const ListingMessage
       throw InvalidDelta(fmt::format("{} has host {}, expected one above {}", field, message.host(), previous_host));
     }
     previous_host = message.host();
-    listings.push_back({HostNumber{message.host()}, message.since(), is_exception, message.kept_since()});
+    listings.push_back(
+        {HostNumber{message.host()}, message.since(), is_exception, message.kept_since(), message.deferred_by()});
   }
   return listings;
 }
@@ -33,14 +35,14 @@ std::vector<Listing> DecodeListings(std::string_view field, const ListingMessage
 proto::HostPlacement EncodeHostPlacement(const HostPlacement& host_placement) {
   proto::HostPlacement message;
   message.set_epoch(host_placement.epoch);
-  message.set_known_listing(host_placement.known_listing);
+  message.set_known_listing(kInitialBinding);
   for (const Listing& holder : host_placement.holders) EncodeListing(holder, *message.add_holders());
   return message;
 }
 
 HostPlacement DecodeHostPlacement(const proto::HostPlacement& message) {
   if (message.epoch() == 0) throw InvalidDelta("host_placement.epoch is 0");
-  return {message.epoch(), DecodeListings("host_placement.holders", message.holders(), false), message.known_listing()};
+  return {message.epoch(), DecodeListings("host_placement.holders", message.holders(), false)};
 }
 
 proto::PlacementRecord EncodePlacementRecord(PortId port, const PlacementRecord& record) {
@@ -74,7 +76,7 @@ proto::PlacementRequest EncodePlacementRequest(const PlacementRequest& request) 
   proto::PlacementRequest message;
   if (request.holders) {
     message.set_holders_epoch(request.holders_epoch);
-    message.set_known_listing(request.known_listing);
+    message.set_known_listing(kInitialBinding);
     for (const HostNumber host : *request.holders) message.add_holders(ToNumber(host));
     for (const PortId port : request.exempt_ports) message.add_exempt_ports(ToNumber(port));
   }
@@ -85,12 +87,13 @@ proto::PlacementRequest EncodePlacementRequest(const PlacementRequest& request) 
     EncodeListing(delisting.listing, *encoded.mutable_listing());
     encoded.set_is_restored(delisting.is_restored);
     encoded.set_is_renewal(delisting.is_renewal);
+    encoded.set_deferring_writer(delisting.deferring_writer);
   }
   return message;
 }
 
 PlacementRequest DecodePlacementRequest(const proto::PlacementRequest& message) {
-  PlacementRequest request{.holders_epoch = message.holders_epoch(), .known_listing = message.known_listing()};
+  PlacementRequest request{.holders_epoch = message.holders_epoch()};
   if (message.has_holders_epoch()) {
     request.holders.emplace();
     for (const uint64_t host : message.holders()) request.holders->push_back(HostNumber{host});
@@ -102,7 +105,8 @@ PlacementRequest DecodePlacementRequest(const proto::PlacementRequest& message) 
          .binding = delisting.binding(),
          .listing = {HostNumber{delisting.listing().host()}, delisting.listing().since(), true},
          .is_restored = delisting.is_restored(),
-         .is_renewal = delisting.is_renewal()});
+         .is_renewal = delisting.is_renewal(),
+         .deferring_writer = delisting.deferring_writer()});
   }
   return request;
 }

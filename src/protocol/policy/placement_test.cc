@@ -2,7 +2,6 @@
 
 #include <gmock/gmock.h>
 
-#include "protocol/policy/placement_fallback.h"
 #include "tests/fixtures/policy/changes.h"
 
 namespace epochwall::policy {
@@ -67,20 +66,7 @@ TEST_F(PlacementTest, UnboundPortKeepsItsHoldersWhenItsLastHostReplacesThem) {
   const std::vector<Listing> expected = {{kA, 3, true}, {kB, 3, true}, {kC, 3, true}};
   EXPECT_EQ(GetPlacement(), (Placement{kTenant, {}, 4, 4, expected}));
   SetHost(kD);
-  EXPECT_EQ(GetPlacement(), (Placement{kTenant, kD, 6, 6, expected, 0, 5}));
-}
-
-TEST_F(PlacementTest, HoldersMayCopyOnlyWhileTheirHostRequestsAKnownListing) {
-  const auto request_known_listing = [&](Epoch known_listing) {
-    const Epoch holders_epoch = store_.GetHostPlacement(kA).epoch;
-    log_.ExecuteRequest(GetNextEpoch(), kA,
-                        {.holders = {{kB, kC}}, .holders_epoch = holders_epoch, .known_listing = known_listing});
-    Commit();
-    return store_.FindPlacement(kPort).value().known_listing;
-  };
-  EXPECT_EQ(request_known_listing(kInitialBinding), 2);  // The port's binding is 3.
-  EXPECT_EQ(request_known_listing(4), 4);
-  EXPECT_EQ(request_known_listing(0), 0);  // As version 0.2.0 does.
+  EXPECT_EQ(GetPlacement(), (Placement{kTenant, kD, 6, 6, expected}));
 }
 
 TEST_F(PlacementTest, RenewedListingKeepsItsFirstEpochAndIsNeverUndone) {
@@ -98,13 +84,21 @@ TEST_F(PlacementTest, RenewedListingKeepsItsFirstEpochAndIsNeverUndone) {
   EXPECT_THAT(GetPlacement().holders, ElementsAre(Listing{kC, 3}));
 }
 
-TEST_F(PlacementTest, RenewalIsAppliedWithoutItsFallback) {
-  EXPECT_TRUE(ExecuteRequest(kA, {.holders = std::vector{kC},
-                                  .holders_epoch = 1,
-                                  .delistings = {{kPort, 3, {kB, 3}, /*is_restored=*/true, /*is_renewal=*/true}},
-                                  .known_listing = kFallbackKnownListing}));
-  EXPECT_THAT(GetPlacement().holders, ElementsAre(Listing{kB, 4, true, 3}, Listing{kC, 3}));
-  EXPECT_EQ(store_.GetHostPlacement(kA).holders.size(), 2);
+TEST_F(PlacementTest, DeferredListingKeepsItsFirstWriterAndIsNeverUndone) {
+  const auto defer = [&](HostNumber holder, uint64_t writer) {
+    return ExecuteRequest(
+        kA, {.delistings = {{.port = kPort, .binding = 3, .listing = {holder, 3}, .deferring_writer = writer}}});
+  };
+  EXPECT_TRUE(defer(kB, 71));
+  EXPECT_TRUE(defer(kC, 71));
+  EXPECT_FALSE(defer(kB, 73));
+  EXPECT_FALSE(ExecuteRequest(kA, {.delistings = {{kPort, 3, {kB, 3}, /*is_restored=*/true, /*is_renewal=*/true}}}));
+  EXPECT_TRUE(ExecuteRequest(kA, {.delistings = {{kPort, 3, {kB, 3}}}}));
+  EXPECT_THAT(GetPlacement().holders, ElementsAre(Listing{kB, 8, true}, Listing{kC, 3, true, 0, 71}));
+  SetHost(kC);
+  EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 3, true, 0, 71}));
+  SetHost(kD);
+  EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 9, true}));
 }
 
 TEST_F(PlacementTest, OutdatedOrInvalidRequestsChangeNothing) {

@@ -341,14 +341,14 @@ TEST_P(RecoveryTest, ConnectionFollowsTheOneEndThatRetainsIt) {
   }
 }
 
-TEST_P(RecoveryTest, ReplacesAHolderThatIsSilentForFiveMinutesOrDrains) {
+TEST_P(RecoveryTest, ReplacesAHolderThatIsSilentForSecondsOrDrains) {
   const std::vector<size_t> holders = ListHolders(0);
   ASSERT_EQ(holders.size(), 3);
   fleet.Kill(holders[0]);
-  fleet.Run(4min);
+  fleet.Run(2900ms);
   EXPECT_EQ(ListHolders(0), holders);
   EXPECT_EQ(fleet.GetDatapath(0).GetStatus().missing_replica_count, 1);
-  fleet.Run(2min);
+  fleet.Run(6s);
   EXPECT_EQ(std::ranges::count(ListHolders(0), holders[0]), 0);
   EXPECT_EQ(fleet.GetDatapath(0).GetStatus().missing_replica_count, 0);
   fleet.Start(holders[0]);

@@ -19,12 +19,6 @@ constexpr Duration kFillProgressTimeout = 1s;
 constexpr Duration kHostProgressTimeout = kRefillDelay + kFillProgressTimeout;
 constexpr size_t kMaxPagesPerMessage = 16;
 
-// For the part of an open after the nonce. 0 if the port's host sent it, and nullopt if that runs version 0.2.0.
-std::optional<Epoch> ReadReaderListing(packet::Reader body) {
-  const Epoch listing = ReadFields<4>(body).back();
-  return body.is_valid() ? std::optional(listing) : std::nullopt;
-}
-
 }  // namespace
 
 struct Holder::Push {
@@ -35,7 +29,7 @@ struct Holder::Push {
 
   uint64_t sequence = 0;
   bool is_last = false;
-  Epoch known_listing = 0;  // In a round's last push. Version 0.2.0 sends kInitialBinding.
+  Epoch known_listing = 0;  // In a round's last push.
   uint64_t filled_version = 0;
   conntrack::RecordList records;
 };
@@ -44,21 +38,18 @@ void Holder::PutReplica(Partition& partition, const policy::Placement& placement
   const conntrack::PartitionHeader& header = *partition.header;
   Replica& replica = replicas_[header.port];
   if (replica.binding != placement.binding || replica.listing != header.listing) {
-    // The previous process may have run version 0.2.0, and only a push makes a replica copyable.
-    const bool needs_push = replica.partition == nullptr && !header.is_copyable;
     replica = {&partition, placement.host, placement.binding, header.listing};
     RecordFillProgress(replica, placement.host != HostNumber{} ? kHostProgressTimeout : kFillProgressTimeout);
     refills_.erase(header.port);
     unfilled_ports_.erase(header.port);
     // A host that has read this replica while it was empty must learn of the copy.
     const bool is_copy = header.is_copyable && header.source_writer == 0;
-    if ((!header.is_complete || is_copy || needs_push) && placement.host != HostNumber{}) {
+    if ((!header.is_complete || is_copy) && placement.host != HostNumber{}) {
       unfilled_ports_.insert(header.port);
       next_fill_request_ = context_.now;
       fill_request_interval_ = kMinFillRequestInterval;
     }
   }
-  replica.logged_known_listing = placement.known_listing;
   if (placement.host != HostNumber{}) return;
   UpdateRefill(replica, placement);
   if (refills_.contains(header.port)) next_refill_run_ = context_.now;
@@ -219,15 +210,14 @@ bool Holder::HandleCopyRequest(Endpoint peer, MessageType type, Replica& replica
   const Partition& partition = *replica.partition;
   const conntrack::PartitionHeader& header = *partition.header;
   const bool is_bound = replica.host != HostNumber{};
-  const Epoch known_listing = std::max(replica.logged_known_listing, header.is_copyable ? header.known_listing : 0);
-  if (is_bound && (known_listing == 0 || replica.is_host_outdated)) return true;
+  // Each table reads the holders from before its binding.
+  const Epoch known_listing = std::max(replica.binding - 1, header.is_copyable ? header.known_listing : 0);
   if (std::exchange(replica.copy_layout_version, partition.layout_version) != partition.layout_version)
     replica.copy_token = 0;
   if (type == MessageType::kOpen) {
-    const Epoch reader_listing = ReadReaderListing(body).value_or(0);
-    if (is_bound && (reader_listing == 0 || reader_listing > known_listing)) return true;
-    const auto [binding, listing, writer] = ReadFields<3>(body);
+    const auto [binding, listing, writer, reader_listing] = ReadFields<4>(body);
     if (!body.is_valid() || token == 0) return false;
+    if (is_bound && (reader_listing == 0 || reader_listing > known_listing)) return true;
     if (binding != replica.binding || listing != replica.listing) return true;
     if (replica.copy_token == 0) replica.copy_token = context_.GenerateNonzero();
     context_.outbox.Add(
@@ -246,10 +236,9 @@ bool Holder::HandleCopyRequest(Endpoint peer, MessageType type, Replica& replica
 }
 
 bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t nonce, packet::Reader body) {
-  const std::optional<Epoch> reader_listing = ReadReaderListing(body);
-  const auto [binding, listing, writer] = ReadFields<3>(body);
+  const auto [binding, listing, writer, reader_listing] = ReadFields<4>(body);
   if (!body.is_valid() || nonce == 0) return false;
-  if (reader_listing.value_or(0) != 0) return true;
+  if (reader_listing != 0) return true;
   // The host has yet to learn that this switch is listed anew.
   if (binding == replica.binding && listing < replica.listing && replica.partition->usage.entry_count == 0) {
     refills_.erase(port);
@@ -265,10 +254,8 @@ bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t n
     replica.early_pushes.clear();
     replica.layout_version = partition.layout_version;
   }
-  conntrack::PartitionHeader& header = *partition.header;
+  const conntrack::PartitionHeader& header = *partition.header;
   const uint64_t version = header.source_writer == writer ? header.source_version : 0;
-  replica.is_host_outdated = !reader_listing;
-  if (replica.is_host_outdated) header.is_copyable = false;
   context_.outbox.Add(peer, MessageWriter(MessageType::kOpened, {ToNumber(port), nonce, replica.token, version,
                                                                  header.is_complete, partition.usage.entry_count}));
   return true;

@@ -47,8 +47,6 @@ class Holder {
     uint64_t layout_version = 0;
     std::map<uint64_t, packet::Bytes> early_pushes;  // Bodies that have overtaken an earlier one, by sequence number.
     // Of the other holders' streams.
-    Epoch logged_known_listing = 0;  // Placement::known_listing.
-    bool is_host_outdated = false;   // Its last open was that of version 0.2.0, whatever the log says.
     uint64_t copy_token = 0;
     uint64_t copy_layout_version = 0;
     // Set by the first fill request round after the host's last message, whose own time may precede a pause.

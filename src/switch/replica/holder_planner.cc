@@ -2,13 +2,19 @@
 
 #include <ranges>
 
-#include "protocol/policy/placement_fallback.h"
 #include "switch/replica/holder_ranking.h"
 
 namespace epochwall::replica {
 namespace {
 
 constexpr Duration kMaxSilence = 5min;
+// Longer than a restart. The spread staggers the fills of a fleet that has lost many hosts at once.
+constexpr Duration kMinOverdueSilence = 3s;
+constexpr Duration kOverdueSilenceSpread = 3s;
+// One port probes its holders this often, so that an idle host notices their failure.
+constexpr Duration kHostProbeInterval = 2s;
+// After a migration, the controller defers no listing before lease::kDelistingDelay anyway.
+constexpr Duration kMinDeferralSilence = 1500ms;
 constexpr Duration kRequestInterval = 100ms;
 // A plan visits every port, so plans are spaced to take a small part of the time.
 constexpr Duration kMinPlanInterval = 5ms;
@@ -61,6 +67,12 @@ bool HolderPlanner::HasFailed(const Stream& stream) const {
          (!stream.IsRead() || context_.now < stream.awaited_until || stream.GetSilence() >= kMaxSilence);
 }
 
+bool HolderPlanner::IsOverdue(const Stream& stream) const {
+  const auto share = static_cast<int>(ToNumber(context_.host) * policy::kFibonacciMultiplier >> 56);
+  return stream.HasExhaustedAttempts() &&
+         stream.GetSilence() >= kMinOverdueSilence + kOverdueSilenceSpread * share / 256;
+}
+
 void HolderPlanner::FindSilentHosts() {
   silent_hosts_.clear();
   for (const auto& [id, port] : ports_) {
@@ -79,27 +91,32 @@ bool HolderPlanner::ArePortsRestored() const {
   return std::ranges::all_of(ports_, [](const auto& item) { return item.second.IsRestored(); });
 }
 
-// It is set once: with the first list, or after the upgrade from version 0.2.0. Pushes announce later listings.
-Epoch HolderPlanner::GetKnownListing(const policy::HostPlacement& placement) const {
-  if (placement.known_listing != 0) return placement.known_listing;
-  if (placement.epoch == 0) return policy::kInitialBinding;
-  const Epoch epoch = std::max(placement.epoch, context_.pages.progress().placement_epoch);
-  const bool awaits_all_holders =
-      !placement.holders.empty() && unallocated_ports_.empty() && ArePortsRestored() && context_.IsCommitted(epoch);
-  return awaits_all_holders ? epoch : 0;
+void HolderPlanner::SelectProbingPort() {
+  if (ports_.empty()) return;
+  if (!ports_.contains(probing_port_)) probing_port_ = ports_.begin()->first;
+  ports_.at(probing_port_).SetProbeInterval(kHostProbeInterval);
 }
 
 size_t HolderPlanner::CountOtherHolders(const ReplicatedPort& port, const Stream& stream) const {
   return std::ranges::count_if(port.streams() | std::views::values, [&](const Stream& other) {
-    return &other != &stream && !silent_hosts_.contains(other.listing.host) && CountsAsFilled(port, other);
+    return &other != &stream && other.listing.deferred_by == 0 && !silent_hosts_.contains(other.listing.host) &&
+           CountsAsFilled(port, other);
   });
 }
 
 // Only new connections wait for the failed holder of `stream`, and its delisting would leave the older ones one
 // replica.
 bool HolderPlanner::PrefersRenewal(const ReplicatedPort& port, const Stream& stream) const {
-  return can_renew_listings_ && port.IsRestored() && stream.needed_until <= context_.now &&
+  return stream.listing.deferred_by == 0 && port.IsRestored() && stream.needed_until <= context_.now &&
          stream.GetSilence() < kMaxSilence && CountOtherHolders(port, stream) < kHolderCount - 1;
+}
+
+// A TCP handshake waits for the failed holder of `stream`, which may have the only copy of an entry.
+bool HolderPlanner::NeedsDeferral(const ReplicatedPort& port, const Stream& stream) const {
+  return port.HasWaitingHandshake() && stream.needs_read() && stream.listing.deferred_by == 0 &&
+         stream.GetSilence() >= kMinDeferralSilence && !port.IsReading() &&
+         CountOtherHolders(port, stream) >= GetMinHolderCount() &&
+         context_.store.GetClusterVersion() >= policy::kClusterVersion;
 }
 
 // Whether `port` can do without the holder of `stream`.
@@ -126,10 +143,15 @@ HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPl
       }
       const Stream& stream = found->second;
       state.has_failed |= HasFailed(stream);
+      state.is_overdue |= IsOverdue(stream);
       state.needs_delisting |= HasFailed(stream) && !PrefersRenewal(port, stream);
       state.is_filled &= CountsAsFilled(port, stream);
       if (stream.listing.is_exception && CountsAsUnread(port, stream)) continue;
-      if (IsDispensable(port, stream)) {
+      // What a restore has read is not safe before it ends, so only a waiting packet justifies the delisting.
+      const bool is_kept =
+          !port.IsRestored() && stream.needs_read() && silent_hosts_.contains(host) && !HasFailed(stream);
+      if (IsDispensable(port, stream) && !is_kept) {
+        state.is_dispensable = true;
         state.blocks_restore |= HasFailed(stream) && CountsAsUnread(port, stream);
         state.blocks_other_port |= HasFailed(stream);
       } else {
@@ -146,18 +168,28 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
   std::vector<HostNumber> chosen;
   std::vector<HostNumber> unproven;
   bool has_unlisted_choice = false;
-  for (const HostNumber host : candidates_) {
-    if (chosen.size() == kHolderCount) break;
+  std::vector<const policy::Host*> hosts;
+  for (const HostNumber number : candidates_) {
+    if (const policy::Host* host = context_.store.FindHost(number)) hosts.push_back(host);
+  }
+  const policy::Host* const owner = context_.store.FindHost(context_.host);
+  HolderSelector selector(owner != nullptr ? *owner : policy::Host(), hosts);
+  const auto choose_host = [&](HostNumber host) {
+    chosen.push_back(host);
+    selector.AcceptHost();
+  };
+  while (!selector.empty() && chosen.size() < kHolderCount) {
+    const HostNumber host = selector.TakeBestHost();
     Probe& probe = probes_[host];
     const auto found = listed.find(host);
     if (found == listed.end()) {
       const bool is_usable = is_first_choice || (probe.avoided_until <= now && now < probe.usable_until);
-      if (is_usable) chosen.push_back(host);
+      if (is_usable) choose_host(host);
       has_unlisted_choice |= is_usable;
       // It must stay usable for as long as the request waits for a controller.
       if (!is_first_choice) unproven.push_back(host);
-    } else if (!found->second.has_failed) {
-      chosen.push_back(host);
+    } else if (!found->second.has_failed && !found->second.is_overdue) {
+      choose_host(host);
     } else {
       unproven.push_back(host);
       if (std::exchange(probe.avoided_until, now + kAvoidanceTime) > now) continue;
@@ -187,15 +219,15 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
 std::vector<HostNumber> HolderPlanner::PlanHolders(const HolderStates& listed, bool is_first_choice) {
   const std::vector<HostNumber> chosen = ChooseHolders(listed, is_first_choice);
   const bool is_choice_final = chosen.size() == kHolderCount || ping_count_ == kQuickPingCount;
-  const bool is_choice_filled =
+  const bool are_restored_ports_replicated =
       are_candidates_current_ && is_choice_final && chosen.size() >= GetMinHolderCount() &&
-      std::ranges::all_of(chosen,
-                          [&](HostNumber host) { return listed.contains(host) && listed.at(host).is_filled; }) &&
-      ArePortsRestored();
+      std::ranges::all_of(chosen, [&](HostNumber host) { return listed.contains(host) && listed.at(host).is_filled; });
+  const bool is_choice_filled = are_restored_ports_replicated && ArePortsRestored();
   const auto is_chosen = [&](HostNumber host) { return std::ranges::count(chosen, host) != 0; };
-  const size_t working_count = chosen.size() + std::ranges::count_if(listed, [&](const auto& item) {
-                                 return !item.second.has_failed && !is_chosen(item.first) && !is_choice_filled;
-                               });
+  const size_t working_count =
+      chosen.size() + std::ranges::count_if(listed, [&](const auto& item) {
+        return !item.second.has_failed && !item.second.is_overdue && !is_chosen(item.first) && !is_choice_filled;
+      });
   std::vector<HostNumber> holders;
   for (const auto& [host, state] : listed) {
     // A failed holder may return with its replicas, so it stays unless enough others are listed. A restore that has
@@ -204,8 +236,10 @@ std::vector<HostNumber> HolderPlanner::PlanHolders(const HolderStates& listed, b
     const bool is_removed = state.has_failed
                                 ? state.needs_delisting && (state.dependent_ports.empty() || state.blocks_other_port) &&
                                       working_count >= min_count
-                                : !is_chosen(host) && is_choice_filled;
-    if (!is_removed) holders.push_back(host);
+                                : !state.is_overdue && !is_chosen(host) && is_choice_filled;
+    const bool is_replaced = state.is_overdue && (state.is_dispensable || state.dependent_ports.empty()) &&
+                             chosen.size() == kHolderCount && are_restored_ports_replicated;
+    if (!is_removed && !is_replaced) holders.push_back(host);
   }
   for (const HostNumber host : chosen) {
     if (!listed.contains(host) && holders.size() < policy::kMaxHolderCount) holders.push_back(host);
@@ -231,7 +265,19 @@ void HolderPlanner::PlanDelistings(const ReplicatedPort& port, const HolderState
       }
       continue;
     }
+    if (HasFailed(stream) && NeedsDeferral(port, stream) &&
+        !(CountsAsUnread(port, stream) && port.CanAbandonHolder())) {
+      request.delistings.push_back({.port = header.port,
+                                    .binding = header.binding,
+                                    .listing = stream.listing,
+                                    .deferring_writer = header.writer});
+      continue;
+    }
     if (!stream.listing.is_exception) continue;
+    if (stream.listing.deferred_by != 0 && port.IsRestored() && CountOtherHolders(port, stream) > 0) {
+      request.delistings.push_back({header.port, header.binding, stream.listing, /*is_restored=*/true});
+      continue;
+    }
     // Delisting the exception of one of the host's holders would only make it discard a good replica.
     const bool remains_holder = std::ranges::count(*request.holders, host) != 0;
     if (HasFailed(stream) ? IsDispensable(port, stream) && (CountsAsUnread(port, stream) || !remains_holder)
@@ -262,24 +308,18 @@ void HolderPlanner::Tick() {
   needs_plan_ = false;
   next_plan_ = Instant::max();
   const policy::HostPlacement placement = context_.store.GetHostPlacement(context_.host);
+  SelectProbingPort();
   FindSilentHosts();
   PingSilentHosts();
   if (!context_.IsCommitted(placement.epoch)) return;
 
-  can_renew_listings_ = placement.known_listing != 0;
   const HolderStates listed = SummarizeHolders(placement);
-  policy::PlacementRequest request{.holders_epoch = placement.epoch, .known_listing = GetKnownListing(placement)};
-  const auto plan_holders = [&](const HolderStates& states) {
-    request.holders = PlanHolders(states, placement.epoch == 0);
-    for (const auto& [host, state] : states) {
-      if (std::ranges::count(*request.holders, host) != 0) continue;
-      std::ranges::copy(state.dependent_ports, std::back_inserter(request.exempt_ports));
-    }
-  };
-  const auto keeps_holders = [&] {
-    return std::ranges::equal(*request.holders, placement.holders, {}, {}, &policy::Listing::host);
-  };
-  plan_holders(listed);
+  policy::PlacementRequest request{.holders = PlanHolders(listed, placement.epoch == 0),
+                                   .holders_epoch = placement.epoch};
+  for (const auto& [host, state] : listed) {
+    if (std::ranges::count(*request.holders, host) != 0) continue;
+    std::ranges::copy(state.dependent_ports, std::back_inserter(request.exempt_ports));
+  }
   std::vector<PortId> self_listed_ports;
   for (const auto& [id, port] : ports_) {
     PlanDelistings(port, listed, request);
@@ -291,15 +331,7 @@ void HolderPlanner::Tick() {
     const ReplicatedPort& port = ports_.at(id);
     request.delistings.push_back({id, port.partition().header->binding, *port.own_listing(), /*is_restored=*/true});
   }
-  const bool announces_upgrade = placement.epoch != 0 && request.known_listing != placement.known_listing;
-  // A controller of version 0.2.0 may have taken over. Any change of holders by it clears `known_listing`.
-  if (keeps_holders() && std::ranges::any_of(request.delistings, &policy::PlacementRequest::Delisting::is_renewal)) {
-    can_renew_listings_ = false;
-    plan_holders(SummarizeHolders(placement));
-    can_renew_listings_ = true;
-    request.known_listing = policy::kFallbackKnownListing;
-  }
-  if (!announces_upgrade && keeps_holders()) request.holders.reset();
+  if (std::ranges::equal(*request.holders, placement.holders, {}, {}, &policy::Listing::host)) request.holders.reset();
   if (!request.holders && request.delistings.empty()) return;
   const std::pair key(placement.epoch, request.delistings.empty() ? PortId{} : request.delistings.front().port);
   if (std::exchange(last_request_key_, key) != key || next_request_ <= now) {

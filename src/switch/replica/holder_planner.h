@@ -4,6 +4,9 @@
 // or a restore waits for it, or for 5 minutes. A port gives up a failed holder's replica only once two others are
 // filled, or one if the cluster has at most four hosts. Until then it keeps that holder as an exception, so that it
 // does not delay the other ports. A port's exceptions are delisted once the host's own holders are filled.
+//
+// A holder that is silent for a few seconds is overdue. It leaves only once three others are filled, so that a host on
+// either side of a partition gives up no copy that it has not replaced.
 #pragma once
 
 #include <map>
@@ -41,6 +44,8 @@ class HolderPlanner {
   // A listed host, over all ports.
   struct HolderState {
     bool has_failed = false;
+    bool is_overdue = false;
+    bool is_dispensable = false;   // For any port.
     bool needs_delisting = false;  // It has failed for a port that cannot renew its listing instead.
     bool is_filled = true;
     bool blocks_restore = false;          // It has failed unread, for a port that can do without it.
@@ -58,13 +63,15 @@ class HolderPlanner {
   bool HasOutdatedReplica(HostNumber host);
   void PingSilentHosts();
   bool HasFailed(const Stream& stream) const;
+  bool IsOverdue(const Stream& stream) const;
   HolderStates SummarizeHolders(const policy::HostPlacement& placement) const;
   std::vector<HostNumber> ChooseHolders(const HolderStates& listed, bool is_first_choice);
   std::vector<HostNumber> PlanHolders(const HolderStates& listed, bool is_first_choice);
   void FindSilentHosts();
   size_t GetMinHolderCount() const;
   bool ArePortsRestored() const;
-  Epoch GetKnownListing(const policy::HostPlacement& placement) const;
+  void SelectProbingPort();
+  bool NeedsDeferral(const ReplicatedPort& port, const Stream& stream) const;
   size_t CountOtherHolders(const ReplicatedPort& port, const Stream& stream) const;
   bool PrefersRenewal(const ReplicatedPort& port, const Stream& stream) const;
   bool IsDispensable(const ReplicatedPort& port, const Stream& stream) const;
@@ -77,7 +84,7 @@ class HolderPlanner {
   bool are_candidates_current_ = false;
   std::map<HostNumber, Probe> probes_;
   std::set<HostNumber> silent_hosts_;  // For any port, at the last plan. An idle port's stream would not notice.
-  bool can_renew_listings_ = false;    // A controller of version 0.2.0 cannot.
+  PortId probing_port_{};
   bool needs_plan_ = false;
   bool awaits_plan_end_time_ = false;  // The next Tick provides it.
   PortId last_outdated_port_{};  // HasOutdatedReplica starts here, so that polling costs little while replicas fill.

@@ -6,8 +6,8 @@
 // A silent host may be running, and may know that this holder lacks an entry which another still has. So it concludes
 // that no holder has an entry only while all of their answers are current (kAnswerLifetime). A refill starts later than
 // that, ends the host's streams to both holders, and stops at the host's next open. It also needs a lease, and so
-// knows each delisting that preceded this holder's last answer. A source answers only if a push or the log
-// (Placement::known_listing) says that the host awaits this holder, which neither does for version 0.2.0.
+// knows each delisting and deferral that preceded this holder's last answer. A source answers only if the host awaits
+// this holder: a push has said so, or the holder was listed before the binding.
 #pragma once
 
 #include <map>

@@ -13,6 +13,8 @@ constexpr Duration kRestoreAwaitDuration = 1s;
 constexpr Duration kMinBlockingWait = 1s;
 // Longer than the interval of a health check.
 constexpr Duration kBlockingReportTime = 1min;
+// Tombstones stay until a deferred holder has answered, and must not take the capacity of other ports.
+constexpr size_t kMaxDeferredTombstoneCount = 1 << 16;
 
 }  // namespace
 
@@ -25,26 +27,39 @@ ReplicatedPort::~ReplicatedPort() {
   partition_.log.clear();
 }
 
-bool ReplicatedPort::AwaitRestore(const conntrack::Key& key) {
+bool ReplicatedPort::AwaitRestore(const conntrack::Key& key) { return IsRestored() || AwaitLookup(key, Holders::kAll); }
+
+bool ReplicatedPort::AwaitRestoreForHandshake(const conntrack::Key& key) {
   if (IsRestored()) return true;
+  if (partition_.usage.tombstone_count >= kMaxDeferredTombstoneCount) return AwaitRestore(key);
+  if (AwaitLookup(key, Holders::kUndeferred)) return true;
+  handshake_awaited_until_ = context_.now + 4 * kAwaitInterval;
+  scheduler_.needs_plan |= CountStreams(Holders::kUndeferred, &Stream::IsSilent) > 0;
+  return false;
+}
+
+bool ReplicatedPort::AwaitLookup(const conntrack::Key& key, Holders holders) {
   if (lookups_.Add(key)) ScheduleRun(context_.now);
   const uint64_t number = *lookups_.FindNumber(key);
   return has_placement_ && imported_records_.empty() &&
-         CountStreams([&](const Stream& stream) { return !stream.HasAnsweredLookup(number); }) == 0 &&
-         AwaitCurrentAnswers();
+         CountStreams(holders, [&](const Stream& stream) { return !stream.HasAnsweredLookup(number); }) == 0 &&
+         AwaitCurrentAnswers(holders);
 }
 
+// No later table could use a deferred holder's copy of a TCP entry, so that holder does not count.
 bool ReplicatedPort::AwaitReplication(Slot slot) {
   Entry& entry = context_.table.GetEntry(slot);
-  const size_t ack_count = CountStreams([&](const Stream& stream) { return stream.HasVersion(entry.version); });
+  const size_t ack_count =
+      CountStreams(Holders::kUndeferred, [&](const Stream& stream) { return stream.HasVersion(entry.version); });
   if (entry.version <= partition_.header->replicated_version ||
       ack_count >= (has_placement_ ? GetRequiredAckCount() : 2)) {
     entry.flags |= Entry::kReplicated;
   }
   if (entry.HasAny(Entry::kReplicated)) return true;
   ExpediteEntry(slot);
-  if (CountStreams([](const Stream& stream) { return !stream.IsSilent() && !stream.is_suspended; }) >=
-      GetRequiredAckCount())
+  if (CountStreams(Holders::kUndeferred, [](const Stream& stream) {
+        return !stream.IsSilent() && !stream.is_suspended;
+      }) >= GetRequiredAckCount())
     return false;
   for (auto& [host, stream] : streams_) {
     if (!stream.HasVersion(entry.version) && !stream.is_suspended) MarkAwaited(stream);
@@ -53,17 +68,20 @@ bool ReplicatedPort::AwaitReplication(Slot slot) {
 }
 
 size_t ReplicatedPort::GetRequiredAckCount() const {
-  return std::min(streams_.size(), std::clamp<size_t>(streams_.size() - CountStreams(&Stream::is_suspended), 1, 2));
+  const size_t count = CountStreams(Holders::kUndeferred, [](const Stream& stream) { return !stream.is_suspended; });
+  return std::min(streams_.size(), std::clamp<size_t>(count, 1, 2));
 }
 
 bool ReplicatedPort::AwaitDeletion(Slot slot) {
-  if (IsDeletedEverywhere(context_.table.GetEntry(slot))) return true;
+  const Holders holders = context_.table.GetEntry(slot).IsTcp() ? Holders::kUndeferred : Holders::kAll;
+  if (IsDeletedAt(holders, context_.table.GetEntry(slot))) return true;
   ExpediteEntry(slot);
   const uint64_t version = context_.table.GetEntry(slot).version;
   for (auto& [host, stream] : streams_) {
-    if (!stream.HasVersion(version)) MarkNeeded(stream);
+    if (IsAmong(holders, stream) && !stream.HasVersion(version)) MarkNeeded(stream);
   }
-  if (CountStreams([&](const Stream& stream) { return !stream.HasDeletion(version); }) == 0) AwaitCurrentAnswers();
+  if (CountStreams(holders, [&](const Stream& stream) { return !stream.HasDeletion(version); }) == 0)
+    AwaitCurrentAnswers(holders);
   return false;
 }
 
@@ -76,28 +94,31 @@ bool ReplicatedPort::AwaitDeletions(uint64_t version) {
     MarkNeeded(stream);
   }
   if (!is_acknowledged) Flush();
-  return is_acknowledged && (version <= deleted_version_ || AwaitCurrentAnswers());
+  return is_acknowledged && (version <= deleted_version_ || AwaitCurrentAnswers(Holders::kAll));
 }
 
-bool ReplicatedPort::IsDeletedEverywhere(const Entry& tombstone) const {
+bool ReplicatedPort::IsDeletedEverywhere(const Entry& tombstone) const { return IsDeletedAt(Holders::kAll, tombstone); }
+
+bool ReplicatedPort::IsDeletedAt(Holders holders, const Entry& tombstone) const {
   return has_placement_ &&
-         CountStreams([&](const Stream& stream) { return !stream.HasDeletion(tombstone.version); }) == 0 &&
-         (tombstone.version <= deleted_version_ || AreAnswersCurrent());
+         CountStreams(holders, [&](const Stream& stream) { return !stream.HasDeletion(tombstone.version); }) == 0 &&
+         (tombstone.version <= deleted_version_ || AreAnswersCurrent(holders));
 }
 
 bool ReplicatedPort::IsAnswerCurrent(const Stream& stream) const {
   return !MayCopy(stream) || stream.answered_round_time() >= std::max(delisting_time_, context_.now - kAnswerLifetime);
 }
 
-bool ReplicatedPort::AreAnswersCurrent() const {
-  return CountStreams([&](const Stream& stream) { return !IsAnswerCurrent(stream); }) == 0;
+bool ReplicatedPort::AreAnswersCurrent(Holders holders) const {
+  return CountStreams(holders, [&](const Stream& stream) { return !IsAnswerCurrent(stream); }) == 0;
 }
 
 // All holders are asked together, so that no answer expires while a later one is awaited.
-bool ReplicatedPort::AwaitCurrentAnswers(Duration duration) {
-  if (AreAnswersCurrent()) return true;
-  const bool is_requested = CountStreams(&Stream::AwaitsRequestedAnswer) > 0;
+bool ReplicatedPort::AwaitCurrentAnswers(Holders holders, Duration duration) {
+  if (AreAnswersCurrent(holders)) return true;
+  const bool is_requested = CountStreams(holders, &Stream::AwaitsRequestedAnswer) > 0;
   for (auto& [host, stream] : streams_) {
+    if (!IsAmong(holders, stream)) continue;
     if (!is_requested && MayCopy(stream)) stream.RequestAnswer();
     if (!IsAnswerCurrent(stream)) MarkNeeded(stream, duration);
   }
@@ -173,6 +194,7 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
     const auto [position, is_new] =
         streams_.try_emplace(listing.host, context_, scheduler_.window, partition_, lookups_, placement.binding,
                              listing, had_other_writer && !IsRestored());
+    if (position->second.listing.deferred_by != listing.deferred_by) delisting_time_ = context_.now;
     position->second.listing = listing;
     // An earlier process may have filled a replica whose listing this one finds at its start.
     if (is_new) position->second.is_suspended = listing.kept_since != 0 && has_placement_ && IsRestored();
@@ -232,6 +254,14 @@ void ReplicatedPort::HandleContact() {
   ScheduleRun(context_.now);
 }
 
+void ReplicatedPort::SetProbeInterval(Duration interval) {
+  if (std::exchange(probe_interval_, interval) != interval) ScheduleRun(context_.now);
+}
+
+bool ReplicatedPort::IsReading() const {
+  return CountStreams([](const Stream& stream) { return !stream.IsRead() && !stream.IsSilent(); }) > 0;
+}
+
 size_t ReplicatedPort::CountCompleteReplicas() const {
   // Before the restore ends, the flag describes the replica from which this table was made.
   return CountStreams(&Stream::HasReadCompleteReplica) + (partition_.header->is_complete ? 1 : 0);
@@ -261,7 +291,7 @@ void ReplicatedPort::HandleReadProgress() {
 
 void ReplicatedPort::FinishRestoreIfRead() {
   if (IsRestored() || !has_placement_ || CountStreams(&Stream::IsRead) < streams_.size()) return;
-  if (!AwaitCurrentAnswers(kRestoreAwaitDuration)) return;
+  if (!AwaitCurrentAnswers(Holders::kAll, kRestoreAwaitDuration)) return;
   for (auto& [host, stream] : streams_) stream.RestartScan();
   scheduler_.needs_plan = true;
   if (CountCompleteReplicas() == 0) {
@@ -288,16 +318,17 @@ void ReplicatedPort::Run() {
   uint64_t deleted_version = header.version;
   absl::InlinedVector<uint64_t, 8> filled_versions{header.version};
   // A restore may wait long for a silent holder. What it has read meanwhile must not depend on this switch alone.
-  const bool may_scan = CountStreams([](const Stream& stream) { return !stream.IsRead() && !stream.IsSilent(); }) == 0;
+  const bool may_scan = !IsReading();
   for (auto& [host, stream] : streams_) {
     if (flushes) stream.RequestFlush();
-    if (!stream.Run(may_scan) && !std::exchange(awaits_window_, true)) scheduler_.window_waiters.push_back(id_);
+    if (!stream.Run(may_scan, probe_interval_) && !std::exchange(awaits_window_, true))
+      scheduler_.window_waiters.push_back(id_);
     scheduler_.needs_plan |= stream.IsSilent();
     deadline = std::min(deadline, stream.deadline());
     sent_version = std::min(sent_version, stream.GetSentVersion());
     deleted_version = std::min(deleted_version, stream.GetDeletedVersion());
     if (!stream.IsSilent()) stream.blocking_until = Instant::min();
-    filled_versions.push_back(stream.filled_version());
+    filled_versions.push_back(IsAmong(Holders::kUndeferred, stream) ? stream.filled_version() : 0);
   }
   partition_.log.erase(partition_.log.begin(),
                        partition_.log.end() - static_cast<ptrdiff_t>(header.version - sent_version));

@@ -31,6 +31,8 @@ class ReplicatedPort {
   bool IsRestored() const { return partition_.header->is_restored; }
   // Until every holder has answered for `key`, the lack of an entry proves nothing.
   bool AwaitRestore(const conntrack::Key& key);
+  // The same for a TCP handshake, which replaces any entry of its key, and so needs no deferred holder's answer.
+  bool AwaitRestoreForHandshake(const conntrack::Key& key);
   // For two other switches to store the connection in `slot`.
   bool AwaitReplication(Slot slot);
   // For every holder to delete the connection whose tombstone is in `slot`.
@@ -61,6 +63,10 @@ class ReplicatedPort {
   // For HolderPlanner.
   // Another switch has answered. If every holder is silent, this switch may have been cut off, so all are tried again.
   void HandleContact();
+  void SetProbeInterval(Duration interval);
+  bool HasWaitingHandshake() const { return !IsRestored() && context_.now < handshake_awaited_until_; }
+  // A holder that answers has not been read completely.
+  bool IsReading() const;
   bool HasPendingImport() const { return !imported_records_.empty(); }
   const std::optional<policy::Listing>& own_listing() const { return own_listing_; }
   bool has_placement() const { return has_placement_; }
@@ -72,6 +78,17 @@ class ReplicatedPort {
   Partition& partition() const { return partition_; }
 
  private:
+  // Which holders a wait concerns.
+  enum class Holders : uint8_t { kAll, kUndeferred };
+
+  template <typename Predicate>
+  size_t CountStreams(Holders holders, Predicate predicate) const {
+    return CountStreams(
+        [&](const Stream& stream) { return IsAmong(holders, stream) && std::invoke(predicate, stream); });
+  }
+  static bool IsAmong(Holders holders, const Stream& stream) {
+    return holders == Holders::kAll || stream.listing.deferred_by == 0;
+  }
   template <typename Predicate>
   size_t CountStreams(Predicate predicate) const {
     return std::ranges::count_if(streams_, [&](const auto& item) { return std::invoke(predicate, item.second); });
@@ -82,9 +99,11 @@ class ReplicatedPort {
   // Only this table can allow copies by a holder that it need not read, and it does so only once it is restored.
   bool MayCopy(const Stream& stream) const { return IsRestored() || stream.needs_read(); }
   // No holder has copied entries since its last answer, or can copy those of a delisted holder.
-  bool AreAnswersCurrent() const;
+  bool AreAnswersCurrent(Holders holders = Holders::kAll) const;
   bool IsAnswerCurrent(const Stream& stream) const;
-  bool AwaitCurrentAnswers(Duration duration = 4 * kAwaitInterval);
+  bool AwaitLookup(const conntrack::Key& key, Holders holders);
+  bool IsDeletedAt(Holders holders, const Entry& tombstone) const;
+  bool AwaitCurrentAnswers(Holders holders, Duration duration = 4 * kAwaitInterval);
   void MarkAwaited(Stream& stream, Duration duration = 4 * kAwaitInterval);
   // Like MarkAwaited, for a wait that only the holder's answer or its delisting ends.
   void MarkNeeded(Stream& stream, Duration duration = 4 * kAwaitInterval);
@@ -103,12 +122,14 @@ class ReplicatedPort {
   std::map<HostNumber, Stream> streams_;  // One for each holder but this switch.
   bool has_placement_ = false;
   std::optional<policy::Listing> own_listing_;
-  Instant delisting_time_ = Instant::min() + 1ns;  // When a stream was last removed. Later than any missing answer.
+  Instant delisting_time_ = Instant::min() + 1ns;  // Or that of a deferral. Later than any missing answer.
   uint64_t deleted_version_ = 0;                   // No holder has or can copy a connection that was deleted by then.
   bool awaits_window_ = false;
   Instant due_time_ = Instant::max();
   Instant flush_time_ = Instant::max();
   Instant earliest_attempt_restart_ = Instant::min();
+  Instant handshake_awaited_until_ = Instant::min();
+  Duration probe_interval_ = Stream::kProbeInterval;
 };
 
 }  // namespace epochwall::replica

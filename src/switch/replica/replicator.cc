@@ -18,6 +18,19 @@ bool RenewsListing(const policy::Placement& placement, HostNumber host, Epoch ep
   return found != placement.holders.end() && found->kept_since != 0 && found->kept_since <= epoch;
 }
 
+// Makes `partition` an incomplete replica under `listing`, without TCP entries.
+void DiscardTcpEntries(Table& table, Partition& partition, Epoch listing) {
+  partition.header->is_complete = false;
+  partition.header->listing = listing;
+  conntrack::OrderStores();
+  partition.header->binding = 0;  // A table would keep tombstones, which would delete the other holders' entries.
+  table.AttachPartition(partition);
+  table.Scan(partition, 0, SIZE_MAX, [&](Slot slot) {
+    if (table.GetEntry(slot).IsTcp()) table.Delete(partition, slot);
+    return true;
+  });
+}
+
 // Erases ports from `candidates` until one satisfies `predicate`, so the amortized cost is constant.
 bool HasMatchingPort(absl::btree_set<PortId>& candidates, absl::FunctionRef<bool(PortId)> predicate) {
   candidates.erase(candidates.begin(), std::ranges::find_if(candidates, predicate));
@@ -222,8 +235,12 @@ void Replicator::ErasePort(PortId id) {
 void Replicator::BindPort(Partition& partition, const policy::Placement& placement) {
   conntrack::PartitionHeader& header = *partition.header;
   if (header.binding != placement.binding) {
-    // A restored table needs no second restore if no other host has had the port since.
-    if (!header.is_restored || placement.first_binding == 0 || header.binding < placement.first_binding) {
+    for (const policy::Listing& listing : placement.holders) {
+      if (listing.host == context_.host && listing.deferred_by != 0)
+        DiscardTcpEntries(context_.table, partition, listing.since);
+    }
+    // The table continues, and needs no second restore, if no other host has had the port since.
+    if (placement.first_binding == 0 || header.binding < placement.first_binding) {
       header.is_restored = false;
       header.writer = context_.GenerateNonzero();
       header.replicated_version = header.version;

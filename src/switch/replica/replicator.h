@@ -8,6 +8,7 @@
 //     A delisted holder serves its replica until the commit, because the port's host awaits it until then.
 //   - A new table creates no entry for a key until every holder has answered for it or is delisted.
 //   - A key changes its orientation only after every holder has deleted the old entry or is delisted.
+// TCP handshakes are exempt from the last two for a deferred holder, whose TCP entries only that table may merge.
 // replica_refill.h says why these still suffice when holders copy from each other.
 #pragma once
 
@@ -44,6 +45,8 @@ class Replicator {
   bool NeedsStartEpoch() const { return context_.pages.progress().start_epoch == 0; }
   void SetStartEpoch(Epoch epoch);
   void SetCommittedEpoch(Epoch epoch);
+  // Otherwise SetCommittedEpoch changes nothing that a shard reads.
+  bool HasUncommittedPlacements() const { return !uncommitted_ports_.empty(); }
   // For another switch's committed epoch, which this switch's relay may not know.
   void AdoptCommittedEpoch(Epoch epoch);
   void HandlePolicyChange(const policy::CommitResult& result);

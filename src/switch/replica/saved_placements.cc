@@ -76,6 +76,8 @@ std::optional<policy::Placement> SavedPlacements::FindPlacement(PortId port) con
 
 void SavedPlacements::PutPlacement(PortId port, const policy::Placement& placement) {
   ErasePlacement(port);
+  if (std::ranges::any_of(placement.holders, [](const policy::Listing& listing) { return listing.deferred_by != 0; }))
+    return;
   std::span<const policy::Listing> rest = placement.holders;
   const auto other_row_count = static_cast<uint16_t>((std::max<size_t>(rest.size(), 1) - 1) / Row::kMaxListingCount);
   do {

@@ -19,7 +19,7 @@ class SavedPlacements {
   explicit SavedPlacements(conntrack::PageStore& pages);
 
   std::optional<policy::Placement> FindPlacement(PortId port) const;
-  // Call before acting on `placement`. If there is no room for it, the port has none.
+  // Call before acting on `placement`. If there is no room for it, or it has a deferred listing, the port has none.
   void PutPlacement(PortId port, const policy::Placement& placement);
   void ErasePlacement(PortId port);
 

@@ -10,8 +10,6 @@ constexpr int kFrequentAttemptCount = 25;
 constexpr Duration kMaxRoundTripEstimate = 2s;
 // About four rounds.
 constexpr uint64_t kMaxBacklogChangeCount = 4096;
-// An idle stream sends an empty push this often, to notice a silent holder.
-constexpr Duration kProbeInterval = 10s;
 // A round of this size needs no room in the window.
 constexpr size_t kSmallRoundMessageCount = 2;
 constexpr size_t kSmallRoundRecordCount = 46;
@@ -48,7 +46,7 @@ void Stream::RestartAttempts() {
   deadline_ = context_.now;
 }
 
-bool Stream::Run(bool may_scan) {
+bool Stream::Run(bool may_scan, Duration probe_interval) {
   if (round_ != Round::kNone) {
     if (context_.now < deadline_) return true;
     // An absent holder's answer stays current only if each open has a new nonce.
@@ -71,7 +69,7 @@ bool Stream::Run(bool may_scan) {
   }
   needs_probe_ |= deadline_ <= context_.now || AwaitsRequestedAnswer();
   // Aligned, so that the probes of all ports share datagrams.
-  deadline_ = context_.now + kProbeInterval - context_.now.time_since_epoch() % kProbeInterval;
+  deadline_ = context_.now + probe_interval - context_.now.time_since_epoch() % probe_interval;
 
   const uint64_t change_count = partition_.header->version - sent_version_;
   const bool has_changes = flush_version_ > sent_version_ || change_count >= kFullRoundChangeCount;
@@ -304,8 +302,21 @@ bool Stream::HandlePushAck(packet::Reader body) {
   return true;
 }
 
+bool Stream::MayBeOutdated(const Record& record) const {
+  if (!record.key.IsTcp()) return false;
+  const Table& table = context_.table;
+  const conntrack::FlowSlots flow = table.FindFlow(partition_, table.Hash(partition_, record.key), record.remote_port);
+  return IsDeferredByOtherTable() || flow[EntryType::kConnection] != conntrack::kNoSlot ||
+         flow[EntryType::kTombstone] != conntrack::kNoSlot;
+}
+
 bool Stream::MergeRecords(packet::Reader& body) {
-  return conntrack::MergeRecords(context_.table, partition_, body, context_.pages.progress().clock);
+  const uint32_t clock = context_.pages.progress().clock;
+  if (listing.deferred_by == 0) return conntrack::MergeRecords(context_.table, partition_, body, clock);
+  const conntrack::RecordList records = ReadRecords(context_.table, partition_, body);
+  return body.is_valid() && std::ranges::all_of(records, [&](const Record& record) {
+           return MayBeOutdated(record) || MergeRecord(context_.table, partition_, record, clock);
+         });
 }
 
 bool Stream::HandleReadAnswer(packet::Reader body) {

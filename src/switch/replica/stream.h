@@ -29,6 +29,9 @@ class Stream {
   // This many changes are pushed without waiting for more.
   static constexpr size_t kFullRoundChangeCount = 512;
 
+  // An idle stream sends an empty push this often, to notice a silent holder.
+  static constexpr Duration kProbeInterval = 10s;
+
   // The rounds of many messages that a shard's streams have outstanding.
   struct Window {
     bool HasRoom() const { return round_count < 6; }
@@ -42,7 +45,7 @@ class Stream {
   ~Stream() { EndRound(); }
 
   // Repeats a round that has timed out, or starts the next. Returns false if that has to wait for room in the window.
-  bool Run(bool may_scan);
+  bool Run(bool may_scan, Duration probe_interval = kProbeInterval);
   // When Run is next due, unless another call changes that.
   Instant deadline() const { return deadline_; }
   // `body` follows the port's number. Returns false if it is malformed.
@@ -73,7 +76,7 @@ class Stream {
   bool HasAnsweredLookup(uint64_t number) const { return IsRead() || number < answered_lookup_end_; }
   bool IsOpen() const { return token_ != 0; }
   bool IsRead() const { return read_cursor_ == Table::kScanEnd; }
-  bool HasReadCompleteReplica() const { return needs_read_ && has_read_complete_replica_; }
+  bool HasReadCompleteReplica() const { return needs_read_ && has_read_complete_replica_ && !IsDeferredByOtherTable(); }
   bool IsFilled() const { return is_filled_ && !IsSilent(); }
   // The table changes faster than this holder acknowledges.
   bool IsLagging() const;
@@ -129,6 +132,11 @@ class Stream {
   bool HandleReadAnswer(packet::Reader body);
   bool HandleLookupAnswer(packet::Reader body);
   bool HandleProbeAnswer(packet::Reader body);
+  bool IsDeferredByOtherTable() const {
+    return listing.deferred_by != 0 && (!partition_.IsTable() || listing.deferred_by != partition_.header->writer);
+  }
+  // For a record of a deferred holder: whether a TCP handshake may have replaced it.
+  bool MayBeOutdated(const Record& record) const;
   bool MergeRecords(packet::Reader& body);
   uint64_t GetPortNumber() const { return ToNumber(partition_.header->port); }
 

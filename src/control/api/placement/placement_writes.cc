@@ -18,12 +18,15 @@ void UpdatePortPlacement(Edit& edit, const Resource& before, const Resource& aft
   }
   const HostNumber host{after.port().host().number()};
   std::optional<PlacementRecord> record = FindPlacementRecord(edit.GetStore(), before);
+  const bool had_record = record.has_value();
+  // Without exceptions, every earlier table and replica is discarded.
+  if (after.port().reboot_epoch() == edit.GetEpoch()) record.reset();
   if (record) {
     policy::ChangeHost(*record, edit.GetStore().GetPlacements().GetHostPlacement(record->host), host, edit.GetEpoch());
   } else if (host != HostNumber{}) {
     record = policy::MakeFirstRecord(TenantId{after.project().number()}, host, edit.GetEpoch());
   }
-  if (record) PutPlacementRecord(edit, PortId{after.number()}, record);
+  if (record || had_record) PutPlacementRecord(edit, PortId{after.number()}, record);
 }
 
 void ApplyHolderRequest(Edit& edit, HostNumber host, const policy::PlacementRequest& request) {

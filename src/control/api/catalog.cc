@@ -11,6 +11,7 @@
 #include "control/api/resources/networks.h"
 #include "control/api/store/cluster_version_row.h"
 #include "control/api/store/former_hosts.h"
+#include "control/api/store/instance_ports.h"
 #include "protocol/policy/partial_parse.h"
 
 namespace epochwall::api {
@@ -71,6 +72,17 @@ proto::LogRecord Catalog::RaiseClusterVersion() {
   builder.AddClusterVersion(policy::kClusterVersion);
   proto::LogRecord record;
   *record.add_deltas() = builder.Finish().front();
+  CompleteRecord(edit, 0, record);
+  state_->Keep(edit);
+  return record;
+}
+
+proto::LogRecord Catalog::RecordDeliveredEvents(const DeliveredEvents& events) {
+  const PriorityMutex::Guard guard(state_->database.mutex(), false);
+  const Caller caller{kOperatorTenant};
+  Edit edit(state_->store, caller, state_->random, {.epoch = state_->head_epoch + 1});
+  WriteDeliveredEvents(edit, events);
+  proto::LogRecord record;
   CompleteRecord(edit, 0, record);
   state_->Keep(edit);
   return record;
@@ -198,6 +210,19 @@ const PlacementRows& Catalog::GetPlacements() const { return state_->store.GetPl
 
 std::vector<NetworkTransition> Catalog::ListNetworkTransitions() const {
   return ListUnfinishedTransitions(state_->store);
+}
+
+const RowStore& Catalog::GetRows() const { return state_->store; }
+
+const PortStatuses& Catalog::GetPortStatuses() const { return *state_->database.port_statuses(); }
+
+void Catalog::SetPortStatuses(const PortStatuses& statuses) {
+  state_->database.port_statuses() = std::make_shared<PortStatuses>(statuses);
+}
+
+std::set<std::string> Catalog::TakeHostsWithChangedPorts() {
+  const PriorityMutex::Guard guard(state_->database.mutex(), false);
+  return state_->database.TakeHostsWithChangedPorts();
 }
 
 std::optional<Caller> Catalog::Authenticate(const ParsedRequest& request, WallTime now) const {

@@ -54,6 +54,7 @@ struct CatalogOptions {
   // The relays of the configuration file, in force until the first PUT /v1/relays.
   proto::RelaySet initial_relays;
   size_t record_part_bytes = 32 << 10;  // See Job::TakeRecordParts().
+  bool uses_keystone = false;           // Keystone defines the projects, and Nova gets events about ports.
 };
 
 struct RequestTime {
@@ -92,6 +93,7 @@ struct Execution {
 };
 
 struct CatalogState;
+struct DeliveredEvents;
 struct NetworkTransition;
 
 class Catalog {
@@ -110,6 +112,8 @@ class Catalog {
   std::optional<proto::LogRecord> ExecutePlacementBatch(const PlacementBatch& batch, Instant now);
   // Executes an epoch that sets the cluster version to this release's.
   proto::LogRecord RaiseClusterVersion();
+  // Executes an epoch without deltas. See store/instance_ports.h.
+  proto::LogRecord RecordDeliveredEvents(const DeliveredEvents& events);
   // Undoes the background writes in progress, as Apply() and RollBack() also do.
   void CancelWrites();
 
@@ -155,6 +159,12 @@ class Catalog {
   std::vector<proto::Host> ListHosts() const;
   const PlacementRows& GetPlacements() const;
   std::vector<NetworkTransition> ListNetworkTransitions() const;
+  const RowStore& GetRows() const;
+
+  const PortStatuses& GetPortStatuses() const;
+  void SetPortStatuses(const PortStatuses& statuses);
+  // See Database.
+  std::set<std::string> TakeHostsWithChangedPorts();
 
   // Checks X-Auth-Token. On failure, answer with MakeUnauthorizedResponse() of api/request/api_error.h.
   std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const;

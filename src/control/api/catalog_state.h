@@ -24,7 +24,8 @@ struct CatalogState {
   explicit CatalogState(CatalogOptions options)
       : router(options.admin_token, std::move(options.initial_relays)),
         record_part_bytes(options.record_part_bytes),
-        random(std::move(options.random_seed)) {}
+        random(std::move(options.random_seed)),
+        database(options.uses_keystone) {}
 
   std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const {
     auto caller = router.GetAuthority().Authenticate(store, request.token_digest(), ToUnixSeconds(now));

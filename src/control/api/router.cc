@@ -47,6 +47,9 @@ proto::OperationResult WriteNeutron(Edit& edit, const Call& call) {
   if (type == nullptr) call.ThrowUnknownPath();
   proto::OperationResult result = WriteResources(edit, *type, call);
   result.set_client(edit.GetCaller().client);
+  for (Resource& resource : *result.mutable_resources()) {
+    if (resource.has_port()) resource.mutable_port()->set_status(edit.GetStore().GetPortStatuses().GetStatus(resource));
+  }
   return result;
 }
 

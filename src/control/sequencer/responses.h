@@ -8,7 +8,7 @@
 namespace epochwall::sequencer {
 
 // The request had no effect, and belongs with ReplicatedLog::GetActiveController(). Clients never see this status.
-inline constexpr int kNotActiveStatus = 421;
+inline constexpr int kNotActiveStatus = api::kRepeatRequestStatus;
 inline constexpr int kUnavailableStatus = 503;
 inline constexpr int kOutOfSpaceStatus = 507;
 

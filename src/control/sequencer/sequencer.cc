@@ -115,10 +115,12 @@ void Sequencer::HandleClose(Instant now, replication::LinkId link) { log_.replic
 
 Instant Sequencer::Poll(Instant now) {
   const Instant resumption_deadline = transition_resumer_.Poll(now);
+  const Instant status_deadline = port_status_tracker_.Poll(now);
   scheduler_.RunTurn(now);
   const Instant placement_deadline = placement_writer_.Poll(now);
   const Instant upgrade_deadline = upgrade_monitor_.Poll(now);
-  const Instant deadline = std::min(placement_deadline, log_.Poll(now));
+  const Instant event_deadline = port_notifier_.Poll(now);
+  const Instant deadline = std::min({placement_deadline, status_deadline, event_deadline, log_.Poll(now)});
   return std::min({deadline, upgrade_deadline, resumption_deadline, scheduler_.Poll(now)});
 }
 
@@ -211,6 +213,7 @@ void Sequencer::WriteMetrics(MetricsWriter& writer) const {
   scheduler_.WriteMetrics(writer);
   log_.WriteMetrics(writer);
   placement_writer_.WriteMetrics(writer);
+  port_notifier_.WriteMetrics(writer);
 }
 
 }  // namespace epochwall::sequencer

@@ -9,6 +9,8 @@
 #include <set>
 
 #include "control/sequencer/placement_writer.h"
+#include "control/sequencer/port_notifier.h"
+#include "control/sequencer/port_status_tracker.h"
 #include "control/sequencer/request_scheduler.h"
 #include "control/sequencer/transition_resumer.h"
 #include "control/sequencer/upgrade_monitor.h"
@@ -44,6 +46,7 @@ class Sequencer final : public replication::LinkEndpoint {
   void WriteMetrics(MetricsWriter& writer) const;
   ReplicatedLog& log() { return log_; }
   Executor& executor() { return executor_; }
+  PortNotifier& port_notifier() { return port_notifier_; }
 
  private:
   void FinishExecution(const api::RequestTime& time, const HttpRequest& request, api::Execution execution,
@@ -61,6 +64,8 @@ class Sequencer final : public replication::LinkEndpoint {
   Executor& executor_;
   ReplicatedLog log_;
   PlacementWriter placement_writer_{log_};
+  PortNotifier port_notifier_{log_};
+  PortStatusTracker port_status_tracker_{log_, std::bind_front(&PortNotifier::QueueHost, &port_notifier_)};
   UpgradeMonitor upgrade_monitor_{log_};
   RequestScheduler scheduler_;
   TransitionResumer transition_resumer_;

@@ -16,6 +16,11 @@ constexpr Duration kWaitTimeout = 8s;
 // Of large queries on one relay's link. Further ones wait for their next copy.
 constexpr size_t kMaxQueuedQueryCount = 16;
 
+bool HasSamePorts(const proto::PortReport& left, const proto::PortReport& right) {
+  return left.newest_binding() == right.newest_binding() && left.removal_count() == right.removal_count() &&
+         std::ranges::equal(left.down_port_gaps(), right.down_port_gaps());
+}
+
 }  // namespace
 
 HostStatus HostDirectory::GetStatus(Instant now, const std::string& host_id) const {
@@ -28,6 +33,13 @@ HostStatus HostDirectory::GetStatus(Instant now, const std::string& host_id) con
           found->second.relay_name,
           found->second.received_at,
           report.max_cluster_version()};
+}
+
+std::vector<std::string> HostDirectory::TakePortChanges(size_t max_count) {
+  std::vector<std::string> host_ids;
+  while (host_ids.size() < max_count && !hosts_with_port_changes_.empty())
+    host_ids.push_back(std::move(hosts_with_port_changes_.extract(hosts_with_port_changes_.begin()).value()));
+  return host_ids;
 }
 
 void HostDirectory::CheckEnforcement(Instant now, Epoch epoch, bool waits, EnforcementCallback callback) {
@@ -97,6 +109,8 @@ Instant HostDirectory::GetResendTime(const Query& query) {
 void HostDirectory::SetActive(bool is_active) {
   is_active_ = is_active;
   reports_.clear();
+  hosts_with_port_changes_.clear();
+  if (is_active) ++activation_count_;
   for (const Waiter& waiter : std::exchange(waiters_, {})) waiter.callback(std::nullopt);
   for (const auto& [request_id, query] : std::exchange(queries_, {})) query.callback(std::nullopt);
 }
@@ -113,6 +127,10 @@ void HostDirectory::HandleReports(Instant now, const std::string& relay_name, co
     if (IsOutdated(now, host)) continue;
     Report& last = reports_[host.host_id()];
     const bool has_restarted = last.report.process_nonce() != host.report().process_nonce();
+    if (has_restarted || last.relay_name.empty() || now >= last.received_at + lease::kReachableTimeout ||
+        !HasSamePorts(last.report.ports(), host.report().ports())) {
+      hosts_with_port_changes_.insert(host.host_id());
+    }
     last = {host.report(), host.relay_name().empty() ? relay_name : host.relay_name(), now,
             has_restarted ? last.report.process_nonce() : last.previous_process_nonce};
     for (Waiter& waiter : waiters_) {

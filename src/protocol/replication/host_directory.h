@@ -60,6 +60,11 @@ class HostDirectory {
       : replica_(replica), links_(links), sender_(sender) {}
 
   HostStatus GetStatus(Instant now, const std::string& host_id) const;
+  // Hosts whose PortReport has changed, or that have reported after being unreachable, since they were last returned.
+  std::vector<std::string> TakePortChanges(size_t max_count);
+  // The host must have reported in this active period.
+  const proto::SwitchReport& GetReport(const std::string& host_id) const { return reports_.at(host_id).report; }
+  uint64_t activation_count() const { return activation_count_; }
   Epoch GetLastRemovalEpoch(HostNumber host) const { return replica_.GetPolicy().GetLastRemovalEpoch(host); }
   // With `waits`, calls back once every pending host is fenced, or after a timeout if one is still preloading.
   // An epoch that has left the recent log counts as affecting every host.
@@ -127,6 +132,8 @@ class HostDirectory {
   Epoch fenced_epoch_ = 0;
   std::deque<std::pair<Epoch, Instant>> fence_times_;  // Of the commits after fenced_epoch_.
   absl::flat_hash_map<std::string, Report> reports_;
+  std::set<std::string> hosts_with_port_changes_;
+  uint64_t activation_count_ = 0;
   std::vector<Waiter> waiters_;
   std::map<uint64_t, Query> queries_;
   uint64_t last_request_id_ = 0;

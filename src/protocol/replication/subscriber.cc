@@ -356,6 +356,7 @@ void Subscriber::AddRenewal(Instant now, LinkId link, proto::ControlMessage& mes
 void Subscriber::AddReport(proto::ControlMessage& message) {
   message.mutable_report()->set_applied_epoch(std::min(updates_.applied_epoch(), max_report_epoch_));
   message.mutable_report()->set_connection_count(owner_.GetConnectionCount());
+  owner_.AddPortReport(*message.mutable_report());
   for (const ScopeId scope : updates_.applied().pending_scopes) {
     if (!std::ranges::binary_search(updates_.applied().scopes, scope))
       message.mutable_report()->add_pending_scopes(ToNumber(scope));

@@ -46,6 +46,7 @@ class Subscriber final : public LinkEndpoint {
     // Calls SendAnswer, inside this call or later.
     virtual void HandleQuery(Instant now, uint64_t query_id, std::string_view payload) = 0;
     virtual uint64_t GetConnectionCount() = 0;
+    virtual void AddPortReport(proto::SwitchReport& /*report*/) {}
     // Called once, if Options::needs_start_epoch. No later epoch was committed when this process started. `epoch` may
     // be above the applied one, and need not be committed yet.
     virtual void SetStartEpoch(Instant /*now*/, Epoch /*epoch*/) {}

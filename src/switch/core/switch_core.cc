@@ -125,6 +125,7 @@ Instant SwitchCore::Poll(Instant now) {
   cache_writer_.Poll(now);
   update_log_.FreeCachedPages(now, !cache_writer_.HasQueuedWrites() && !cache_writer_.is_behind());
   if (!unsent_epochs_.empty()) UpdateReportLimit();
+  port_monitor_.SetTime(now);
   subscriber_deadline_ = subscriber_.Poll(now);
   if (!unsent_epochs_.empty()) subscriber_deadline_ = std::min(subscriber_deadline_, now + kBarrierPollInterval);
   return std::max(now, GetNextDeadline());
@@ -207,6 +208,7 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
     update_log_.FinishRecord(*pending.encoded);  // Before any worker serves a port that the update has added.
   }
   AppendToCache(now, std::move(pending.queued));
+  port_monitor_.HandlePolicyChange(result);
   if (!result.port_changes.empty()) {
     const policy::Host* host = store_.FindHostById(host_id_);
     environment_.HandlePortChanges(
@@ -245,6 +247,10 @@ void SwitchCore::HandleQuery(Instant /*now*/, uint64_t query_id, std::string_vie
 }
 
 uint64_t SwitchCore::GetConnectionCount() { return datapath_.GetTable().GetUsage().entry_count; }
+
+bool SwitchCore::HasDevice(const policy::Port& port) {
+  return output_.GetDeviceState(port.id, port.udp_address) == datapath::DeviceState::kPresent;
+}
 
 std::vector<std::string> SwitchCore::ListProblems(Instant now) const {
   std::vector<std::string> problems;

@@ -14,6 +14,7 @@
 #include "protocol/replication/subscriber.h"
 #include "switch/core/cache_writer.h"
 #include "switch/core/cached_policy.h"
+#include "switch/core/port_monitor.h"
 #include "switch/core/query_service.h"
 #include "switch/core/update_log.h"
 #include "switch/pipeline/datapath.h"
@@ -107,6 +108,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   void AddLease(Instant now, lease::Lease lease) override;
   void HandleQuery(Instant now, uint64_t query_id, std::string_view payload) override;
   uint64_t GetConnectionCount() override;
+  void AddPortReport(proto::SwitchReport& report) override { *report.mutable_ports() = port_monitor_.UpdateReport(); }
   void SetStartEpoch(Instant now, Epoch epoch) override { datapath_.SetStartEpoch(MakeTime(now), epoch); }
   void SetCommittedEpoch(Instant now, Epoch epoch) override { datapath_.SetCommittedEpoch(MakeTime(now), epoch); }
 
@@ -120,6 +122,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   void CommitUpdate(Instant now, PendingUpdate& pending);
   void UpdateReportLimit();
   void AppendToCache(Instant now, replication::QueuedUpdate queued);
+  bool HasDevice(const policy::Port& port);
   proto::StatusAnswer GetStatus(Instant now) const;
   datapath::Time MakeTime(Instant now) const { return {now, environment_.GetWallTime()}; }
 
@@ -136,6 +139,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   datapath::Datapath datapath_;
   UpdateLog update_log_;
   std::shared_ptr<PendingUpdate> partly_logged_update_;
+  PortMonitor port_monitor_{host_id_, store_, [this](const policy::Port& port) { return HasDevice(port); }};
   replication::Subscriber subscriber_;
   Instant subscriber_deadline_ = Instant::min();
   std::vector<UnsentEpoch> unsent_epochs_;  // Oldest first.

@@ -165,6 +165,7 @@ void PacketIo::RemovePort(PortId port) {
 }
 
 DeviceState PacketIo::GetDeviceState(PortId port, Endpoint udp_address) {
+  if (!ports_.contains(port)) return DeviceState::kAbsent;  // The datapath does not serve it yet.
   if (udp_address != Endpoint{}) {
     return first_worker_->vm_output().listeners().HasBoundSocket(udp_address) ? DeviceState::kPresent
                                                                               : DeviceState::kUnknown;

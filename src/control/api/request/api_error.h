@@ -9,6 +9,9 @@
 
 namespace epochwall::api {
 
+// The request had no effect, and the controller that received it repeats it. Clients never see this status.
+inline constexpr int kRepeatRequestStatus = 421;
+
 struct ApiError : std::runtime_error {
   ApiError(int error_status, std::string error_type, const std::string& message)
       : std::runtime_error(message), status(error_status), type(std::move(error_type)) {}

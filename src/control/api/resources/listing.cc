@@ -51,7 +51,7 @@ void SortCandidates(const View& view, const ResourceType& type, const Call& call
   std::vector<std::pair<json::object, uint64_t>> entries;
   entries.reserve(numbers.size());
   for (const uint64_t number : numbers) {
-    entries.emplace_back(RenderResource(type, nullptr, view.GetStore().GetResource(number), keys), number);
+    entries.emplace_back(RenderResource(type, &view.GetStore(), view.GetStore().GetResource(number), keys), number);
   }
   std::ranges::stable_sort(entries, [&](const auto& left, const auto& right) {
     for (size_t index = 0; index < keys.size(); ++index) {

@@ -9,6 +9,7 @@
 #include "control/api/resources/fixed_ips.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/security_groups.h"
+#include "control/api/store/instance_ports.h"
 
 namespace epochwall::api {
 namespace {
@@ -205,13 +206,27 @@ void RenderPortLists(const proto::PortResource& port, FieldWriter& fields) {
   fields.Set("extra_dhcp_opts", json::array());
 }
 
+// A port in the history has no status.
+void RenderStatus(const Resource& resource, FieldWriter& fields) {
+  auto status = resource.port().status();
+  if (status == proto::PortResource::NOT_STORED) {
+    const RowStore* const store = fields.GetStoreFor("status");
+    if (store == nullptr) return;
+    const PortStatuses& statuses = store->GetPortStatuses();
+    status = statuses.GetStatus(resource);
+    if (status == proto::PortResource::BUILD && statuses.GetPhase() == PortStatuses::Phase::kCollecting &&
+        !store->IsWrite())
+      throw ApiError(kRepeatRequestStatus, "PortStatusUnknown", "The port's host has not reported yet.");
+  }
+  fields.Set("status", proto::PortResource::Status_Name(status));
+}
+
 void RenderPort(const Resource& resource, FieldWriter& fields) {
   const proto::PortResource& port = resource.port();
-  const bool is_active = port.has_host() && !port.admin_state_down() && !port.network_admin_state_down();
   fields.Set("network_id", port.network().id());
   fields.Set("mac_address", port.mac_address());
   fields.Set("admin_state_up", !port.admin_state_down());
-  fields.Set("status", is_active ? "ACTIVE" : "DOWN");
+  RenderStatus(resource, fields);
   fields.Set("device_id", port.device_id());
   fields.Set("device_owner", port.device_owner());
   fields.Set("port_security_enabled", !port.port_security_disabled());
@@ -233,6 +248,7 @@ constinit const ResourceType kPortType = {
     .parent_kind = Resource::kNetwork,
     .create = CreatePort,
     .update = UpdatePort,
+    .prepare_delete = RecordPortDeletion,
     .render = RenderPort,
 };
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/api/store/instance_ports.h"
+
 namespace epochwall::api {
 
 void Database::OpenSnapshot(Snapshot& snapshot) {
@@ -56,7 +58,17 @@ RowValue Database::Apply(Write* write, RowUpdate& update) {
     if (write != nullptr) write->images->Record(tables_, update, image);
     for (const Snapshot* snapshot : snapshots_) snapshot->front()->Record(tables_, update, image);
   }
+  for (const std::optional<Resource>* resource : {&update.before, &update.after}) {
+    if (!uses_keystone_ || !*resource || !(*resource)->port().has_host() || !IsInstancePort(**resource)) continue;
+    (write != nullptr ? write->hosts_with_changed_ports : hosts_with_changed_ports_)
+        .insert((*resource)->port().host().id());
+  }
   return tables_.Apply(update);
+}
+
+void Database::EndWrite(const Write& write) {
+  std::erase(writes_, &write);
+  hosts_with_changed_ports_.insert(write.hosts_with_changed_ports.begin(), write.hosts_with_changed_ports.end());
 }
 
 uint64_t Database::AllocateNumber(uint64_t minimum) {

@@ -14,8 +14,10 @@
 
 #include <exception>
 #include <memory>
+#include <set>
 #include <vector>
 
+#include "control/api/store/port_statuses.h"
 #include "control/api/store/priority_mutex.h"
 #include "control/api/store/row_version.h"
 
@@ -44,15 +46,18 @@ class Database {
     std::shared_ptr<BeforeImages> images = std::make_shared<BeforeImages>();
     absl::flat_hash_map<LockId, LockMode> locks;
     bool is_cancelled = false;
+    std::set<std::string> hosts_with_changed_ports;
   };
   // The first set is the snapshot's own.
   using Snapshot = std::vector<std::shared_ptr<BeforeImages>>;
+
+  explicit Database(bool uses_keystone = false) : uses_keystone_(uses_keystone) {}
 
   void OpenSnapshot(Snapshot& snapshot);
   void CloseSnapshot(const Snapshot& snapshot) { std::erase(snapshots_, &snapshot); }
   void BeginWrite(Write& write) { writes_.push_back(&write); }
   // Reveals the write's changes and releases its locks.
-  void EndWrite(const Write& write) { std::erase(writes_, &write); }
+  void EndWrite(const Write& write);
   // Undoes and ends every background write.
   void CancelWrites();
 
@@ -69,8 +74,17 @@ class Database {
   bool HasWrites() const { return !writes_.empty(); }
   PriorityMutex& mutex() { return mutex_; }
   RowTables& tables() { return tables_; }
+  // With Keystone: the host_id of each port of an instance that has changed since the last call.
+  std::set<std::string> TakeHostsWithChangedPorts() { return std::exchange(hosts_with_changed_ports_, {}); }
+
+  // These need no mutex. Only the foreground thread may use the statuses.
+  bool uses_keystone() const { return uses_keystone_; }
+  std::shared_ptr<const PortStatuses>& port_statuses() { return port_statuses_; }
 
  private:
+  const bool uses_keystone_;
+  std::shared_ptr<const PortStatuses> port_statuses_ = std::make_shared<PortStatuses>();
+  std::set<std::string> hosts_with_changed_ports_;
   PriorityMutex mutex_;
   RowTables tables_;
   std::vector<Write*> writes_;

@@ -20,24 +20,26 @@ using RowVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view
 
 // kIdempotencyTags must stay the highest: a policy checkpoint lists it last.
 enum class RowType : char {
-  kClusterVersion = 'V',     // No more key. Value: a number.
-  kCounter = 'c',            // No more key. Value: CatalogCounter.
-  kRemovedProject = 'd',     // Index. Value: Resource, with the tokens of a project that a restore removed.
-  kReservedIds = 'a',        // Project, epoch. Value: fingerprints of IDs. See reserved_ids.h.
-  kFormerHosts = 'b',        // Project. Value: host numbers, ascending. See former_hosts.h.
-  kHistoryFloor = 'f',       // Project. Value: the epoch of its newest expired history entry.
-  kRestoreRecord = 'g',      // No more key. Value: RestoreRecord.
-  kHistory = 'h',            // RetainedKey. Value: HistoryEntry.
-  kIdempotency = 'i',        // RetainedKey. Value: IdempotencyEntry.
-  kLogClock = 'l',           // No more key. Value: LogClockReading.
-  kMemberPage = 'm',         // See member_page.h.
-  kNetworkTransition = 'n',  // Network. Value: see resources/networks.cc.
-  kHostPlacement = 'o',      // Host. Value: HostPlacement.
-  kPortPlacement = 'p',      // Port. Value: PlacementRecord.
-  kPendingDelisting = 'q',   // Host. Value: empty.
-  kResource = 'r',           // Number. Value: Resource.
-  kRelays = 's',             // No more key. Value: RelaySet.
-  kIdempotencyTags = 't',    // Project, epoch. Only in a policy checkpoint: see RetainedRows::VisitTagsFrom().
+  kDeletedInstancePort = 'D',  // Port. Value: Resource. See instance_ports.h.
+  kEventDigest = 'E',          // The host_id as text. Value: a number. See instance_ports.h.
+  kClusterVersion = 'V',       // No more key. Value: a number.
+  kCounter = 'c',              // No more key. Value: CatalogCounter.
+  kRemovedProject = 'd',       // Index. Value: Resource, with the tokens of a project that a restore removed.
+  kReservedIds = 'a',          // Project, epoch. Value: fingerprints of IDs. See reserved_ids.h.
+  kFormerHosts = 'b',          // Project. Value: host numbers, ascending. See former_hosts.h.
+  kHistoryFloor = 'f',         // Project. Value: the epoch of its newest expired history entry.
+  kRestoreRecord = 'g',        // No more key. Value: RestoreRecord.
+  kHistory = 'h',              // RetainedKey. Value: HistoryEntry.
+  kIdempotency = 'i',          // RetainedKey. Value: IdempotencyEntry.
+  kLogClock = 'l',             // No more key. Value: LogClockReading.
+  kMemberPage = 'm',           // See member_page.h.
+  kNetworkTransition = 'n',    // Network. Value: see resources/networks.cc.
+  kHostPlacement = 'o',        // Host. Value: HostPlacement.
+  kPortPlacement = 'p',        // Port. Value: PlacementRecord.
+  kPendingDelisting = 'q',     // Host. Value: empty.
+  kResource = 'r',             // Number. Value: Resource.
+  kRelays = 's',               // No more key. Value: RelaySet.
+  kIdempotencyTags = 't',      // Project, epoch. Only in a policy checkpoint: see RetainedRows::VisitTagsFrom().
 };
 
 inline constexpr size_t kNumberedKeyBytes = 9;

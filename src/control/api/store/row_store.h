@@ -101,6 +101,10 @@ class RowStore {
   std::optional<Resource> FindByUniqueKey(uint64_t owner, std::string_view key,
                                           absl::FunctionRef<bool(const Resource&)> matches) const;
   IndexReader GetIndex() const { return IndexReader(*this); }
+  // As of this object's construction, like a snapshot's rows.
+  const PortStatuses& GetPortStatuses() const { return *port_statuses_; }
+  bool IsWrite() const { return writer_.has_value(); }
+  bool UsesKeystone() const { return database_.uses_keystone(); }
 
   // Returns the page that `member` belongs in. Only for a write that has read `group`.
   MemberPage FindMemberPage(uint64_t group, const IpPrefix& member) const;
@@ -138,6 +142,7 @@ class RowStore {
   void AppendMemberPages(uint64_t group, bool as_json, std::string& output) const;
 
   Database& database_;
+  std::shared_ptr<const PortStatuses> port_statuses_ = database_.port_statuses();
   std::optional<TenantId> writer_;
   // These outlive Publish(), so that the thread that destroys the store frees them.
   std::unique_ptr<Database::Write> write_;

@@ -1,0 +1,53 @@
+"""A port's `status` follows its device and its host."""
+
+from collections.abc import Callable
+
+from support.api import ApiClient
+from support.attachment import attach_port
+from support.cluster import Cluster
+from support.namespace_vm import AttachVm
+from support.vm import Tenant
+from support.waiting import wait_until
+
+
+def wait_for_status(api: ApiClient, port_id: str, status: str) -> None:
+    wait_until(lambda: api.get_resource("port", port_id)["status"] == status, f"port {port_id} is {status}")
+    assert {"id": port_id} in api.call("GET", f"/v2.0/ports?status={status}&fields=id")["ports"]
+
+
+def test_bound_port_without_a_device_is_down(cluster: Cluster, tenant: Tenant) -> None:
+    port = cluster.admin.create_resource("port", network_id=tenant.network_id, **{"binding:host_id": "host-0"})
+    cluster.admin.wait_until_enforced()
+    assert port["status"] == tenant.api.get_resource("port", port["id"])["status"] == "DOWN"
+
+
+def test_status_follows_a_tun_device(cluster: Cluster, tenant: Tenant, attach_vm: AttachVm) -> None:
+    vm = attach_vm(0, [])
+    wait_for_status(tenant.api, vm.id, "ACTIVE")
+    device = vm.run("ip", "-brief", "link", "show", "type", "tun").stdout.split()[0]
+    for arguments, status in [(("set", device, "down"), "DOWN"), (("set", device, "up"), "ACTIVE"),
+                              (("delete", device), "DOWN")]:
+        vm.run("ip", "link", *arguments)
+        wait_for_status(tenant.api, vm.id, status)
+    attach_port(cluster, vm.id, vm)
+    wait_for_status(tenant.api, vm.id, "ACTIVE")
+
+
+def test_status_follows_the_socket_and_the_host(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    first, second = tenant.create_vm(0, []), tenant.create_vm(1, [])
+    wait_for_status(tenant.api, first.id, "ACTIVE")
+    cluster.kill_nodes("switch-0")
+    wait_for_status(tenant.api, first.id, "DOWN")
+    cluster.start_nodes("switch-0")
+    wait_for_status(tenant.api, first.id, "ACTIVE")
+    second.socket.close()
+    wait_for_status(tenant.api, second.id, "DOWN")
+
+    for name in cluster.get_node_names("controller", "relay"):
+        cluster.kill_nodes(name)
+        statuses = [port["status"] for port in tenant.api.call("GET", "/v2.0/ports")["ports"]]
+        assert statuses[0] != "DOWN" and statuses[1] != "ACTIVE", f"after the loss of {name}"
+        cluster.start_nodes(name)
+        cluster.wait_until_healthy(name)

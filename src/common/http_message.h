@@ -21,6 +21,7 @@ struct HttpRequest {
   std::string peer_name;
   std::string peer_role;
   std::optional<Instant> arrival_time;  // At the HttpServer that read it from its client.
+  uint32_t client_address = 0;          // IPv4, as that server saw it.
 };
 
 struct HttpResponse {

@@ -6,7 +6,7 @@
 // machine, whose two directories are the same.
 //
 //   cluster.json  openrc  clouds.yaml  ca.pem
-//   secrets/      ca.key, operator.pem, admin.token, tunnel.keys
+//   secrets/      ca.key, operator.pem, admin.token, tunnel.keys, keystone.json
 //   nodes/NAME/   config.json, identity.pem
 //   run/  logs/  state/NAME/
 //   machines/NAME/   in an operator directory: the directory to copy to each other machine
@@ -73,6 +73,8 @@ class ClusterDirectory {
   std::filesystem::path GetOperatorIdentityFile() const { return GetSecretsDirectory() / "operator.pem"; }
   std::filesystem::path GetAdminTokenFile() const { return GetSecretsDirectory() / "admin.token"; }
   std::filesystem::path GetTunnelKeyFile() const { return GetSecretsDirectory() / "tunnel.keys"; }
+  // Exists only if the cluster uses Keystone.
+  std::filesystem::path GetKeystoneFile() const { return GetSecretsDirectory() / "keystone.json"; }
   std::filesystem::path GetNodeDirectory(const Node& node) const { return path_ / "nodes" / node.name(); }
   // The certificate and its key share a file, so that one rename replaces both.
   std::filesystem::path GetIdentityFile(const Node& node) const { return GetNodeDirectory(node) / "identity.pem"; }

@@ -69,6 +69,7 @@ struct Port {
   HostNumber previous_host{};  // Keeps holding the tenant, to redirect late packets.
   uint64_t fingerprint = 0;
   uint64_t project_fingerprint = 0;
+  HostNumber next_host{};  // Holds the tenant before a live migration.
   std::vector<AddressClaim> claims;
 };
 

@@ -14,11 +14,12 @@ inline constexpr TenantId kOperatorTenant{1};
 inline constexpr std::string_view kOperatorProjectId = "operator";
 
 struct Caller {
-  TenantId tenant{};  // The project's number.
+  TenantId tenant{};  // The project's number, or kOperatorTenant for a Keystone user with the operator's rights.
   std::string project_id;
-  std::string token_id;          // "operator" for the operator.
+  std::string token_id;          // "operator" for the operator, and "user:ID" for a Keystone user.
   int64_t authenticated_at = 0;  // Seconds since 1970.
   proto::ClientLibrary client = proto::OTHER_CLIENT;
+  TenantId keystone_project{};  // For a Keystone user, the number of `project_id`.
 
   bool IsOperator() const { return tenant == kOperatorTenant; }
 };

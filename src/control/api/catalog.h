@@ -53,6 +53,7 @@ struct CatalogOptions {
   std::string random_seed;
   // The relays of the configuration file, in force until the first PUT /v1/relays.
   proto::RelaySet initial_relays;
+  uint32_t max_network_mtu = kDefaultNetworkMtu;
   size_t record_part_bytes = 32 << 10;  // See Job::TakeRecordParts().
   bool uses_keystone = false;           // Keystone defines the projects, and Nova gets events about ports.
 };

@@ -23,12 +23,14 @@ struct CatalogState {
 
   explicit CatalogState(CatalogOptions options)
       : router(options.admin_token, std::move(options.initial_relays)),
+        max_network_mtu(options.max_network_mtu),
         record_part_bytes(options.record_part_bytes),
         random(std::move(options.random_seed)),
         database(options.uses_keystone) {}
 
   std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const {
     auto caller = router.GetAuthority().Authenticate(store, request.token_digest(), ToUnixSeconds(now));
+    if (caller) caller->max_network_mtu = max_network_mtu;
     if (caller) caller->client = IdentifyClientLibrary(request);
     return caller;
   }
@@ -39,6 +41,7 @@ struct CatalogState {
   }
 
   const Router router;
+  const uint32_t max_network_mtu;
   const size_t record_part_bytes;
   RandomSource random;
   Database database;

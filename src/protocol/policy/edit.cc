@@ -52,6 +52,7 @@ std::shared_ptr<Port> DecodePort(const proto::Port& message) {
   port.network = DecodeId<NetworkId>("port.network", message.network());
   port.host_number = HostNumber{message.host()};
   port.binding = std::max(message.binding(), kInitialBinding);
+  port.mtu = std::clamp(DecodeMtu(message.mtu()), kMinNetworkMtu, kMaxNetworkMtu);
   port.udp_address = DecodeEndpoint("port.udp_address", message.udp_address());
   port.fingerprint = message.fingerprint();
   port.project_fingerprint = message.project_fingerprint();
@@ -319,6 +320,7 @@ void EncodePort(const Port& port, proto::Port& message) {
     encoded.set_address(claim.address.Encode());
     encoded.set_epoch(claim.epoch);
   }
+  message.set_mtu(EncodeMtu(port.mtu));
   message.set_udp_address(EncodeEndpoint(port.udp_address));
   message.set_fingerprint(port.fingerprint);
   message.set_project_fingerprint(port.project_fingerprint);

@@ -10,6 +10,7 @@
 #include "common/ids.h"
 #include "common/ip_address.h"
 #include "common/ip_protocol.h"
+#include "common/mtu.h"
 #include "protocol/policy/placement.h"
 
 namespace epochwall::policy {
@@ -60,6 +61,7 @@ struct Port {
   uint32_t first_v4_address = 0;                            // From `addresses`; 0 if there is none.
   bool disabled = false;
   bool port_security_disabled = false;
+  uint16_t mtu = kDefaultNetworkMtu;
   PortId id{};
   const Host* host = nullptr;       // Never null in a Store. An unbound port's host has a zero `tunnel`.
   HostNumber host_number{};         // 0 while unbound.

@@ -2,16 +2,18 @@
 // docs/formats.md has the layouts. A field read here is not authenticated until TunnelCodec has opened the datagram.
 #pragma once
 
+#include "common/mtu.h"
 #include "switch/packet/packet_header.h"
 
 namespace epochwall::packet {
 
 inline constexpr size_t kPacketHeaderSize = 72;
 inline constexpr size_t kMessageHeaderSize = 40;
+// Of peer messages, and of a packet at the default MTU.
 inline constexpr size_t kMaxTunnelDatagramSize = 1500 - kIpv4HeaderSize - kUdpHeaderSize;
 inline constexpr size_t kMaxMessageBodySize = kMaxTunnelDatagramSize - kMessageHeaderSize;
-static_assert(kPacketHeaderSize + kOverlayMtu <= kMaxTunnelDatagramSize);
-inline constexpr size_t kMaxOverlayMtu = 8900;
+static_assert(kIpv4HeaderSize + kUdpHeaderSize + kPacketHeaderSize == kTunnelOverhead);
+inline constexpr size_t kMaxOverlayMtu = kMaxNetworkMtu;
 
 inline constexpr size_t kGeneveFlagsOffset = 1;
 inline constexpr uint8_t kGeneveControl = 0x80;

@@ -5,6 +5,7 @@
 #include <string_view>
 
 #include "common/ids.h"
+#include "common/mtu.h"
 #include "proto/catalog.pb.h"
 
 namespace epochwall::api {
@@ -19,7 +20,8 @@ struct Caller {
   std::string token_id;          // "operator" for the operator, and "user:ID" for a Keystone user.
   int64_t authenticated_at = 0;  // Seconds since 1970.
   proto::ClientLibrary client = proto::OTHER_CLIENT;
-  TenantId keystone_project{};  // For a Keystone user, the number of `project_id`.
+  uint32_t max_network_mtu = kDefaultNetworkMtu;  // The most that it may request.
+  TenantId keystone_project{};                    // For a Keystone user, the number of `project_id`.
 
   bool IsOperator() const { return tenant == kOperatorTenant; }
 };

@@ -13,7 +13,8 @@ void ApplyChange(FleetState& state, uint64_t scope, const proto::Change& change)
                                     port.binding(),
                                     port.udp_address(),
                                     port.previous_hosts().empty() ? 0 : port.previous_hosts(0),
-                                    scope};
+                                    scope,
+                                    port.claims()};
       return;
     }
     case proto::Change::kDeletePort:

@@ -1,5 +1,6 @@
-// The part of the log that describes machines and not policy: the hosts and relays, where each port's VM runs, and who
-// holds its replicas. A restore cannot take any of that back, so it keeps the newest that it finds.
+// The part of the log that describes machines and not policy: the hosts and relays, where each port's VM runs, which
+// shared addresses it serves, and who holds its replicas. A restore cannot take any of that back, so it keeps the
+// newest that it finds.
 #pragma once
 
 #include <map>
@@ -20,6 +21,7 @@ struct FleetState {
     std::string udp_address;
     uint64_t previous_host = 0;
     uint64_t tenant = 0;
+    google::protobuf::RepeatedPtrField<proto::AddressClaim> claims;
     // The backup's is newer.
     bool is_host_outdated = false;
     bool is_udp_address_outdated = false;

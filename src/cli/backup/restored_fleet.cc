@@ -5,6 +5,7 @@
 
 #include "cli/backup/catalog_rows.h"
 #include "cli/backup/edit_epochs.h"
+#include "control/api/resources/address_claims.h"
 #include "control/api/store/edit.h"
 #include "control/api/store/resource_ids.h"
 
@@ -21,6 +22,15 @@ void LoadResource(api::Catalog& catalog, const Resource& resource) {
 
 uint64_t ComputePortFingerprint(const Resource& port) {
   return api::ComputePortFingerprint(port.project().id(), port.id());
+}
+
+// The VMs go on serving the addresses that they have claimed since the backup. Returns whether `port` has changed.
+bool KeepClaims(const FleetState::PortBinding& live_port, proto::PortResource& port) {
+  if (live_port.is_udp_address_outdated) return false;
+  const std::string saved_port = port.SerializeAsString();
+  *port.mutable_claims() = live_port.claims;
+  api::RemoveOrphanedClaims(port);
+  return port.SerializeAsString() != saved_port;
 }
 
 }  // namespace
@@ -180,6 +190,7 @@ void RestoredFleet::MatchPorts(uint64_t min_unused_number) {
         moved_ids.push_back(port.id());
         AdvanceRevision(port);
       }
+      if (KeepClaims(live_.ports.at(number), *port.mutable_port())) AdvanceRevision(port);
     } else {
       needs_new_number = live_.ports.contains(number) || (number < min_unused_number && !live_.hosts.contains(number));
       if (live_.epoch != 0) {

@@ -10,6 +10,7 @@ void RegisterCommands(CLI::App& app) {
   RegisterStatusCommand(app);
   RegisterProjectCommands(app);
   RegisterFleetCommands(app);
+  RegisterClaimCommands(app);
   RegisterUpgradeCommands(app);
 }
 

@@ -19,5 +19,6 @@ void RegisterStatusCommand(CLI::App& app);
 void RegisterUpgradeCommands(CLI::App& app);
 void RegisterProjectCommands(CLI::App& app);
 void RegisterFleetCommands(CLI::App& app);
+void RegisterClaimCommands(CLI::App& app);
 
 }  // namespace epochwall::client

@@ -29,6 +29,7 @@ struct CatalogState {
         database(options.uses_keystone) {}
 
   std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const {
+    if (request.internal_caller) return request.internal_caller;
     auto caller = router.GetAuthority().Authenticate(store, request.token_digest(), ToUnixSeconds(now));
     if (caller) caller->max_network_mtu = max_network_mtu;
     if (caller) caller->client = IdentifyClientLibrary(request);

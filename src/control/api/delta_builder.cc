@@ -3,38 +3,13 @@
 #include "control/api/history/changes.h"
 #include "control/api/placement/placement_writes.h"
 #include "control/api/resources/cluster.h"
+#include "control/api/resources/compiled_port.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/store/cluster_version_row.h"
 #include "control/api/store/member_page.h"
-#include "control/api/store/resource_ids.h"
 
 namespace epochwall::api {
 namespace {
-
-proto::Port CompilePort(const Resource& resource) {
-  const proto::PortResource& source = resource.port();
-  proto::Port port;
-  port.set_number(resource.number());
-  port.set_fingerprint(ComputePortFingerprint(resource.project().id(), resource.id()));
-  port.set_project_fingerprint(ComputeProjectFingerprint(resource.project().id()));
-  port.set_network(source.network().number());
-  port.set_host(source.host().number());
-  port.set_binding(source.binding());
-  *port.mutable_previous_hosts() = source.previous_hosts();
-  for (const auto& fixed_ip : source.fixed_ips()) {
-    const IpAddress address = IpAddress::Decode(fixed_ip.address()).value();
-    port.add_addresses(IpPrefix::FromAddress(address, GetBitCount(address.family)).Encode());
-  }
-  for (const std::string& pair : source.allowed_address_pairs()) {
-    const std::string prefix = IpPrefix::Parse(pair).value().Encode();
-    if (std::ranges::find(port.addresses(), prefix) == port.addresses().end()) port.add_addresses(prefix);
-  }
-  for (const auto& group : source.security_groups()) port.add_security_groups(group.number());
-  port.set_udp_address(source.udp_address());
-  port.set_disabled(source.admin_state_down() || source.network_admin_state_down());
-  port.set_port_security_disabled(source.port_security_disabled());
-  return port;
-}
 
 template <typename Message>
 bool AreEqual(const Message& left, const Message& right) {

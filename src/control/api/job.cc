@@ -109,7 +109,7 @@ void Job::StartWrite(const RequestTime& time, const std::vector<LockId>& locks) 
 }
 
 void Job::Admit(Instant now) {
-  if (caller_->IsOperator()) return;
+  if (caller_->IsOperator() || request_.internal_caller) return;
   const TenantId tenant = caller_->tenant;
   const int64_t rate = IsRead() ? kReadUnitsPerSecond : GetQuota(*store_->GetProject(ToNumber(tenant)), kEditRateQuota);
   if (rate == kUnlimited || (IsRead() ? state_->read_limiter : state_->write_limiter).Admit(tenant, rate, now)) return;
@@ -224,7 +224,8 @@ Execution Job::Finish(Instant now) {
   edit_.reset();
   if (store_) store_->Publish();
   guard_.reset();
-  if (caller_ && result_->outcome == Execution::Outcome::kDone && result_->response.status != 429) {
+  if (caller_ && !request_.internal_caller && result_->outcome == Execution::Outcome::kDone &&
+      result_->response.status != 429) {
     const uint64_t cost = ComputeCost(request_, result_->response, store_ ? store_->GetAccessedBytes() : 0);
     (IsRead() ? state_->read_limiter : state_->write_limiter).Charge(caller_->tenant, cost);
   }

@@ -8,6 +8,7 @@
 #include "common/http_message.h"
 #include "control/api/history/idempotency.h"
 #include "control/api/request/call.h"
+#include "control/api/store/caller.h"
 #include "proto/catalog.pb.h"
 
 namespace epochwall::api {
@@ -63,6 +64,9 @@ class ParsedRequest : public HttpRequest {
 
   // The token's project, or 0, as the controller that received it knows. Only for sharing links fairly.
   TenantId sender{};
+  // Replaces the token in a request that the controller makes itself. The caller's edit rate neither limits nor counts
+  // it.
+  std::optional<Caller> internal_caller;
   DeletionPhase deletion_phase = DeletionPhase::kAtomic;
   bool is_resumed = false;  // See Edit::MarkResumed().
   std::string resumed_key;  // Of the interrupted request. See IdempotencyKey::ParseIfUnused().

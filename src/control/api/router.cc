@@ -8,6 +8,7 @@
 #include "control/api/identity/compute_quotas.h"
 #include "control/api/identity/identity.h"
 #include "control/api/request/api_error.h"
+#include "control/api/resources/address_claims.h"
 #include "control/api/resources/cluster.h"
 #include "control/api/resources/discovery.h"
 #include "control/api/resources/listing.h"
@@ -34,6 +35,9 @@ HttpResponse ReadNeutron(const View& view, const Call& call) {
   if (type == nullptr) call.ThrowUnknownPath();
   if (segments.size() == 2) return MakeJsonResponse(200, ListResources(view, *type, call));
   if (segments.size() == 3) return MakeJsonResponse(200, ShowResource(view, *type, call));
+  if (call.HasPath({"v2.0", "ports", "*", "shared_addresses"})) {
+    return MakeJsonResponse(200, ListSharedAddresses(view, call));
+  }
   if (segments[3] != "tags" || segments.size() > 5) call.ThrowUnknownPath();
   return ReadTags(call, view.Get(type->names.kind, segments[2]));
 }

@@ -36,7 +36,11 @@ TenantId FindAffectedTenant(const Inspection& inspection, const api::Deltas& del
 void RespondWithDeniedConnections(const Inspection& inspection, const Answers& answers, uint32_t limit) {
   Renderer renderer(inspection);
   uint64_t denied_count = 0;
-  for (const auto& [host_id, answer] : answers.by_host) denied_count += answer.dry_run().denied_count();
+  uint64_t moved_count = 0;
+  for (const auto& [host_id, answer] : answers.by_host) {
+    denied_count += answer.dry_run().denied_count();
+    moved_count += answer.dry_run().moved_count();
+  }
   // One from each host in turn, so that the sample shows the breadth of the edit.
   json::array sample;
   for (size_t index = 0; index < limit && index <= sample.size() && sample.size() < limit; ++index) {
@@ -47,7 +51,9 @@ void RespondWithDeniedConnections(const Inspection& inspection, const Answers& a
       sample.push_back(std::move(connection));
     }
   }
-  json::object body{{"denied_connection_count", denied_count}, {"host_count", answers.CountHosts()}};
+  json::object body{{"denied_connection_count", denied_count},
+                    {"moved_flow_count", moved_count},
+                    {"host_count", answers.CountHosts()}};
   body["sample"] = std::move(sample);
   inspection.Respond(std::move(body), answers);
 }

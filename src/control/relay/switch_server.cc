@@ -4,6 +4,7 @@
 
 #include "common/roles.h"
 #include "protocol/lease/timings.h"
+#include "protocol/policy/claim_request.h"
 #include "protocol/policy/placement_encoding.h"
 
 namespace epochwall::relay {
@@ -17,6 +18,8 @@ constexpr size_t kMaxQueuedQueryCount = 16;
 // Of one placement request. The switch repeats the rest.
 constexpr size_t kMaxDelistingCount = 1'000;
 constexpr uint64_t kMaxUpdatesBesideHedges = 16;
+// A claim takes at most 58 bytes, if it is alone in its request.
+constexpr size_t kMaxClaimMessageBytes = 64 * policy::kMaxClaimsPerMessage;
 
 }  // namespace
 
@@ -278,6 +281,7 @@ void SwitchServer::ForwardPlacementRequest(Instant now, Session& session, const 
   forwarded.set_host_id(session.report.host_id());
   forwarded.set_nonce(routed.nonce());
   *forwarded.mutable_request() = policy::EncodePlacementRequest(request);
+  if (routed.ByteSizeLong() <= kMaxClaimMessageBytes) *forwarded.mutable_claim_requests() = routed.claim_requests();
 }
 
 void SwitchServer::ForwardAnswer(const Session& session, proto::RoutedQuery& answer) {

@@ -116,6 +116,7 @@ void Sequencer::HandleClose(Instant now, replication::LinkId link) { log_.replic
 Instant Sequencer::Poll(Instant now) {
   const Instant resumption_deadline = transition_resumer_.Poll(now);
   const Instant status_deadline = port_status_tracker_.Poll(now);
+  claim_writer_.Poll(now);
   scheduler_.RunTurn(now);
   const Instant placement_deadline = placement_writer_.Poll(now);
   const Instant upgrade_deadline = upgrade_monitor_.Poll(now);
@@ -213,6 +214,7 @@ void Sequencer::WriteMetrics(MetricsWriter& writer) const {
   scheduler_.WriteMetrics(writer);
   log_.WriteMetrics(writer);
   placement_writer_.WriteMetrics(writer);
+  claim_writer_.WriteMetrics(writer);
   port_notifier_.WriteMetrics(writer);
 }
 

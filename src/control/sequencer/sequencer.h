@@ -8,6 +8,7 @@
 #include <memory>
 #include <set>
 
+#include "control/sequencer/claim_writer.h"
 #include "control/sequencer/placement_writer.h"
 #include "control/sequencer/port_notifier.h"
 #include "control/sequencer/port_status_tracker.h"
@@ -69,6 +70,9 @@ class Sequencer final : public replication::LinkEndpoint {
   UpgradeMonitor upgrade_monitor_{log_};
   RequestScheduler scheduler_;
   TransitionResumer transition_resumer_;
+  ClaimWriter claim_writer_{log_, [this](Instant now, auto request, Responder respond) {
+                              Submit({now, WallClock::now()}, std::move(request), std::move(respond));
+                            }};
   std::vector<Extension> extensions_;
   std::set<std::pair<TenantId, std::string>> running_keys_;  // Of RunOnce().
   std::optional<uint64_t> committed_undo_count_;  // The log's undo_count() when an extension last saw a commit.

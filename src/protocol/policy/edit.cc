@@ -307,6 +307,11 @@ void DecodeChange(const proto::Change& change, ClusterEdit& edit) {
   }
 }
 
+void EncodeClaim(const AddressClaim& claim, proto::AddressClaim& message) {
+  message.set_address(claim.address.Encode());
+  message.set_epoch(claim.epoch);
+}
+
 void EncodePort(const Port& port, proto::Port& message) {
   message.set_number(ToNumber(port.id));
   message.set_network(ToNumber(port.network));
@@ -315,12 +320,7 @@ void EncodePort(const Port& port, proto::Port& message) {
   for (const IpPrefix& prefix : port.addresses) message.add_addresses(prefix.Encode());
   for (const SecurityGroupId group : port.security_groups) message.add_security_groups(ToNumber(group));
   if (port.previous_host != HostNumber{}) message.add_previous_hosts(ToNumber(port.previous_host));
-  for (const AddressClaim& claim : port.claims) {
-    proto::AddressClaim& encoded = *message.add_claims();
-    encoded.set_address(claim.address.Encode());
-    encoded.set_epoch(claim.epoch);
-  }
-  message.set_mtu(EncodeMtu(port.mtu));
+  for (const AddressClaim& claim : port.claims) EncodeClaim(claim, *message.add_claims());
   message.set_udp_address(EncodeEndpoint(port.udp_address));
   message.set_fingerprint(port.fingerprint);
   message.set_project_fingerprint(port.project_fingerprint);

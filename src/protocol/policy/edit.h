@@ -35,6 +35,7 @@ void DecodeChanges(const proto::ScopeDelta& delta, ScopeEdit& edit);
 void DecodeChange(const proto::Change& change, ClusterEdit& edit);
 
 void EncodePort(const Port& port, proto::Port& message);
+void EncodeClaim(const AddressClaim& claim, proto::AddressClaim& message);
 void EncodeRule(const Rule& rule, proto::Rule& message);
 void EncodeRouter(const Router& router, proto::Router& message);
 void EncodeHost(const Host& host, proto::Host& message);

@@ -15,6 +15,10 @@ size_t CountChanges(const proto::RoutedPlacementRequest& request) {
 }  // namespace
 
 void PlacementQueue::AddRequest(Instant now, proto::RoutedPlacementRequest request) {
+  if (!request.claim_requests().empty()) {
+    if (!HasExpired(now, request)) claim_requests_.push_back(std::move(request));
+    return;
+  }
   while (!requests_.empty() && HasExpired(now, requests_.front())) PopRequest();
   if (HasExpired(now, request) || change_count_ >= kMaxQueuedChangeCount) return;
   change_count_ += CountChanges(request);

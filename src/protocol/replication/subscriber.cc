@@ -8,6 +8,7 @@
 #include "common/crypto.h"
 #include "common/logging.h"
 #include "protocol/lease/timings.h"
+#include "protocol/policy/edit.h"
 #include "protocol/policy/placement_encoding.h"
 
 namespace epochwall::replication {
@@ -94,6 +95,22 @@ void Subscriber::RequestPlacement(const policy::PlacementRequest& request) {
   proto::RoutedPlacementRequest& routed = *message.add_placement_requests();
   routed.set_nonce(placement_nonce_);
   *routed.mutable_request() = policy::EncodePlacementRequest(request);
+  SendMessage(transport_, subscribed_link_, message);
+}
+
+void Subscriber::RequestClaims(std::span<const policy::ClaimRequest> requests) {
+  if (requests.empty() || subscribed_link_ == LinkId::kNone) return;
+  proto::ControlMessage message;
+  proto::RoutedPlacementRequest& routed = *message.add_placement_requests();
+  routed.set_nonce(placement_nonce_);
+  for (const policy::ClaimRequest& request : requests) {
+    proto::ClaimRequest& encoded = *routed.add_claim_requests();
+    encoded.set_port(ToNumber(request.port));
+    encoded.set_binding(request.binding);
+    for (const policy::AddressClaim& claim : request.replaced_claims) {
+      policy::EncodeClaim(claim, *encoded.add_replaced_claims());
+    }
+  }
   SendMessage(transport_, subscribed_link_, message);
 }
 

@@ -20,6 +20,7 @@
 #include "common/metrics.h"
 #include "proto/control.pb.h"
 #include "protocol/lease/nonce_table.h"
+#include "protocol/policy/claim_request.h"
 #include "protocol/policy/placement.h"
 #include "protocol/replication/link.h"
 #include "protocol/replication/liveness_probe.h"
@@ -83,6 +84,7 @@ class Subscriber final : public LinkEndpoint {
   void SendAnswer(uint64_t query_id, std::string payload);
   // May be lost or ignored. The result arrives as an update.
   void RequestPlacement(const policy::PlacementRequest& request);
+  void RequestClaims(std::span<const policy::ClaimRequest> requests);
 
   void HandleMessage(Instant now, LinkId link, std::string_view message) override;
   void HandleClose(Instant now, LinkId link) override;

@@ -109,11 +109,13 @@ class DryRunScan final : public ConnectionScan {
         policy_(std::move(edited_policy)),
         sample_limit_(std::min(sample_limit, kMaxRecordCount)) {}
 
-  bool Matches(const ConnectionView& connection) const override { return FindDenial(connection).has_value(); }
+  bool Matches(const ConnectionView& connection) const override {
+    return FindDenial(connection) || IsMoved(connection);
+  }
 
   void Visit(const ConnectionView& connection) override {
     const std::optional<policy::Verdict> verdict = FindDenial(connection);
-    if (!verdict) return;
+    if (!verdict) return result_.set_moved_count(result_.moved_count() + (IsMoved(connection) ? 1 : 0));
     if (result_.denied_count() < sample_limit_) {
       proto::ConnectionRecord& sample = *result_.add_samples() = EncodeConnection(connection);
       *sample.mutable_verdict() = EncodeVerdict(*verdict, policy_.base_epoch());
@@ -127,7 +129,11 @@ class DryRunScan final : public ConnectionScan {
   // The verdict after the edit, if that would end the connection.
   std::optional<policy::Verdict> FindDenial(const ConnectionView& connection) const {
     if (!connection.verdict.allowed || connection.state == "closed") return std::nullopt;
-    const policy::Verdict verdict = ComputeVerdict(policy_, connection);
+    policy::Verdict verdict = ComputeVerdict(policy_, connection);
+    if (verdict.IsAllowed() && IsMoved(connection)) {
+      verdict = policy_.ComputeVerdict(connection.tenant, connection.initiator_port,
+                                       FindActiveOwner(policy_, connection), connection.flow);
+    }
     if (verdict.IsAllowed() && (IsBound(policy_, connection) || !IsBound(current_policy_, connection)))
       return std::nullopt;
     // The connection's own verdict may depend on ports or rules that are newer than the copies of the policy.
@@ -135,9 +141,21 @@ class DryRunScan final : public ConnectionScan {
     return verdict;
   }
 
+  // A flow that was opened to an address follows its active owner, except for TCP.
+  bool IsMoved(const ConnectionView& connection) const {
+    if (!connection.verdict.allowed || connection.flow.protocol == IPPROTO_TCP) return false;
+    const PortId new_owner = FindActiveOwner(policy_, connection);
+    return new_owner != PortId{} && new_owner != connection.responder_port &&
+           FindActiveOwner(current_policy_, connection) == connection.responder_port;
+  }
+
   static policy::Verdict ComputeVerdict(const policy::Preview& policy, const ConnectionView& connection) {
     return policy.ComputeVerdict(connection.tenant, connection.initiator_port, connection.responder_port,
                                  connection.flow);
+  }
+
+  static PortId FindActiveOwner(const policy::Preview& policy, const ConnectionView& connection) {
+    return policy.FindActiveOwner(connection.tenant, connection.network, connection.flow.responder_address);
   }
 
   static bool IsBound(const policy::Preview& policy, const ConnectionView& connection) {

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "control/api/request/api_error.h"
+#include "control/api/resources/address_claims.h"
 #include "control/api/resources/fixed_ips.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/security_groups.h"
@@ -159,6 +160,7 @@ void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
   }
   fields.TakeConstant("binding:vnic_type", "normal");
   fields.TakeConstant("extra_dhcp_opts", json::array());
+  RemoveOrphanedClaims(port);
   CheckPortSecurity(port, fields.Peek("security_groups") != nullptr);
 }
 
@@ -203,6 +205,7 @@ void RenderPortLists(const proto::PortResource& port, FieldWriter& fields) {
                                  {"mac_address", has_own_mac ? port.address_pair_macs(index) : port.mac_address()}});
   }
   fields.Set("allowed_address_pairs", std::move(pairs));
+  fields.Set("address_claims", RenderClaims(port));
   fields.Set("extra_dhcp_opts", json::array());
 }
 

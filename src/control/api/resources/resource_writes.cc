@@ -7,6 +7,7 @@
 #include "absl/strings/strip.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
+#include "control/api/resources/address_claims.h"
 #include "control/api/resources/address_groups.h"
 #include "control/api/resources/networks.h"
 #include "control/api/resources/quotas.h"
@@ -113,6 +114,14 @@ proto::OperationResult WriteAddresses(Edit& edit, const Call& call, bool are_add
   return MakeResult(200, std::move(group));
 }
 
+proto::OperationResult WriteClaims(Edit& edit, const ResourceType& type, const Call& call) {
+  if (call.method != "PUT") call.ThrowUnsupportedMethod();
+  Resource port = GetForWrite(edit, type, call);
+  ClaimAddresses(edit, call, port);
+  edit.Put(port);
+  return MakeResult(200, std::move(port));
+}
+
 }  // namespace
 
 proto::OperationResult CreateEach(Edit& edit, const ResourceType& type, const Call& call,
@@ -155,6 +164,9 @@ proto::OperationResult WriteResources(Edit& edit, const ResourceType& type, cons
   if (segments.size() == 3 && call.method == "DELETE") return DeleteResource(edit, type, call);
   if (segments.size() <= 3) call.ThrowUnsupportedMethod();
   if (segments[3] == "tags" && segments.size() <= 5) return WriteTags(edit, call, GetForWrite(edit, type, call));
+  if (type.names.kind == Resource::kPort && call.HasPath({"v2.0", "*", "*", "claim_addresses"})) {
+    return WriteClaims(edit, type, call);
+  }
   if (&type == &kAddressGroupType && segments.size() == 4) {
     if (segments[3] == "add_addresses") return WriteAddresses(edit, call, true);
     if (segments[3] == "remove_addresses") return WriteAddresses(edit, call, false);

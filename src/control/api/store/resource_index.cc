@@ -19,6 +19,19 @@ uint64_t GetRemoteNumber(const proto::Rule& rule) {
   return rule.remote_security_group() | rule.remote_address_group() | rule.remote_shared_address_group();
 }
 
+std::vector<IpPrefix> ListPortPrefixes(const proto::PortResource& port) {
+  std::vector<IpPrefix> prefixes;
+  for (const auto& fixed_ip : port.fixed_ips()) {
+    const IpAddress address = IpAddress::Decode(fixed_ip.address()).value();
+    prefixes.push_back(IpPrefix::FromAddress(address, GetBitCount(address.family)));
+  }
+  for (const std::string& pair : port.allowed_address_pairs()) {
+    const IpPrefix prefix = IpPrefix::Parse(pair).value();
+    if (std::ranges::find(prefixes, prefix) == prefixes.end()) prefixes.push_back(prefix);
+  }
+  return prefixes;
+}
+
 ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
   Entries entries;
   if (resource == nullptr) return entries;
@@ -42,6 +55,9 @@ ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
       const proto::PortResource& port = resource->port();
       add(Index::kReference, port.network().number(), kind);
       add(Index::kUniqueKey, port.network().number(), HashText(port.mac_address()));
+      for (const IpPrefix& prefix : ListPortPrefixes(port)) {
+        add(Index::kPrefix, port.network().number(), HashText(prefix.Encode()));
+      }
       if (port.has_host()) add(Index::kReference, port.host().number(), kind);
       for (const auto& fixed_ip : port.fixed_ips()) add(Index::kReference, fixed_ip.subnet().number(), kind);
       for (const auto& group : port.security_groups()) add(Index::kReference, group.number(), kind);

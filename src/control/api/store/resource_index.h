@@ -33,6 +33,7 @@ enum class Index : uint8_t {
   kName,       // (hash of the kind and name, project)
   kReference,  // (network, subnet, host or security group; kind of the subnet, port or rule that belongs to it)
   kRemote,     // (security group or address group, 0): rules that match it
+  kPrefix,     // (network, hash of an encoded prefix): the ports that have it
   kCount,
 };
 
@@ -41,6 +42,8 @@ uint64_t HashText(std::string_view text, int salt = 0);
 std::string EncodeRuleMatch(const proto::Rule& rule);
 // Returns the security group or address group that the rule matches, or 0.
 uint64_t GetRemoteNumber(const proto::Rule& rule);
+// The fixed IPs, then the allowed address pairs, without repeats.
+std::vector<IpPrefix> ListPortPrefixes(const proto::PortResource& port);
 
 struct IndexEntry {
   uint64_t owner;

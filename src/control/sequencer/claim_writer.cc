@@ -1,0 +1,75 @@
+#include "control/sequencer/claim_writer.h"
+
+#include <fmt/format.h>
+
+namespace epochwall::sequencer {
+namespace {
+
+// Two VRRP masters would otherwise move their address with every advertisement.
+constexpr Duration kMinClaimInterval = 1s;
+// Bounds what the VMs of one project add to the log.
+constexpr int64_t kWritesPerSecondPerTenant = 50;
+
+}  // namespace
+
+void ClaimWriter::Poll(Instant now) {
+  for (; !throttle_expiries_.empty() && throttle_expiries_.front().first <= now; throttle_expiries_.pop_front()) {
+    throttled_addresses_.erase(throttle_expiries_.front().second);
+  }
+  for (const proto::RoutedPlacementRequest& routed : log_.replicator().placement_queue().TakeClaimRequests()) {
+    for (const proto::ClaimRequest& request : routed.claim_requests()) {
+      if (!TrySubmit(now, routed.host_id(), request)) ++refused_count_;
+    }
+  }
+}
+
+void ClaimWriter::WriteMetrics(MetricsWriter& writer) const {
+  writer.AddCounter("controller_granted_claim_requests_total", "Requests of switches that claimed shared addresses",
+                    static_cast<double>(granted_count_));
+  writer.AddCounter("controller_refused_claim_requests_total",
+                    "Claim requests of switches that were outdated, repeated or over a limit",
+                    static_cast<double>(refused_count_));
+}
+
+bool ClaimWriter::TrySubmit(Instant now, const std::string& host_id, const proto::ClaimRequest& request) {
+  // A claim that the relays cannot commit would take effect later, when its VM may have given up the address.
+  if (!log_.IsActive() || !log_.replicator().CanCommit(now)) return false;
+  const auto port = log_.replica().catalog().FindResource({api::kOperatorTenant}, request.port());
+  if (!port || port->port().host().id() != host_id || port->port().binding() > request.binding()) return false;
+  const TenantId tenant{port->project().number()};
+  if (!tenant_limiter_.Admit(tenant, kWritesPerSecondPerTenant, now)) return false;
+
+  const NetworkId network{port->port().network().number()};
+  std::vector<NetworkAddress> addresses;
+  boost::json::array address_texts;
+  // The switch had applied all of these epochs, so a claim or binding that it did not know is later than each.
+  Epoch known_epoch = request.binding();
+  for (const proto::AddressClaim& replaced : request.replaced_claims()) {
+    const std::optional<IpAddress> address = IpAddress::Decode(replaced.address());
+    if (!address || !throttled_addresses_.emplace(network, *address).second) continue;
+    addresses.emplace_back(network, *address);
+    address_texts.emplace_back(address->ToString());
+    known_epoch = std::max(known_epoch, replaced.epoch());
+  }
+  if (addresses.empty()) return false;
+
+  tenant_limiter_.Charge(tenant, 1);
+  const boost::json::object body{{"addresses", std::move(address_texts)}, {"if_unchanged_since", known_epoch}};
+  const auto write = std::make_shared<api::ParsedRequest>(HttpRequest{
+      .method = "PUT", .target = fmt::format("/v2.0/ports/{}/claim_addresses", port->id()), .body = serialize(body)});
+  write->internal_caller = {.tenant = tenant, .project_id = port->project().id(), .token_id = "vm"};
+  submit_(now, write, [this, addresses = std::move(addresses)](Instant end, const HttpResponse& response) {
+    ++(response.status == 200 ? granted_count_ : refused_count_);
+    for (const NetworkAddress& address : addresses) {
+      // A lagging switch's refused requests must not keep the others out.
+      if (response.status / 100 == 4) {
+        throttled_addresses_.erase(address);
+      } else {
+        throttle_expiries_.emplace_back(end + kMinClaimInterval, address);
+      }
+    }
+  });
+  return true;
+}
+
+}  // namespace epochwall::sequencer

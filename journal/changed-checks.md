@@ -70,6 +70,7 @@ By a reader (a model) who wrote none of them.
 | Commit | Verdict |
 | --- | --- |
 | a70e0a4 | **Looser without need, and tightened.** After a recorder's stall only the flow's initiator is unknown. The audit now judges the flow under both: what both deny must not arrive, and what both allow must. A datagram that was received before the deletion is not late. Deliveries after an incomplete deletion, which 0.2.0 excused too, are judged likewise. |
+| 62e670c | **Restored.** In a 6 s run `drop_on_change` had come to lose 5,371 packets, which any check would find. The benchmark's test now uses `drop_one_frame_on_change`, which lost 23 or 24 of 10,100 in each of five runs. The mutant before 62e670c lost 0 to 5, and `OneLostPacketViolatesP2` covers a single loss. The simulator keeps the cruder mutant. |
 | 225210e | **Restored:** `test_denied_flow_stays_blocked_while_partitioned_vms_send_in_turn`, with its former times and without its mark. The in-memory tests have more cases, but not the daemon's timers and sockets. |
 | 9df8117, the overflow count | **Restored.** The count is asserted once, after a packet behind the backlog has arrived. |
 | 9df8117, the marker | **As strict** about loss: the marker follows the awaited packet in one flow, so it proves that packet's loss, and a reordered packet can now fail too. The former 2 s measured the machine, and no promise names them. |

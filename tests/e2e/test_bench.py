@@ -223,7 +223,7 @@ def test_bad_workload_is_refused_before_anything_starts(tmp_path: Path) -> None:
 
 @pytest.mark.parametrize("mutant, changes, violation", [
     ("no_revalidation", {}, "denied_packet_delivered"),
-    ("drop_on_change", {}, "allowed_packet_lost"),
+    ("drop_one_frame_on_change", {}, "allowed_packet_lost"),
     ("cross_tenant_delivery", {}, "cross_tenant_delivery"),
     pytest.param("no_admission_gate", CUT_OFF, "cut_off_host_admitted", marks=needs_root),
     pytest.param("no_delivery_gate", CUT_OFF, "denied_packet_delivered", marks=needs_root),

@@ -11,7 +11,9 @@ namespace {
 
 using sequencer::StoreWriteResult;
 
-// One restore must not use up the 512 generations whose epochs are exact as doubles.
+// The epochs of later generations are no packet::CompactNumber, and are inexact as doubles.
+constexpr uint64_t kMaxGeneration = 511;
+// One restore must not use them up.
 constexpr uint64_t kMaxGenerationStep = 64;
 
 constexpr uint32_t kBackupFormatVersion = 4;  // See docs/formats.md, "Versions".
@@ -165,9 +167,14 @@ RestoredCatalog StoreArchiver::Restore(const proto::Backup& backup, const Restor
     throw CommandError(ExitCode::kUsage, fmt::format("--min-generation is {}; the limit for this restore is {}",
                                                      options.min_generation, limit));
   }
+  const uint64_t generation = std::max(GetGeneration(used_epoch) + 1, options.min_generation);
+  if (generation > kMaxGeneration) {
+    throw CommandError(ExitCode::kFailure,
+                       fmt::format("this restore needs generation {}, but the tunnel carries none above {}", generation,
+                                   kMaxGeneration));
+  }
   RestoredCatalog restored =
-      BuildRestoredCatalog(backup, live, std::max(GetGeneration(used_epoch) + 1, options.min_generation),
-                           options.keeps_connections, options.keeps_tokens);
+      BuildRestoredCatalog(backup, live, generation, options.keeps_connections, options.keeps_tokens);
   // Without a head, only this cluster's own backup can show that every controller has been upgraded.
   const uint32_t saved_version = backup.cluster_id() == live.cluster_id ? backup.store_format_version() : 0;
   const uint32_t format_version = head.format_version() != 0

@@ -79,6 +79,16 @@ TEST(BackupTest, Version1IsRestoredUnderRisingGenerations) {
   EXPECT_THAT(EncodeBackup(next_backup), ::testing::HasSubstr("saved"));
 }
 
+TEST(BackupTest, RefusesAGenerationThatTheTunnelCannotCarry) {
+  EventLoop loop;
+  LoopStore store(loop);
+  StoreArchiver archiver = MakeArchiver(loop, store);
+  const proto::Backup backup = DecodeBackup(ReadFile(kVersion1File));
+  for (uint64_t generation = 63; generation < 512; generation += 64) archiver.Restore(backup, {generation});
+  EXPECT_THROW(archiver.Restore(backup, {0}), CommandError);
+  EXPECT_EQ(GetGeneration(archiver.CreateBackup().epoch()), 511);
+}
+
 TEST(BackupTest, RestoreIntoAnEmptyStoreWritesTheCompatibleVersion) {
   EventLoop loop;
   LoopStore store(loop);

@@ -8,28 +8,34 @@
 namespace epochwall::packet {
 namespace {
 
-// Only its function pointers are used, so all threads share it.
-const IMB_MGR* GetIpsecManager() {
-  static const IMB_MGR* const kManager = [] {
-    IMB_MGR* const manager = alloc_mb_mgr(0);
-    if (manager == nullptr) throw std::bad_alloc();
-    init_mb_mgr_auto(manager, nullptr);
-    if (const int error = imb_get_errno(manager))
+struct IpsecFunctions {
+  aes_gcm_pre_t expand_key;
+  aes_gcm_enc_dec_t encrypt;
+  aes_gcm_enc_dec_t decrypt;
+};
+
+// The library's manager selects them for this CPU. They do not use it.
+const IpsecFunctions& GetIpsecFunctions() {
+  static const IpsecFunctions kFunctions = [] {
+    const std::unique_ptr<IMB_MGR, decltype(&free_mb_mgr)> manager(alloc_mb_mgr(0), free_mb_mgr);
+    if (!manager) throw std::bad_alloc();
+    init_mb_mgr_auto(manager.get(), nullptr);
+    if (const int error = imb_get_errno(manager.get()))
       throw std::runtime_error(std::string("libipsec-mb cannot initialize: ") + imb_get_strerror(error));
-    return manager;
+    return IpsecFunctions{manager->gcm128_pre, manager->gcm128_enc, manager->gcm128_dec};
   }();
-  return kManager;
+  return kFunctions;
 }
 
 class IpsecMbGcm final : public AesGcm {
  public:
-  explicit IpsecMbGcm(const Key& key) { IMB_AES128_GCM_PRE(manager_, key.data(), &schedule_); }
+  explicit IpsecMbGcm(const Key& key) { functions_.expand_key(key.data(), &schedule_); }
 
   Tag Encrypt(const Nonce& nonce, ByteSpan associated_data, ByteSpan input, uint8_t* output) override {
-    return RunCipher(manager_->gcm128_enc, nonce, associated_data, input, output);
+    return RunCipher(functions_.encrypt, nonce, associated_data, input, output);
   }
   Tag Decrypt(const Nonce& nonce, ByteSpan associated_data, ByteSpan input, uint8_t* output) override {
-    return RunCipher(manager_->gcm128_dec, nonce, associated_data, input, output);
+    return RunCipher(functions_.decrypt, nonce, associated_data, input, output);
   }
 
  private:
@@ -42,7 +48,7 @@ class IpsecMbGcm final : public AesGcm {
     return tag;
   }
 
-  const IMB_MGR* const manager_ = GetIpsecManager();
+  const IpsecFunctions& functions_ = GetIpsecFunctions();
   alignas(64) gcm_key_data schedule_;
 };
 

@@ -11,6 +11,17 @@
 namespace epochwall::api {
 namespace {
 
+proto::Router CompileRouter(const Resource& resource) {
+  proto::Router router;
+  router.set_number(resource.number());
+  if (resource.router().admin_state_down()) return router;
+  for (const auto& interface : resource.router().interfaces()) {
+    if (!interface.admin_state_down()) *router.add_interfaces() = interface.policy();
+  }
+  *router.mutable_routes() = resource.router().routes();
+  return router;
+}
+
 template <typename Message>
 bool AreEqual(const Message& left, const Message& right) {
   return left.SerializeAsString() == right.SerializeAsString();
@@ -43,6 +54,13 @@ void DeltaBuilder::Add(const proto::ResourceChange& change) {
         AddChange(subject, kDeletions).set_delete_port(subject.number());
       } else if (proto::Port port = CompilePort(subject); is_new || !AreEqual(port, CompilePort(change.before()))) {
         *AddChange(subject, kPuts).mutable_put_port() = std::move(port);
+      }
+      break;
+    case Resource::kRouter:
+      if (!change.has_after()) {
+        AddChange(subject, kDeletions).set_delete_router(subject.number());
+      } else if (proto::Router router = CompileRouter(subject); !AreEqual(router, CompileRouter(change.before()))) {
+        *AddChange(subject, kPuts).mutable_put_router() = std::move(router);
       }
       break;
     case Resource::kRule:

@@ -128,7 +128,7 @@ TEST_F(ListingTest, OnlyVersionDiscoveryNeedsNoToken) {
   EXPECT_EQ(Send(anonymous, "GET /v2.0/extensions").status, 401);
   EXPECT_EQ(Send("GET /v2.0/extensions/address-group").status, 200);
   EXPECT_EQ(Send("GET /v2.0/extensions/router").status, 404);
-  EXPECT_EQ(Send("GET /v2.0/routers").status, 404);
+  EXPECT_EQ(Send("GET /v2.0/trunks").status, 404);
   EXPECT_EQ(Send("PATCH /v2.0/ports/$10").status, 405);
 }
 

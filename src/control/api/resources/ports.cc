@@ -9,6 +9,7 @@
 #include "control/api/resources/address_claims.h"
 #include "control/api/resources/fixed_ips.h"
 #include "control/api/resources/rendering.h"
+#include "control/api/resources/router_interfaces.h"
 #include "control/api/resources/security_groups.h"
 #include "control/api/store/instance_ports.h"
 
@@ -166,6 +167,7 @@ void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
 
 void UpdatePort(Edit& edit, FieldReader& fields, Resource& resource) {
   ReadPortFields(edit, fields, resource);
+  UpdateRouterOfPort(edit, resource);
   EnsureDefaultSecurityGroup(edit, resource.project());  // As in Neutron, if the operator has deleted it.
 }
 
@@ -184,6 +186,11 @@ void CreatePort(Edit& edit, FieldReader& fields, Resource& resource) {
     RefuseIfPartlyDeleted(group);
     *port.add_security_groups() = MakeReference(group);
   }
+}
+
+void PreparePortDelete(Edit& edit, const Resource& port) {
+  RefuseInterfaceDelete(port);
+  RecordPortDeletion(edit, port);
 }
 
 void RenderPortLists(const proto::PortResource& port, FieldWriter& fields) {
@@ -251,7 +258,7 @@ constinit const ResourceType kPortType = {
     .parent_kind = Resource::kNetwork,
     .create = CreatePort,
     .update = UpdatePort,
-    .prepare_delete = RecordPortDeletion,
+    .prepare_delete = PreparePortDelete,
     .render = RenderPort,
 };
 

@@ -194,7 +194,7 @@ Resource GetWritableProject(const Edit& edit, std::string_view id) {
 void DeleteProject(Edit& edit, const Resource& project) {
   edit.RequireOperator("delete projects");
   const IndexReader index = edit.GetIndex();
-  for (const ResourceKind kind : {Resource::kNetwork, Resource::kAddressGroup}) {
+  for (const ResourceKind kind : {Resource::kNetwork, Resource::kRouter, Resource::kAddressGroup}) {
     RefuseIfUsed(edit, project, index.FindFirst(Index::kProject, kind, project.number()));
   }
   std::optional<Resource> default_group;

@@ -21,6 +21,7 @@ struct QuotaDefinition {
 constexpr std::array<QuotaDefinition, 15> kQuotas = {{
     {"network", 1'000},
     {"subnet", 4'000},
+    {"router", 100},
     {"port", 50'000},
     {"security_group", 20'000},
     {"security_group_rule", 200'000},
@@ -33,7 +34,6 @@ constexpr std::array<QuotaDefinition, 15> kQuotas = {{
     // Terraform always sets these. No such resource can be created, so every limit holds.
     {"floatingip", 0},
     {"rbac_policy", 0},
-    {"router", 0},
     {"subnetpool", 0},
 }};
 

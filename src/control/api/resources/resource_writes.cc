@@ -11,6 +11,7 @@
 #include "control/api/resources/address_groups.h"
 #include "control/api/resources/networks.h"
 #include "control/api/resources/quotas.h"
+#include "control/api/resources/routers.h"
 #include "control/api/resources/tags.h"
 #include "control/api/store/reserved_ids.h"
 #include "control/api/store/resource_ids.h"
@@ -47,19 +48,6 @@ void ReadStandardFields(const ResourceType& type, FieldReader& fields, Resource&
     if (auto name = fields.TakeText("name")) resource.set_name(std::move(*name));
   }
   if (auto description = fields.TakeText("description")) resource.set_description(std::move(*description));
-}
-
-Resource CreateResource(Edit& edit, const ResourceType& type, FieldReader& fields) {
-  const proto::Reference project = ChooseProject(edit, type, fields);
-  RefuseIfPartlyDeleted(*edit.GetStore().GetProject(project.number()));
-  CheckQuota(edit, project.number(), type.names.singular,
-             edit.GetIndex().CountResources(project.number(), type.names.kind) + 1);
-  Resource resource = edit.MakeResource(project, ReadClientId(edit, type, project.number(), fields));
-  ReadStandardFields(type, fields, resource);
-  if (const json::value* tags = fields.TakeUnlessNull("tags")) SetTags(*tags, resource);
-  type.create(edit, fields, resource);
-  edit.Put(resource);
-  return resource;
 }
 
 void CheckRevision(const RowStore& store, const Call& call, const Resource& resource) {
@@ -124,6 +112,19 @@ proto::OperationResult WriteClaims(Edit& edit, const ResourceType& type, const C
 
 }  // namespace
 
+Resource CreateResource(Edit& edit, const ResourceType& type, FieldReader& fields) {
+  const proto::Reference project = ChooseProject(edit, type, fields);
+  RefuseIfPartlyDeleted(*edit.GetStore().GetProject(project.number()));
+  CheckQuota(edit, project.number(), type.names.singular,
+             edit.GetIndex().CountResources(project.number(), type.names.kind) + 1);
+  Resource resource = edit.MakeResource(project, ReadClientId(edit, type, project.number(), fields));
+  ReadStandardFields(type, fields, resource);
+  if (const json::value* tags = fields.TakeUnlessNull("tags")) SetTags(*tags, resource);
+  type.create(edit, fields, resource);
+  edit.Put(resource);
+  return resource;
+}
+
 proto::OperationResult CreateEach(Edit& edit, const ResourceType& type, const Call& call,
                                   absl::FunctionRef<Resource(FieldReader&)> create) {
   proto::OperationResult result = MakeResult(201);
@@ -167,6 +168,8 @@ proto::OperationResult WriteResources(Edit& edit, const ResourceType& type, cons
   if (type.names.kind == Resource::kPort && call.HasPath({"v2.0", "*", "*", "claim_addresses"})) {
     return WriteClaims(edit, type, call);
   }
+  if (&type == &kRouterType && segments.size() == 4)
+    return ExecuteRouterAction(edit, call, GetForWrite(edit, type, call));
   if (&type == &kAddressGroupType && segments.size() == 4) {
     if (segments[3] == "add_addresses") return WriteAddresses(edit, call, true);
     if (segments[3] == "remove_addresses") return WriteAddresses(edit, call, false);

@@ -6,6 +6,8 @@
 
 namespace epochwall::api {
 
+// Checks the quota, and stores the result.
+Resource CreateResource(Edit& edit, const ResourceType& type, FieldReader& fields);
 // The second segment of the path names `type`.
 proto::OperationResult WriteResources(Edit& edit, const ResourceType& type, const Call& call);
 

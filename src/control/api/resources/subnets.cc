@@ -7,6 +7,7 @@
 
 #include "control/api/request/api_error.h"
 #include "control/api/resources/rendering.h"
+#include "control/api/resources/router_interfaces.h"
 
 namespace epochwall::api {
 namespace {
@@ -40,10 +41,6 @@ AddressRange GetHostRange(const IpPrefix& cidr) {
   if (GetBitCount(cidr.address.family) - cidr.length < 2) return {cidr.address, cidr.GetLastAddress()};
   const bool has_broadcast = cidr.address.family == IpFamily::kV4;
   return {OffsetAddress(cidr.address, 1), OffsetAddress(cidr.GetLastAddress(), has_broadcast ? -1 : 0)};
-}
-
-bool DoOverlap(const IpPrefix& left, const IpPrefix& right) {
-  return left.address.family == right.address.family && (left.Contains(right.address) || right.Contains(left.address));
 }
 
 void CheckCidr(const View& view, const IpPrefix& cidr, uint64_t network) {
@@ -147,7 +144,11 @@ void ReadHostRoutes(const json::array& values, Resource& resource) {
 
 void UpdateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::SubnetResource& subnet = *resource.mutable_subnet();
-  if (const json::value* gateway = fields.Take("gateway_ip")) ReadGateway(*gateway, resource);
+  if (const json::value* gateway = fields.Take("gateway_ip")) {
+    const Resource previous = resource;
+    ReadGateway(*gateway, resource);
+    if (subnet.gateway_ip() != previous.subnet().gateway_ip()) RefuseIfGatewayUsed(edit, previous);
+  }
   if (const json::array* pools = fields.TakeArray("allocation_pools", kMaxPoolCount)) ReadPools(*pools, resource);
   if (const auto enabled = fields.TakeBoolean("enable_dhcp")) subnet.set_enable_dhcp(*enabled);
   if (const json::array* values = fields.TakeArray("dns_nameservers", kMaxNameserverCount))
@@ -233,6 +234,10 @@ void RenderSubnet(const Resource& resource, FieldWriter& fields) {
 }  // namespace
 
 IpPrefix GetCidr(const Resource& subnet) { return IpPrefix::Decode(subnet.subnet().cidr()).value_or(IpPrefix()); }
+
+bool DoOverlap(const IpPrefix& left, const IpPrefix& right) {
+  return left.address.family == right.address.family && (left.Contains(right.address) || right.Contains(left.address));
+}
 
 bool IsHostAddress(const Resource& subnet, const IpAddress& address) {
   return GetHostRange(GetCidr(subnet)).Contains(address);

@@ -10,6 +10,7 @@ namespace epochwall::api {
 
 extern const ResourceType kSubnetType;
 
+bool DoOverlap(const IpPrefix& left, const IpPrefix& right);
 IpPrefix GetCidr(const Resource& subnet);
 // True if a port may have `address`: it is in the CIDR, and is not the network or IPv4 broadcast address.
 bool IsHostAddress(const Resource& subnet, const IpAddress& address);

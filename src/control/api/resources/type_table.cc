@@ -5,6 +5,7 @@
 #include "control/api/resources/networks.h"
 #include "control/api/resources/ports.h"
 #include "control/api/resources/projects.h"
+#include "control/api/resources/routers.h"
 #include "control/api/resources/rules.h"
 #include "control/api/resources/security_groups.h"
 #include "control/api/resources/subnets.h"
@@ -14,15 +15,15 @@ namespace {
 
 // In the order of kResourceNames.
 constexpr std::array<const ResourceType*, kResourceNames.size()> kTypes = {
-    &kProjectType, &kHostType,          &kNetworkType, &kSubnetType,
-    &kPortType,    &kSecurityGroupType, &kRuleType,    &kAddressGroupType};
+    &kProjectType,       &kHostType, &kNetworkType,      &kSubnetType, &kPortType,
+    &kSecurityGroupType, &kRuleType, &kAddressGroupType, &kRouterType};
 
 }  // namespace
 
 const ResourceType& GetResourceType(ResourceKind kind) { return *kTypes[&GetNames(kind) - kResourceNames.data()]; }
 
-const ResourceType* FindNeutronType(std::string_view path) {
-  for (const ResourceNames& names : kNeutronNames) {
+const ResourceType* FindNeutronType(const Caller& caller, std::string_view path) {
+  for (const ResourceNames& names : caller.may_use_routers ? std::span(kResourceNames).subspan(2) : kNeutronNames) {
     // Neutron also routes the spelling with underscores.
     if (names.path == path || names.plural == path) return &GetResourceType(names.kind);
   }

@@ -58,6 +58,7 @@ ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
       for (const IpPrefix& prefix : ListPortPrefixes(port)) {
         add(Index::kPrefix, port.network().number(), HashText(prefix.Encode()));
       }
+      if (port.has_router()) add(Index::kReference, port.router().number(), kind);
       if (port.has_host()) add(Index::kReference, port.host().number(), kind);
       for (const auto& fixed_ip : port.fixed_ips()) add(Index::kReference, fixed_ip.subnet().number(), kind);
       for (const auto& group : port.security_groups()) add(Index::kReference, group.number(), kind);

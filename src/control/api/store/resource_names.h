@@ -19,7 +19,7 @@ struct ResourceNames {
   std::string_view path;  // Under /v2.0. Empty for the resources of /v1.
 };
 
-inline constexpr std::array<ResourceNames, 8> kResourceNames = {{
+inline constexpr std::array<ResourceNames, 9> kResourceNames = {{
     {proto::Resource::kProjectSettings, "Project", "project", "projects"},
     {proto::Resource::kHost, "Host", "host", "hosts"},
     {proto::Resource::kNetwork, "Network", "network", "networks", "networks"},
@@ -29,9 +29,10 @@ inline constexpr std::array<ResourceNames, 8> kResourceNames = {{
     {proto::Resource::kRule, "SecurityGroupRule", "security_group_rule", "security_group_rules",
      "security-group-rules"},
     {proto::Resource::kAddressGroup, "AddressGroup", "address_group", "address_groups", "address-groups"},
+    {proto::Resource::kRouter, "Router", "router", "routers", "routers"},
 }};
-// The collections under /v2.0.
-inline constexpr std::span<const ResourceNames> kNeutronNames = std::span(kResourceNames).subspan(2);
+// The collections under /v2.0, except routers: see CatalogOptions::serves_routers.
+inline constexpr std::span<const ResourceNames> kNeutronNames = std::span(kResourceNames).subspan(2, 6);
 
 constexpr const ResourceNames& GetNames(proto::Resource::KindCase kind) {
   for (const ResourceNames& names : kResourceNames) {

@@ -13,6 +13,7 @@
 **Second fix.** A handover's state only names the tenants that have a backlog. The successor takes the token and forwards, while those tenants' writers wait. The predecessor
 then encodes and sends the backlog, and the successor decodes it on a background thread and puts it before the newer writes. No other tenant waits, so the limit is 256 MiB:
 eight full queues, and half of what the handover's timeout of 5 s allows at 10 ms for each MB. That size was not tested.
+With a backlog of 17 MB, in three runs each on three cores, 0.3.0's handover took 63, 74 and 68 ms and dropped about 8,500 of 13,200 packets. It now takes 5.4, 3.6 and 5.5 ms, and drops none.
 
 **Not chosen,** by reasoning. Queues in a memfd would need an allocator and a format, and each write's deletion check and metadata would still be handled during the stall:
 about 4 us for each, by the figures above. A `fork` at the stop would also serve a restart without a handover, but its child would inherit other threads' locks.

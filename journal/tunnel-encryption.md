@@ -17,7 +17,7 @@ AES-GCM needs a nonce, a longer tag, and cleartext copies of the length, the ECN
 | seal, `encrypt`, to 1 or 512 peers | 60-72 | 122-149 |
 | open, `encrypt`, from 1 peer | 72-79 | 122-160 |
 | the same, from 512 peers | 79-92 | 152-177 |
-| seal, `header` | 60-95 | not valid: see below |
+| seal, `header` | 60-95 | 52-65, in later runs at a load of 18 |
 | open, `header`, from 1 peer | 54-64 | 54-64 |
 | the same, from 512 peers | 64-79 | 70-99 |
 | 0.3.0's format on OpenSSL's AES, either direction | 66-99 | 270-356 |
@@ -26,11 +26,11 @@ AES-GCM needs a nonce, a longer tag, and cleartext copies of the length, the ECN
 The old format now uses OpenSSL's block cipher alone: it is slower, but runs only during an upgrade, and the SIMD code could go.
 libipsec-mb needs AES-NI, PCLMULQDQ and SSE 4.2; other CPUs get OpenSSL, and a test compares the two at every length.
 
-Sealing 1,400 bytes with `header` took 490 to 1,015 ns in those runs. The time was in `std::ranges::copy` of constant bytes, and not in the cipher. It is `memcpy` now.
+Sealing 1,400 bytes with `header` took 490 to 1,015 ns at first. The time was in `std::ranges::copy` of constant bytes, and not in the cipher. It is `memcpy` now.
 
 ## Fitting 72 bytes
 
-The straightforward layout needed 85 bytes.
+The straightforward layout needed 86 bytes.
 
 | Saving | Bytes | Cost | Taken |
 | --- | --- | --- | --- |

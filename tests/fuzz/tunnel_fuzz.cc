@@ -43,6 +43,8 @@ class Scenario {
     fleet_.Commit(1, {client_.PutPort(), server_.PutPort(), client_.PutRule(proto::Rule::EGRESS),
                       server_.PutRule(proto::Rule::INGRESS)});
     fleet_.filter = [this](const TunnelSend& send) {
+      // A switch that has adopted an impossible stamp sends zeros: see TunnelCodec::SealPacket.
+      if (std::ranges::count(send.bytes, 0) == std::ssize(send.bytes)) return true;
       latest_sends_[GetType(send)] = send;
       // Before the original, while its receiver still waits for it.
       if (input_->ReadBool()) SendMutated(send);

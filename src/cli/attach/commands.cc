@@ -9,9 +9,9 @@
 #include "cli/attach/shared_namespace.h"
 #include "cli/client/api_client.h"
 #include "cli/client/output.h"
+#include "common/mtu.h"
 #include "control/api/store/resource_ids.h"
 #include "switch/io/attach_socket.h"
-#include "switch/packet/ip_packet.h"
 
 namespace epochwall::attach {
 namespace {
@@ -32,7 +32,7 @@ struct PortDescription {
   PortId number{};
   Epoch epoch = 0;
   Endpoint tunnel_address;
-  DeviceSettings settings{.mtu = packet::kOverlayMtu};
+  DeviceSettings settings{.mtu = kDefaultNetworkMtu};
 };
 
 json::value FetchAttachment(const AttachOptions& options) {
@@ -69,6 +69,9 @@ PortDescription DescribePort(const AttachOptions& options) {
       .number = PortId{attachment.at("port_number").to_number<uint64_t>()},
       .epoch = attachment.at("epoch").to_number<Epoch>(),
       .tunnel_address = Endpoint::ParseField("tunnel_address", GetText(attachment, "tunnel_address"))};
+  // A controller of release 0.3.0 omits it.
+  if (const json::value* mtu = attachment.as_object().if_contains("mtu"))
+    description.settings.mtu = mtu->to_number<size_t>();
   for (const json::value& address : attachment.at("addresses").as_array()) {
     description.settings.addresses.push_back(IpAddress::Parse(address.as_string()).value());
   }

@@ -96,14 +96,18 @@ class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
                    {"host_id", host_id},
                    {"addresses", std::move(addresses)},
                    {"subnets", json::array()}};
-    subnets_target_ =
-        "/v2.0/subnets?fields=cidr&network_id=" + api::EncodeUrlComponent(port.at("network_id").as_string());
+    network_id_ = api::EncodeUrlComponent(port.at("network_id").as_string());
     Read("/v1/hosts/" + api::EncodeUrlComponent(host_id), &Lookup::HandleHost);
   }
 
   void HandleHost(const json::value& body) {
     attachment_["tunnel_address"] = body.at("host").at("tunnel_address");
-    Read(subnets_target_, &Lookup::HandleSubnets);
+    Read("/v2.0/networks/" + network_id_ + "?fields=mtu", &Lookup::HandleNetwork);
+  }
+
+  void HandleNetwork(const json::value& body) {
+    attachment_["mtu"] = body.at("network").at("mtu");
+    Read("/v2.0/subnets?fields=cidr&network_id=" + network_id_, &Lookup::HandleSubnets);
   }
 
   // A network's subnets always fit one page.
@@ -117,7 +121,7 @@ class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
   std::string host_id_;
   std::string port_;
   std::string filters_;
-  std::string subnets_target_;
+  std::string network_id_;
   HttpServer::Responder respond_;
   json::object attachment_;
 };

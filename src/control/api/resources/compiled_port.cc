@@ -18,6 +18,7 @@ proto::Port CompilePort(const Resource& resource) {
   for (const IpPrefix& prefix : ListPortPrefixes(source)) port.add_addresses(prefix.Encode());
   *port.mutable_claims() = source.claims();
   for (const auto& group : source.security_groups()) port.add_security_groups(group.number());
+  port.set_mtu(source.network_mtu());
   port.set_udp_address(source.udp_address());
   port.set_disabled(source.admin_state_down() || source.network_admin_state_down());
   port.set_port_security_disabled(source.port_security_disabled());

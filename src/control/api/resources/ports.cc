@@ -176,6 +176,7 @@ void CreatePort(Edit& edit, FieldReader& fields, Resource& resource) {
                                               ReadText("network_id", fields.TakeRequired("network_id")), "network_id");
   proto::PortResource& port = *resource.mutable_port();
   *port.mutable_network() = MakeReference(network);
+  port.set_network_mtu(network.network().mtu());
   port.set_network_admin_state_down(network.network().admin_state_down());
   port.set_port_security_disabled(network.network().port_security_disabled());
   GenerateMacAddress(edit, resource);

@@ -326,6 +326,7 @@ void EncodePort(const Port& port, proto::Port& message) {
   message.set_project_fingerprint(port.project_fingerprint);
   message.set_disabled(port.disabled);
   message.set_port_security_disabled(port.port_security_disabled);
+  message.set_mtu(EncodeMtu(port.mtu));
 }
 
 void EncodeRule(const Rule& rule, proto::Rule& message) {

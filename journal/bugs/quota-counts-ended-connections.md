@@ -14,3 +14,7 @@ A first version left out expired entries.
 other tenants' expired entries can still refuse an open until the next round, 1 s later.
 
 **Test.** `IsolationTest.EndedConnectionsUseNoQuota`, `IsolationTest.ExpiredConnectionsUseNoQuota`.
+
+**Still open.** An open waits only for its own tenant's marked ports, and an urgent pass skips a tenant that may still use the table's reserve. So other tenants' ended entries
+can refuse it for 1 s, or 8 s if those tenants are small. The untried fix: count the marked ports of the whole host, wait on `table_full` while there are any, and sweep them all while
+the table is full. `IsolationTest.EndedConnectionsOfAnotherTenantFillNoTable` expects the failure.

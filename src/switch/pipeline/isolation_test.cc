@@ -1,4 +1,6 @@
 // Spoofing, forgery, quotas and floods.
+#include <gtest/gtest-spi.h>
+
 #include "switch/packet/tunnel.h"
 #include "switch/pipeline/fragments.h"
 #include "tests/fixtures/pipeline/costly_rules.h"
@@ -169,6 +171,24 @@ TEST_P(IsolationTest, FloodWithinALargeQuotaLeavesRoomForNeighbours) {
   EXPECT_EQ(fleet.TakeDeliveries().size(), 4000);
   EXPECT_TRUE(fleet.GetDatapath(0).GetStatus().has_refused_for_room);
   EXPECT_TRUE(Connect());
+}
+
+TEST_P(IsolationTest, EndedConnectionsOfAnotherTenantFillNoTable) {
+  fleet.config.max_entries = 4000;
+  for (const size_t index : {0, 1}) {
+    fleet.Kill(index);
+    fleet.Start(index);
+  }
+  fleet.Run(100ms);
+  FloodOpens(100);  // So few that this tenant may still use the reserve.
+  for (uint16_t port = 1; port <= 4000; ++port) Send(client, Build(client, server, {port, kServerPort, kTcpSyn}));
+  fleet.Run(100ms);
+  ASSERT_EQ(fleet.TakeDeliveries().size(), 4000);
+  proto::Change deletion;
+  deletion.set_delete_port(target.port);
+  fleet.Commit(5, {deletion});
+  const bool is_opened = Passes(client, server, Build(client, server, {5000, kServerPort, kTcpSyn}), 2s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_opened), "is_opened");  // A known issue of README.md.
 }
 
 TEST_P(IsolationTest, FloodOfFragmentsIsBoundedPerPort) {

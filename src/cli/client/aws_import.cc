@@ -61,17 +61,17 @@ class Importer {
 
   // As in Neutron, a range starts at 1 or above, and only the full range, 1-65535, also matches port 0.
   std::vector<std::string> ReadPortRanges(const InputNode& permission, const std::string& group_name) {
-    const std::string first = permission.GetField("FromPort").ReadText();
-    const std::string last = permission.GetField("ToPort").ReadText();
-    if (first == "1" && last == "65535") return {"1", "2-65535"};
-    if (first != "0") return {fmt::format("{}-{}", first, last)};
-    if (last != "65535") {
+    const int32_t first = permission.GetField("FromPort").ReadInteger();
+    const int32_t last = permission.GetField("ToPort").ReadInteger();
+    if (first == 1 && last == UINT16_MAX) return {"1", "2-65535"};
+    if (first != 0) return {fmt::format("{}-{}", first, last)};
+    if (last != UINT16_MAX) {
       Omit(permission.GetField("FromPort"),
            fmt::format("port 0 is omitted from the range 0-{} of '{}': only a rule for all ports matches it", last,
                        group_name));
     }
-    if (last == "0") return {};
-    return {"1-" + last};
+    if (last == 0) return {};
+    return {fmt::format("1-{}", last)};
   }
 
   std::vector<RuleFields> ReadServices(const InputNode& permission, const std::string& group_name) {
@@ -88,8 +88,8 @@ class Importer {
     }
     // AWS ignores the ports of all other protocols.
     if (!IsIcmp(*protocol) || (*protocol == IPPROTO_ICMPV6 && !permission.FindField("FromPort"))) return {fields};
-    const std::string type = permission.GetField("FromPort").ReadText();
-    const std::string code = permission.GetField("ToPort").ReadText();
+    const std::string type = std::to_string(permission.GetField("FromPort").ReadInteger());
+    const std::string code = std::to_string(permission.GetField("ToPort").ReadInteger());
     if (type != kAny) fields["icmp_type"] = type;
     if (code != kAny) fields["icmp_code"] = code;
     // Unlike Neutron's, AWS's `icmp` never means ICMPv6.

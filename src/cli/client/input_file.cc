@@ -4,11 +4,13 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <cmath>
 #include <cstring>
 #include <fstream>
 #include <set>
 
 #include "absl/strings/ascii.h"
+#include "absl/strings/numbers.h"
 #include "absl/strings/str_split.h"
 #include "absl/strings/strip.h"
 #include "cli/client/output.h"
@@ -90,6 +92,14 @@ void InputNode::Fail(std::string_view problem) const { FailInput(GetLocation(), 
 std::string InputNode::ReadText() const {
   if (!node_.IsScalar()) Fail(node_.IsNull() ? "has no value" : "expected one value, not a list or a mapping");
   return node_.Scalar();
+}
+
+int32_t InputNode::ReadInteger() const {
+  double value = 0;
+  if (!absl::SimpleAtod(ReadText(), &value) || std::trunc(value) != value || std::abs(value) > INT32_MAX) {
+    Fail(fmt::format("'{}' is not a 32-bit integer", ReadText().substr(0, kMaxQuotedLength)));
+  }
+  return static_cast<int32_t>(value);
 }
 
 bool InputNode::ReadBoolean() const {

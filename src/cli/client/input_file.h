@@ -26,6 +26,8 @@ class InputNode {
   [[noreturn]] void Fail(std::string_view problem) const;
 
   std::string ReadText() const;
+  // As in JSON, 8443.0 is 8443.
+  int32_t ReadInteger() const;
   bool ReadBoolean() const;
   std::vector<InputNode> ReadList() const;
   std::vector<std::pair<std::string, InputNode>> ReadMap() const;

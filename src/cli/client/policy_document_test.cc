@@ -1,5 +1,6 @@
 #include "cli/client/policy_document.h"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
 #include <unistd.h>
@@ -227,6 +228,24 @@ TEST_F(InputFileTest, AwsImportNeitherAddsPortZeroNorDropsItSilently) {
                           "allow ingress IPv4 udp 2-65535 from anywhere"));
   EXPECT_THAT(result.omissions, ElementsAre(HasSubstr("port 0 is omitted from the range 0-22"),
                                             HasSubstr("port 0 is omitted from the range 0-0")));
+}
+
+TEST_F(InputFileTest, AwsImportReadsPortsAsNumbers) {
+  const auto import_port = [&](std::string_view port, std::string_view first_line = "") {
+    constexpr std::string_view kFile = R"({1}
+      {{
+        "SecurityGroups": [{{"GroupId": "sg-1", "GroupName": "web", "IpPermissionsEgress": [], "IpPermissions": [
+          {{"IpProtocol": "tcp", "FromPort": {0}, "ToPort": {0}, "IpRanges": [{{"CidrIp": "0.0.0.0/0"}}]}},
+          {{"IpProtocol": "icmp", "FromPort": 8.0, "ToPort": -1.0, "IpRanges": [{{"CidrIp": "0.0.0.0/0"}}]}}]}}]}})";
+    const AwsImport result = ImportAwsSecurityGroups(WriteInput(fmt::format(kFile, port, first_line)), "");
+    return DescribeRules(result.document.security_groups.at(0));
+  };
+  EXPECT_THAT(import_port("8443.0", "# exported"),
+              ElementsAre("allow ingress IPv4 icmp type 8 from anywhere", "allow ingress IPv4 tcp 8443 from anywhere"));
+  for (const char* port : {"8443.5", "NaN", "Infinity", "n/a"})
+    EXPECT_THAT([&] { import_port(port); }, ThrowsMessage<CommandError>(HasSubstr("is not a 32-bit integer")));
+  EXPECT_THAT([&] { import_port("22", "// exported"); },
+              ThrowsMessage<CommandError>(HasSubstr("line 1 has a C-style comment")));
 }
 
 TEST_F(InputFileTest, AwsImportNamesWhatItOmits) {

@@ -10,6 +10,7 @@
 #include <set>
 #include <sstream>
 
+#include "absl/strings/ascii.h"
 #include "absl/strings/match.h"
 #include "absl/strings/str_replace.h"
 #include "absl/strings/str_split.h"
@@ -28,6 +29,9 @@ std::string FindSyntaxHint(const std::string& text, int error_line_index) {
     if (absl::StrContains(line.substr(0, line.find_first_not_of(" \t")), '\t')) set_hint("is indented with a tab");
     if (absl::StrContains(line, "\u00a0")) set_hint("has a no-break space");
     if (absl::StartsWith(line, "```")) set_hint("is a Markdown code fence");
+    const absl::string_view content = absl::StripLeadingAsciiWhitespace(line);
+    if (absl::StartsWith(content, "//") || absl::StartsWith(content, "/*") || absl::StrContains(content, ", //"))
+      set_hint("has a C-style comment; start comments with '#'");
     if (++line_index > error_line_index) break;
   }
   return hint;

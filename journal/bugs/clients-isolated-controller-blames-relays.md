@@ -13,6 +13,9 @@ to be active, and asked the last one that answered for the switches.
 
 **Rejected.** Clearing `controller_active`: etcd's recovery reads it while etcd is down.
 
-**Cost.** `EpochwallNoActiveController` also fires while etcd has no quorum. For the 2 s in which a controller notices the loss of etcd, `status` can still show its view.
+**Second fix.** For the 2 s in which a controller notices the loss of etcd it is still ready, so `status` showed its view. `/v1/health` now has the sequence number of the newest log head that
+the controller has seen, and `status` believes the highest. That needs no timeout.
 
-**Tests.** `test_a_cut_off_controller_is_the_only_reported_problem` and `tests/e2e/alerts_test.yml`.
+**Cost.** `EpochwallNoActiveController` also fires while etcd has no quorum.
+
+**Tests.** `test_a_cut_off_controller_is_the_only_reported_problem`, `test_status_ignores_a_replaced_controller_that_has_not_noticed_it` and `tests/e2e/alerts_test.yml`.

@@ -26,7 +26,9 @@ constexpr int kMaxPrintedProblemCount = 10;
 
 class StatusReport {
  public:
-  void AddController(size_t endpoint_index, const Endpoint& endpoint, const HttpResponse& response) {
+  // `head_writer` is the result of FindHeadWriter.
+  void AddController(size_t endpoint_index, const Endpoint& endpoint, const HttpResponse& response,
+                     const std::string& head_writer) {
     if (response.status == 401) AddProblem(endpoint.ToString(), "keys", "the controller refuses this token");
     if (response.status != 200) {
       controllers_[endpoint.ToString()] = response.status == 401;
@@ -35,15 +37,18 @@ class StatusReport {
     const json::value health = json::parse(response.body);
     const std::string name = GetText(health, "controller");
     controllers_[name] = true;
-    if (!GetText(health, "problem").empty()) AddProblem(name, "control_plane", GetText(health, "problem"));
+    // A controller that is cut off from etcd cannot learn that it has been replaced.
+    const bool is_replaced = health.at("active").as_bool() && !head_writer.empty() && name != head_writer;
+    const std::string problem =
+        is_replaced ? "has not learned from etcd that " + head_writer + " has replaced it" : GetText(health, "problem");
+    if (!problem.empty()) AddProblem(name, "control_plane", problem);
     CheckCertificate(name, health.at("certificate_expiry"));
     for (const json::value& member : health.at("etcd_members").as_array()) {
       etcd_members_[GetText(member, "name")] |= member.at("reachable").as_bool();
       if (GetText(member, "learner") == "true") learners_.insert(GetText(member, "name"));
       if (GetText(member, "has_leader") == "false") leaderless_members_.insert(GetText(member, "name"));
     }
-    if (!health.at("active").as_bool()) return;
-    // A controller that is cut off from etcd cannot learn that it has been replaced.
+    if (!health.at("active").as_bool() || is_replaced) return;
     if (!active_controller_.empty() && GetText(health, "ready") == "false") return;
     active_controller_ = name;
     active_endpoint_index_ = endpoint_index;
@@ -235,6 +240,19 @@ std::vector<cluster::KeyProblem> FindKeyProblems(const ConnectionOptions& option
   }
 }
 
+// The active controller according to the newest log head in `responses`. Empty if one is from version 0.3.0.
+std::string FindHeadWriter(const std::vector<HttpResponse>& responses) {
+  std::pair<uint64_t, std::string> newest;
+  for (const HttpResponse& response : responses) {
+    if (response.status != 200) continue;
+    const json::value health = json::parse(response.body);
+    const json::value* const sequence = health.as_object().if_contains("head_sequence");
+    if (sequence == nullptr) return "";
+    newest = std::max(newest, {sequence->to_number<uint64_t>(), GetText(health, "active_controller")});
+  }
+  return newest.second;
+}
+
 StatusReport QueryControllers(ApiClient& client) {
   StatusReport report;
   const std::vector<HttpResponse> responses = client.GetFromEach("/v1/health", kHealthTimeout);
@@ -243,8 +261,9 @@ StatusReport QueryControllers(ApiClient& client) {
     throw CommandError(ExitCode::kFailure,
                        "`status` needs the operator's token; after a rotation, source openrc again");
   }
+  const std::string head_writer = FindHeadWriter(responses);
   for (size_t index = 0; index < responses.size(); ++index)
-    report.AddController(index, client.endpoints()[index], responses[index]);
+    report.AddController(index, client.endpoints()[index], responses[index], head_writer);
   return report;
 }
 

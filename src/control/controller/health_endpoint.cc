@@ -73,6 +73,7 @@ HttpResponse DescribeHealth(Daemon& daemon, sequencer::ReplicatedLog& log, const
                     {"active", log.IsActive()},
                     {"ready", log.IsReady(now)},
                     {"active_controller", log.GetActiveController()},
+                    {"head_sequence", log.replica().head().fields.sequence()},
                     {"problem", log.DescribeProblem(now)},
                     {"certificate_expiry", WallClock::to_time_t(daemon.tls().GetCertificateExpiry())},
                     {"token_fingerprint", token_fingerprint},

@@ -52,6 +52,19 @@ def test_a_cut_off_controller_is_the_only_reported_problem(private_network: Priv
     assert "controller_relay_up" not in cluster.fetch_monitoring_page(last, "/metrics")
 
 
+def test_status_ignores_a_replaced_controller_that_has_not_noticed_it(private_network: PrivateNetwork,
+                                                                      start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    *others, last = cluster.get_node_names("controller")
+    while (active := find_active_controller(cluster)) != last:
+        cluster.run_command("node", "restart", active)
+    private_network.cut_links(cluster, [last], cluster.get_node_names("etcd"))
+    wait_until(lambda: any(fetch_health(cluster, name)["active"] for name in others), "a standby takes over")
+    status = json.loads(Cli(cluster).run_failing(1, "status", "--json").stdout)
+    assert status["active_controller"] in others
+    assert [problem["node"] for problem in status["problems"]] == [last]
+
+
 def test_a_command_does_not_wait_for_a_cut_off_controller(private_network: PrivateNetwork,
                                                           start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(1)

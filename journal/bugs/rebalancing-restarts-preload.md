@@ -10,6 +10,6 @@
 
 **Cost.** The relays' loads even out later.
 
-**Not changed.** By reading, a leaf that returns to its own preferred relay restarts its switches' preloads too.
+**The same in a leaf.** Its return to its own preferred relay restarted its switches' preloads. It now waits until no switch reports a pending scope.
 
-**Test.** `PreloadTest.RebalancingWaitsForThePreload`, which failed without the fix.
+**Tests.** `RebalancingWaitsForThePreload` in `PreloadTest` and `LeafPreloadTest`.

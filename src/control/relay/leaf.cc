@@ -139,6 +139,7 @@ void Leaf::HandleSwitchMessage(Instant now, LinkId link, SwitchLink& state, std:
     answer.mutable_pong();
     return replication::SendMessage(transport_, link, answer);
   }
+  if (message.has_report()) state.is_preloading = !message.report().pending_scopes().empty();
   const bool opens_channel = state.channel == 0;
   if (opens_channel) {
     if (!message.has_hello()) return;  // It belongs to the session that has ended.
@@ -327,6 +328,12 @@ void Leaf::SelectUpstream(Instant now) {
     }
   }
   if (best_link == upstream_) return;
+  // Rebalancing would restart a preload.
+  if (const auto upstream = candidates_.find(upstream_);
+      upstream != candidates_.end() && upstream->second.IsGranting(now) &&
+      std::ranges::any_of(switches_, [](const auto& entry) { return entry.second.is_preloading; })) {
+    return;
+  }
   RestartSessions();
   upstream_ = best_link;
   ack_requested_at_.reset();

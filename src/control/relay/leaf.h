@@ -53,8 +53,9 @@ class Leaf final : public replication::LinkEndpoint {
   struct SwitchLink {
     std::string name;
     Instant heard_at;
-    uint64_t channel = 0;    // 0 until the switch's next Hello.
-    bool is_hedged = false;  // The channel is also open on `hedge_link_`.
+    uint64_t channel = 0;        // 0 until the switch's next Hello.
+    bool is_hedged = false;      // The channel is also open on `hedge_link_`.
+    bool is_preloading = false;  // By its latest report.
     UpdateAssembler assembler;
     std::string renewal;  // The latest periodic one, until it joins a batch.
   };

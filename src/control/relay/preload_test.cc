@@ -97,6 +97,26 @@ TEST_F(PreloadTest, TenantThatLeavesAndReturnsWhileUpdatesAreMergedIsWhole) {
   EXPECT_TRUE(HasExpectedPolicy(1));
 }
 
+class LeafPreloadTest : public PreloadTest {
+ protected:
+  void SetUp() override { StartPreloadCluster(/*leaf_count=*/1); }
+};
+
+TEST_F(LeafPreloadTest, RebalancingWaitsForThePreload) {
+  const Leaf& leaf = *leaves.at("leaf-0");
+  RunFor(2 * lease::kRebalanceInterval);
+  const std::string preferred_relay = leaf.GetUpstreamName();
+  const auto uses_preferred_relay = [&] { return leaf.GetUpstreamName() == preferred_relay; };
+  StopRelay(preferred_relay);
+  RunFor(1s);
+  BindAndPausePreload();
+  StartRelay(preferred_relay);
+  ASSERT_FALSE(RunUntil(3 * lease::kRebalanceInterval, uses_preferred_relay));
+  switches[1]->finish_preload(now());
+  EXPECT_TRUE(WaitForConvergence(1s));
+  EXPECT_TRUE(RunUntil(2 * lease::kRebalanceInterval, uses_preferred_relay));
+}
+
 // The parameters are whether the switch restarts during the partition, and the number of leaves.
 class StalledPreloadTest : public PreloadTest, public ::testing::WithParamInterface<std::tuple<bool, size_t>> {
  protected:

@@ -8,7 +8,10 @@
 **Cause.** A deletion's `fencing_epoch` is the controller's head. A relay whose own head is higher discards the query as a replaced controller's. But the gap filler fetches
 the same controller's later records from the other relays within about 110 ms, so nearly every copy of the query arrives behind the head.
 
-**Not fixed.** No code was tried. The fence must stay, because it keeps a replaced controller's deletion from running late. A fix needs the controller's term in the query,
-which changes the protocol. The command reports its failure, so no answer is wrong.
+**Fix.** Each log record counts the directly preceding records from the same active period of its controller. A relay drops the query only if the sender's head is below the first of
+them. A sender that has that record is its writer or a successor, so a replaced controller is still fenced. The count is in the log, because a relay that gets
+its records from other relays would miss an announcement of the takeover. A record of 0.3.0 has the count 0, which gives the old rule.
 
-**Test.** `test_a_deletion_passes_a_relay_with_a_slow_controller_link` is expected to fail. It passes without the edits, and without the delay.
+**Cost.** Up to 6 bytes in a record.
+
+**Tests.** `test_a_deletion_passes_a_relay_with_a_slow_controller_link` and `AFencedQueryPassesLaterRecordsOfItsOwnController`.

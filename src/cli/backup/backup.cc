@@ -23,11 +23,13 @@ constexpr uint64_t kMaxChunkOffset = uint64_t{1} << (kGenerationShift - 1);
 // How long an epoch may take from etcd to a relay.
 constexpr Duration kReplicationTimeout = 3s;
 
-std::vector<proto::CheckpointChunk> ScanChunks(const api::Catalog& catalog) {
+// A backup has whole rows, but one may be too large for an etcd write.
+std::vector<proto::CheckpointChunk> ScanChunks(const api::Catalog& catalog, bool splits_rows) {
   std::vector<proto::CheckpointChunk> chunks;
   std::string next_key;
+  size_t value_offset = 0;
   do {
-    chunks.push_back(sequencer::ScanChunk(catalog, next_key, kChunkBytes));
+    chunks.push_back(sequencer::ScanChunk(catalog, next_key, kChunkBytes, splits_rows ? &value_offset : nullptr));
   } while (!next_key.empty());
   return chunks;
 }
@@ -127,7 +129,8 @@ proto::Backup StoreArchiver::CreateBackup(bool accepts_loss) {
   backup.set_epoch(replica.position().epoch);
   backup.set_hash(replica.position().hash);
   backup.set_store_format_version(replica.head().fields.format_version());
-  for (proto::CheckpointChunk& chunk : ScanChunks(replica.catalog())) *backup.add_chunks() = std::move(chunk);
+  for (proto::CheckpointChunk& chunk : ScanChunks(replica.catalog(), /*splits_rows=*/false))
+    *backup.add_chunks() = std::move(chunk);
   return backup;
 }
 
@@ -252,7 +255,7 @@ proto::Checkpoint StoreArchiver::WriteCheckpoint(const api::Catalog& catalog, Co
   checkpoint.set_end_entry_index(epoch);
   checkpoint.set_first_chunk_index(epoch + GenerateRandomNumber() % kMaxChunkOffset);
   checkpoint.set_end_chunk_index(checkpoint.first_chunk_index());
-  const std::vector<proto::CheckpointChunk> chunks = ScanChunks(catalog);
+  const std::vector<proto::CheckpointChunk> chunks = ScanChunks(catalog, /*splits_rows=*/true);
   fence.DeclareWrittenKeys(sequencer::kCheckpointChunks.GetRange(checkpoint.first_chunk_index(),
                                                                  checkpoint.first_chunk_index() + chunks.size()));
   for (const proto::CheckpointChunk& chunk : chunks) {

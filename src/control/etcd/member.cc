@@ -54,7 +54,8 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
       "--logger=zap",
       "--log-outputs=stderr",
       "--enable-grpc-gateway=false",
-      "--max-request-bytes=16777216",  // Above the largest log record with a checkpoint chunk.
+      // Before 3.5.5, etcd cannot start if its write-ahead log has a record of 10 MiB.
+      fmt::format("--max-request-bytes={}", (10 << 20) - (64 << 10)),
 
       "--client-cert-auth",
       fmt::format("--client-cert-allowed-hostname={}", kClientCertificateName),

@@ -20,6 +20,18 @@ class QueryRoutingTest : public VirtualCluster {
     RunUntil(3s, [&] { return result_.has_value(); });
     return result_.value().answers.size();
   }
+  void SendRecordOnAnotherLink(const proto::LogRecord& record) {
+    proto::ControlMessage message;
+    message.add_records(replication::SealRecord(replicator().head(), record).bytes);
+    VirtualNetwork::Node& sender = network.GetNode("sender", "controller");
+    for (const proto::Relay& relay : configured_relays) {
+      const replication::LinkId link = sender.Connect(relay);
+      replication::SendMessage(sender, link, replication::MakeHello("cluster"));
+      replication::SendMessage(sender, link, message);
+      sender.Close(link);
+    }
+    RunFor(VirtualNetwork::kDelay);
+  }
 
  private:
   std::optional<replication::QueryResult> result_;
@@ -50,19 +62,18 @@ TEST_F(QueryRoutingTest, AFencedQueryOfAControllerThatIsBehindReachesNoSwitch) {
   SendQuery(replicator(), "q", {.is_fenced = true});
   EXPECT_EQ(WaitForAnswerCount(), 1);
 
-  proto::ControlMessage successor_message;
-  successor_message.add_records(replication::SealRecord(replicator().head(), {}).bytes);
-  VirtualNetwork::Node& successor = network.GetNode("successor", "controller");
-  for (const proto::Relay& relay : configured_relays) {
-    const replication::LinkId link = successor.Connect(relay);
-    replication::SendMessage(successor, link, replication::MakeHello("cluster"));
-    replication::SendMessage(successor, link, successor_message);
-    successor.Close(link);
-  }
-  RunFor(VirtualNetwork::kDelay);
+  SendRecordOnAnotherLink({});
   SendQuery(replicator(), "q", {.is_fenced = true});
   EXPECT_EQ(WaitForAnswerCount(), 0);
   SendQuery(replicator(), "q");
+  EXPECT_EQ(WaitForAnswerCount(), 1);
+}
+
+TEST_F(QueryRoutingTest, AFencedQueryPassesLaterRecordsOfItsOwnController) {
+  proto::LogRecord record;
+  record.set_same_writer_count(1);
+  SendRecordOnAnotherLink(record);
+  SendQuery(replicator(), "q", {.is_fenced = true});
   EXPECT_EQ(WaitForAnswerCount(), 1);
 }
 

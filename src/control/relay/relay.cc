@@ -235,7 +235,7 @@ void Relay::HandleMessageForSwitches(Instant now, LinkId link, proto::ControlMes
   if (message.placement_nonce() != 0) switches_.set_placement_nonce(message.placement_nonce());
   if (message.has_epoch_watch()) switches_.HandleEpochWatch(now, message.epoch_watch());
   const Epoch fencing_epoch = message.query().fencing_epoch();
-  const bool is_fenced = fencing_epoch != 0 && fencing_epoch < replica_.head().epoch;
+  const bool is_fenced = fencing_epoch != 0 && fencing_epoch < writer_first_epoch_;
   if (message.has_query() && !is_fenced) switches_.HandleQuery(now, link, *message.mutable_query());
 }
 
@@ -268,6 +268,7 @@ void Relay::HandleLogAnswer(Instant now, LinkId link, proto::ControlMessage& mes
   if (message.update().position().epoch() > head().epoch) {
     try {
       replica_.Load(replication::DecodePosition(message.update().position()), message.update().deltas());
+      writer_first_epoch_ = head().epoch;
       ++snapshot_load_count_;
       invalid_policy_error_.clear();
       UpdatePeers();
@@ -293,6 +294,7 @@ void Relay::AppendRecords(Instant now, google::protobuf::RepeatedPtrField<std::s
     while (std::optional<replication::SealedRecord> record = gap_filler_.TakeNextRecord()) {
       try {
         const policy::CommitResult result = replica_.Append(*record);
+        writer_first_epoch_ = head().epoch - record->record.same_writer_count();
         invalid_policy_error_.clear();
         if (result.relay_set_changed) UpdatePeers();
         if (record->prefix != nullptr) {  // The fan-out needs only the scopes of the parts' deltas.

@@ -110,6 +110,7 @@ class Relay final : public replication::LinkEndpoint {
   Instant next_silence_check_ = Instant::min();
   replication::RateLimiter round_limiter_{5ms, 4};  // Of rounds on demand. Switches that restart together share them.
   Epoch acknowledged_epoch_ = 0;
+  Epoch writer_first_epoch_ = 0;  // One controller has written every record from this epoch on.
   std::string invalid_policy_error_;
   uint64_t refusal_count_ = 0;
   uint64_t snapshot_load_count_ = 0;

@@ -109,10 +109,41 @@ TEST_F(LargeRecordTest, AStoreThatLostTheRecordIsRepairedFromTheRelays) {
   const MemoryStore old_store = store;
   EXPECT_EQ(WaitForResponse(SubmitLargeWrite(0)).status, 201);
   const auto rows = CopyRows(GetActiveIndex());
+  const proto::StoreHead complete_head = GetHead();
   store = old_store;
-  RunFor(2s);
+  const uint64_t entry_index = GetHead().end_entry_index();
+  ASSERT_TRUE(RunUntil(2s, [&] { return GetHead().hash() == complete_head.hash(); }));
+  EXPECT_GT(GetHead().end_entry_index(), entry_index + 2) << "the record was not written in parts";
   ExpectAgreement();
   EXPECT_TRUE(CopyRows(GetActiveIndex()) == rows);
+}
+
+TEST_F(LargeRecordTest, AnInterruptedRepairFromTheRelaysIsRepeated) {
+  for (const bool kills_controller : {false, true}) {
+    const MemoryStore old_store = store;
+    CreateNetwork("before");
+    EXPECT_EQ(WaitForResponse(SubmitLargeWrite(0)).status, 201);
+    CreateNetwork("after");
+    const auto rows = CopyRows(GetActiveIndex());
+    store = old_store;
+    RunUntilPartsAreStored();
+    store.is_full = !kills_controller;
+    if (kills_controller) StartController(GetActiveIndex());
+    RunFor(50ms);
+    store.is_full = false;
+    RunFor(2s);
+    ExpectAgreement();
+    EXPECT_TRUE(CopyRows(GetActiveIndex()) == rows);
+  }
+}
+
+TEST_F(LargeRecordTest, AWriteIsRefusedIfSpaceReturnsAfterItsUploadWasInterrupted) {
+  const PendingResponse write = SubmitLargeWrite(0);
+  RunUntilPartsAreStored();
+  controllers[GetActiveIndex()]->sequencer.log().uploader().Clear();
+  EXPECT_EQ(WaitForResponse(write).status, 507);
+  EXPECT_EQ(WaitForResponse(SubmitLargeWrite(0)).headers["X-Epochwall-Epoch"], "3");
+  ExpectAgreement();
 }
 
 TEST_F(LargeRecordTest, CheckpointsAreTakenAndLoadedDuringOverlappingUploads) {

@@ -85,13 +85,18 @@ std::string ReplicatedLog::Append(Instant now, proto::LogRecord record,
   if (prefix != nullptr && !prefix->is_uploaded) {
     for (const auto& part : prefix->parts) unwritten_byte_count_ += part->size();
   }
-  unwritten_records_.push_back(replication::SealRecord(tail_, std::move(record), std::move(prefix)));
+  record.set_same_writer_count(same_writer_count_++);
+  QueueRecord(replication::SealRecord(tail_, std::move(record), std::move(prefix)));
   // The catalog has the rows already, and freeing them after the commit would miss the processor's cache.
   google::protobuf::RepeatedPtrField<proto::RowChange>().Swap(unwritten_records_.back().record.mutable_rows());
-  tail_ = unwritten_records_.back().position;
-  unwritten_byte_count_ += unwritten_records_.back().bytes.size();
   if (!statistics_.first_unwritten_time) statistics_.first_unwritten_time = now;
   return "";
+}
+
+void ReplicatedLog::QueueRecord(replication::SealedRecord sealed) {
+  tail_ = sealed.position;
+  unwritten_byte_count_ += sealed.bytes.size();
+  unwritten_records_.push_back(std::move(sealed));
 }
 
 void ReplicatedLog::AwaitCommit(Instant now, CommitCallback callback) {
@@ -127,6 +132,7 @@ Instant ReplicatedLog::PollActive(Instant now) {
     standby_.NoteControllerExit(now, controller_name_);
     return now;
   }
+  if (recovered_record_ && !uploader_.IsUploading(*recovered_record_->prefix)) FinishRecoveryUpload();
   const Instant repeat_time = pipeline_.Poll(now);
   const bool has_work = (!unwritten_records_.empty() && (CanWriteRecords() || HasRecordsFromRelay())) ||
                         CanWriteParts() || !lease_write_ids_.empty() ||
@@ -140,7 +146,7 @@ Instant ReplicatedLog::PollActive(Instant now) {
 
 // One write with parts at a time: etcd then sets the pace, and an edit waits behind at most one.
 bool ReplicatedLog::CanWriteParts() const {
-  return CanWriteRecords() && !standby_.is_resigning() && !pipeline_.HasParts() &&
+  return (CanWriteRecords() || recovered_record_) && !standby_.is_resigning() && !pipeline_.HasParts() &&
          uploader_.HasParts(!uploader_.HasBegunUpload() || MayBeginUpload());
 }
 
@@ -273,6 +279,9 @@ void ReplicatedLog::ReleaseWaiters(Instant now) {
 void ReplicatedLog::DiscardUnwritten(Instant now, Epoch attempted_epoch) {
   tail_ = replica_.position();
   replica_.catalog().RollBack(tail_.epoch);
+  if (recovered_record_) uploader_.RemovePrefix(*recovered_record_->prefix);
+  recovered_record_.reset();
+  same_writer_count_ = 0;
   unwritten_records_.clear();
   unwritten_byte_count_ = 0;
   relay_set_change_epoch_ = 0;
@@ -296,12 +305,28 @@ void ReplicatedLog::StartLeaseWrite(Instant /*now*/, uint64_t write_id) {
 void ReplicatedLog::HandleMissingRecords(Instant now, Records records) {
   if (!is_active_ || (!pipeline_.empty() && pipeline_.newest().head.fields.epoch() > replica_.position().epoch)) return;
   if (tail_ != replica_.position()) DiscardUnwritten(now, replica_.position().epoch);
+  same_writer_count_ = 0;
   for (replication::SealedRecord& sealed : records) {
     if (!sealed.Follows(tail_) || unwritten_byte_count_ >= kMaxBatchBytes) break;
-    tail_ = sealed.position;
-    unwritten_byte_count_ += sealed.bytes.size();
-    unwritten_records_.push_back(std::move(sealed));
+    if (const auto prefix = replication::ExtractPrefix(sealed.bytes)) {
+      prefix->id = write_id_base_ + started_write_count_;
+      uploader_.AddPrefix(prefix);
+      recovered_record_ = replication::ParseRecord(std::move(sealed.bytes), prefix);
+      break;
+    }
+    QueueRecord(std::move(sealed));
   }
+}
+
+// If the upload was interrupted, the relay sends the record again.
+void ReplicatedLog::FinishRecoveryUpload() {
+  replication::SealedRecord sealed = *std::exchange(recovered_record_, std::nullopt);
+  uploader_.RemovePrefix(*sealed.prefix);
+  if (sealed.prefix->is_uploaded) QueueRecord(std::move(sealed));
+}
+
+bool ReplicatedLog::HasRecordsFromRelay() const {
+  return recovered_record_ || tail_.epoch > replica_.catalog().GetHeadEpoch();
 }
 
 const std::string& ReplicatedLog::GetActiveController() const {

@@ -44,7 +44,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   // See Replicator::ProbeAddedRelay.
   bool ProbeAddedRelay(Instant now, const proto::LogRecord& record);
   // Queues the record that the catalog has just executed. If the relays cannot accept it, undoes it
-  // and returns why.
+  // and returns why. `prefix` is uploaded, or has at most one part.
   std::string Append(Instant now, proto::LogRecord record,
                      std::shared_ptr<const replication::RecordPrefix> prefix = nullptr);
   // Calls `callback` once, never inside this call. Only while active.
@@ -78,7 +78,6 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
 
   Instant PollStandby(Instant now);
   Instant PollActive(Instant now);
-  bool HasRecordsFromRelay() const { return tail_.epoch > replica_.catalog().GetHeadEpoch(); }
   // Waiters up to this number need no further write.
   uint64_t GetCoveredWriteNumber() const { return pipeline_.empty() ? finished_write_number_ : started_write_count_; }
   const Head& GetNewestHead() const { return pipeline_.empty() ? replica_.head() : pipeline_.newest().head; }
@@ -88,6 +87,8 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   bool CanWriteParts() const;
   bool IsStoreSilent(Instant now) const;
   void MeasureComputation(Instant now);
+  void QueueRecord(replication::SealedRecord sealed);
+  void FinishRecoveryUpload();
   void StartWrite(Instant now);
   size_t AddRecords(proto::StoreHead& head, PendingWrite& write);
   void ConfirmActive(Instant now, const PendingWrite& write, bool follows_takeover_request);
@@ -100,6 +101,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   void HandleCommit(Instant now, Epoch epoch) override;
   void StartLeaseWrite(Instant now, uint64_t write_id) override;
   void HandleMissingRecords(Instant now, Records records) override;
+  bool HasRecordsFromRelay() const override;
 
   std::string cluster_id_;
   std::string controller_name_;
@@ -118,7 +120,9 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
 
   Records unwritten_records_;
   size_t unwritten_byte_count_ = 0;
-  replication::Position tail_;  // Of the newest record, written or not.
+  std::optional<replication::SealedRecord> recovered_record_;  // From a relay. It follows `tail_` once it is uploaded.
+  uint64_t same_writer_count_ = 0;                             // For the next LogRecord.
+  replication::Position tail_;                                 // Of the newest record, written or not.
   Epoch relay_set_change_epoch_ = 0;
   uint64_t undo_count_ = 0;
   uint64_t write_id_base_;

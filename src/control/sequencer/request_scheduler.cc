@@ -189,6 +189,11 @@ void RequestScheduler::FinishJob(Instant now, Jobs::iterator position) {
   // Undoing the catalog cancels the writes in progress, and what the other jobs have read may never commit.
   api::Execution execution = job->Finish(now);
   if (log_.undo_count() != undo_count) execution = {.outcome = Outcome::kCancelled};
+  // A full store has interrupted the upload. Even if space has returned, one write cannot hold all the parts.
+  if (execution.record && prefix->parts.size() > 1 && !prefix->is_uploaded) {
+    log_.replica().catalog().RollBack(execution.epoch - 1);
+    execution = {.response = MakeOutOfSpaceResponse()};
+  }
   HandleExecution(now, std::move(entry), std::move(execution), std::move(prefix));
   queue_.Unblock();
   executor_.Run([job = std::move(job)] {}, nullptr);  // Freeing its memory takes time too.

@@ -14,6 +14,11 @@ inline constexpr int kOutOfSpaceStatus = 507;
 
 inline HttpResponse MakeNotActiveResponse() { return {.status = kNotActiveStatus}; }
 
+inline HttpResponse MakeOutOfSpaceResponse() {
+  return api::MakeErrorResponse(kOutOfSpaceStatus, "InsufficientStorage",
+                                "etcd is out of disk space or has reached its quota. Edits resume when space returns.");
+}
+
 inline HttpResponse MakeUnavailableResponse(std::string_view problem, bool may_have_effect) {
   return api::MakeErrorResponse(
       kUnavailableStatus, "ServiceUnavailable",

@@ -3,11 +3,6 @@
 namespace epochwall::sequencer {
 namespace {
 
-HttpResponse MakeOutOfSpaceResponse() {
-  return api::MakeErrorResponse(kOutOfSpaceStatus, "InsufficientStorage",
-                                "etcd is out of disk space or has reached its quota. Edits resume when space returns.");
-}
-
 HttpResponse MakeInterruptedDeletionResponse() {
   return api::MakeErrorResponse(kUnavailableStatus, "DeletionInterrupted",
                                 "Only a part of the resource may have been deleted or changed; repeat the request.");

@@ -51,6 +51,24 @@ bool MergeWithoutRows(std::string_view bytes, proto::LogRecord& record) {
   return policy::VisitFields(bytes, add_field) && are_deltas_valid && record.MergeFromString(other_fields);
 }
 
+std::shared_ptr<RecordPrefix> ExtractPrefix(std::string& bytes) {
+  constexpr size_t kPartBytes = size_t{32} << 10;
+  std::vector<size_t> part_sizes;
+  bool has_reached_remainder = false;
+  policy::VisitFields(bytes, [&](const policy::EncodedField& field) {
+    has_reached_remainder |= field.tag >> policy::kWireTypeBits == proto::LogRecord::kFormatVersionFieldNumber;
+    if (has_reached_remainder) return;
+    if (part_sizes.empty() || part_sizes.back() >= kPartBytes) part_sizes.push_back(0);
+    part_sizes.back() += field.bytes.size();
+  });
+  if (part_sizes.size() < 2) return nullptr;
+  auto prefix = std::make_shared<RecordPrefix>();
+  size_t offset = 0;
+  for (const size_t size : part_sizes) prefix->AddPart(bytes.substr(std::exchange(offset, offset + size), size));
+  bytes = bytes.substr(offset);  // Unlike erase(), this frees the memory.
+  return prefix;
+}
+
 std::string JoinParts(const RecordPrefix::Parts& parts, std::string_view remaining_bytes) {
   std::string bytes;
   for (const auto& part : parts) bytes += *part;

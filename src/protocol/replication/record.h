@@ -44,6 +44,9 @@ std::optional<SealedRecord> ParseRecordWithoutRows(std::string bytes,
 // Merges a record or one of its parts into `record`, with deferred deltas. Returns false if `bytes` is malformed.
 bool MergeWithoutRows(std::string_view bytes, proto::LogRecord& record);
 
+// The inverse of JoinParts: moves the leading fields of the record `bytes` into parts. Returns null, and leaves `bytes`
+// unchanged, if they fit into one part.
+std::shared_ptr<RecordPrefix> ExtractPrefix(std::string& bytes);
 std::string JoinParts(const RecordPrefix::Parts& parts, std::string_view remaining_bytes);
 
 // `Message` is LogEntry or ControlMessage.

@@ -367,6 +367,7 @@ bool Replicator::CheckReconciliation(Instant now) const {
 }
 
 void Replicator::RequestMissingRecords(Instant now) {
+  if (owner_.HasRecordsFromRelay()) return;
   for (auto& [link, follower] : followers_) {
     if (CompareFollower(follower) != Comparison::kAhead || now < follower.next_log_request) continue;
     follower.next_log_request = now + lease::kQuorumLeaseInterval;
@@ -379,6 +380,7 @@ void Replicator::RequestMissingRecords(Instant now) {
 void Replicator::HandleLogAnswer(Instant now, LinkId link, proto::LogAnswer& answer) {
   if (answer.is_diverged()) followers_[link].has_diverged_log = true;
   followers_[link].has_trimmed_log = answer.records().empty();
+  if (owner_.HasRecordsFromRelay()) return;
   std::vector<SealedRecord> records;
   for (std::string& bytes : *answer.mutable_records()) {
     std::optional<SealedRecord> record = ParseRecord(std::move(bytes));

@@ -48,6 +48,8 @@ class Replicator final : public LinkEndpoint {
     // A relay has `records`, which follow the head. The owner writes them to etcd and then calls Append. If etcd
     // already has them, another controller is active. Repeated while a relay stays ahead.
     virtual void HandleMissingRecords(Instant now, std::vector<SealedRecord> records) = 0;
+    // While this holds, no further copy of those records is requested or parsed.
+    virtual bool HasRecordsFromRelay() const { return false; }
   };
 
   struct Options {

@@ -9,7 +9,7 @@ from support.cluster import Cluster
 from support.connection import Connection
 from support.control_plane import EditStream
 from support.delaying_proxy import DelayingProxy
-from support.known_issues import check_promise, intermittent_known_issue, known_issue
+from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.preload import build_addresses, limit_control_link
 from support.vm import Tenant
@@ -36,7 +36,6 @@ def proxy(private_network: PrivateNetwork) -> Iterator[DelayingProxy]:
         yield started
 
 
-@intermittent_known_issue  # An edit must overtake every copy of the query.
 def test_a_deletion_passes_a_relay_with_a_slow_controller_link(
         private_network: PrivateNetwork, proxy: DelayingProxy, start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(1)
@@ -56,4 +55,4 @@ def test_a_deletion_passes_a_relay_with_a_slow_controller_link(
     with EditStream(cluster):
         wait_until(lambda: tenant.api.call("GET", "/v1/connections")["count"] == 1, "host-0 answers other queries")
         result = tenant.api.call("DELETE", "/v1/connections?all=true")
-    check_promise(result["initiator_count"] == 1, f"the deletion did not reach host-0: {result}")
+    assert result["initiator_count"] == 1, f"the deletion did not reach host-0: {result}"

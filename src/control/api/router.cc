@@ -74,7 +74,7 @@ void ExecuteOperation(Edit& edit, const json::value& operation, proto::WriteResu
   call.RefuseParametersExcept({"fields"});
   call.body = fields.TakeUnlessNull("body");
   if (call.body == nullptr) call.body = &kEmptyBody;
-  call.if_match = fields.TakeText("if_match").value_or("");
+  call.if_match = fields.TakeNullableText("if_match").value_or("");
   fields.Finish();
   AddOperationResult(WriteNeutron(edit, call), call, result);
 }

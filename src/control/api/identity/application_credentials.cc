@@ -34,7 +34,7 @@ Token ReadSettings(const Edit& edit, const Call& call, const Resource& project) 
   Token token;
   token.set_name(std::string(ReadText("name", fields.TakeRequired("name"))));
   if (token.name().empty()) ThrowInvalidInput("name", "", "is empty");
-  token.set_description(fields.TakeText("description").value_or(""));
+  token.set_description(fields.TakeNullableText("description").value_or(""));
   const json::value* is_unrestricted = fields.TakeUnlessNull("unrestricted");
   token.set_is_restricted(!is_unrestricted || !ReadBoolean("unrestricted", *is_unrestricted));
   if (const json::value* time = fields.TakeUnlessNull("expires_at")) {
@@ -43,7 +43,7 @@ Token ReadSettings(const Edit& edit, const Call& call, const Resource& project) 
       ThrowInvalidValue("expires_at", *time, "is not within the next 100 years");
     }
   }
-  if (const json::array* roles = fields.TakeArray("roles", 1)) CheckRoles(*roles, project);
+  if (const json::array* roles = fields.TakeNullableArray("roles", 1)) CheckRoles(*roles, project);
   fields.TakeConstant("access_rules", json::array());
   // A secret alone identifies its project, so it must be unique and unguessable.
   if (fields.TakeNonEmptyText("secret"))

@@ -146,19 +146,29 @@ const json::value* FieldReader::TakeUnlessNull(std::string_view field) {
 std::optional<std::string> FieldReader::TakeText(std::string_view field) {
   const json::value* value = Take(field);
   if (value == nullptr) return std::nullopt;
+  return std::string(ReadText(field, *value));
+}
+
+std::optional<std::string> FieldReader::TakeNullableText(std::string_view field) {
+  const json::value* value = Take(field);
+  if (value == nullptr) return std::nullopt;
   return std::string(value->is_null() ? "" : ReadText(field, *value));
 }
 
 std::optional<std::string> FieldReader::TakeNonEmptyText(std::string_view field) {
-  std::optional<std::string> text = TakeText(field);
+  std::optional<std::string> text = TakeNullableText(field);
   if (text && text->empty()) text.reset();
   return text;
 }
 
 std::optional<int64_t> FieldReader::TakeInteger(std::string_view field, int64_t minimum, int64_t maximum) {
-  const json::value* value = TakeUnlessNull(field);
+  const json::value* value = Take(field);
   if (value == nullptr) return std::nullopt;
   return ReadInteger(field, *value, minimum, maximum);
+}
+
+std::optional<int64_t> FieldReader::TakeNullableInteger(std::string_view field, int64_t minimum, int64_t maximum) {
+  return TakeUnlessNull(field) == nullptr ? std::nullopt : TakeInteger(field, minimum, maximum);
 }
 
 std::optional<bool> FieldReader::TakeBoolean(std::string_view field) {
@@ -168,6 +178,11 @@ std::optional<bool> FieldReader::TakeBoolean(std::string_view field) {
 }
 
 const json::array* FieldReader::TakeArray(std::string_view field, size_t max_size) {
+  const json::value* value = Take(field);
+  return value == nullptr ? nullptr : &ReadArray(field, *value, max_size);
+}
+
+const json::array* FieldReader::TakeNullableArray(std::string_view field, size_t max_size) {
   static const json::array kEmpty;
   const json::value* value = Take(field);
   if (value == nullptr) return nullptr;
@@ -181,8 +196,8 @@ const json::value& FieldReader::TakeRequired(std::string_view field) {
 }
 
 void FieldReader::TakeConstant(std::string_view field, const json::value& supported) {
-  const json::value* value = TakeUnlessNull(field);
-  if (value == nullptr) return;
+  const json::value* value = Take(field);
+  if (value == nullptr || (value->is_null() && supported.is_array())) return;
   if (supported.is_bool() ? ReadBoolean(field, *value) == supported.get_bool() : *value == supported) return;
   ThrowInvalidValue(field, *value, fmt::format("is not supported; the only value is {}", json::serialize(supported)));
 }

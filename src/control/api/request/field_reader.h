@@ -45,20 +45,25 @@ class FieldReader {
 
   const json::object& GetObject() const { return object_; }
 
-  // These return null or nothing if the field is absent.
+  // These return null or nothing if the field is absent. The typed ones refuse a JSON null unless they say otherwise.
   const json::value* Peek(std::string_view field) const { return object_.if_contains(field); }
   const json::value* Take(std::string_view field);
   const json::value* TakeUnlessNull(std::string_view field);
   std::optional<std::string> TakeText(std::string_view field);
+  // Null counts as "".
+  std::optional<std::string> TakeNullableText(std::string_view field);
   // Null and "" count as absent.
   std::optional<std::string> TakeNonEmptyText(std::string_view field);
   std::optional<int64_t> TakeInteger(std::string_view field, int64_t minimum, int64_t maximum);
+  // Null counts as absent.
+  std::optional<int64_t> TakeNullableInteger(std::string_view field, int64_t minimum, int64_t maximum);
   std::optional<bool> TakeBoolean(std::string_view field);
-  // Null counts as an empty list.
   const json::array* TakeArray(std::string_view field, size_t max_size);
+  // Null counts as an empty list.
+  const json::array* TakeNullableArray(std::string_view field, size_t max_size);
 
   const json::value& TakeRequired(std::string_view field);
-  // For a Neutron field of which only one value is implemented.
+  // For a Neutron field of which only one value is implemented. Null stands for an empty list.
   void TakeConstant(std::string_view field, const json::value& supported);
 
   void Finish() const;

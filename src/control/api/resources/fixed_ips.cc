@@ -46,10 +46,10 @@ Resource FindSubnetOfAddress(const View& view, const Resource& port, const IpAdd
 
 FixedIpRequest ReadRequest(const View& view, const json::value& value, const Resource& port) {
   FieldReader fields("fixed_ips", value);
-  const auto subnet_id = fields.TakeNonEmptyText("subnet_id");
+  const auto subnet_id = fields.TakeText("subnet_id");
+  if (subnet_id == "") ThrowInvalidInput("fixed_ips.subnet_id", "", "is not a valid UUID");
   std::optional<IpAddress> address;
-  if (const json::value* text = fields.TakeUnlessNull("ip_address"))
-    address = ReadAddress("fixed_ips.ip_address", *text);
+  if (const json::value* text = fields.Take("ip_address")) address = ReadAddress("fixed_ips.ip_address", *text);
   fields.Finish();
   if (!subnet_id && !address) ThrowInvalidValue("fixed_ips", value, "has neither subnet_id nor ip_address");
   if (!subnet_id) return {FindSubnetOfAddress(view, port, *address), address};

@@ -138,7 +138,7 @@ void CheckPortSecurity(const proto::PortResource& port, bool request_names_group
 
 void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::PortResource& port = *resource.mutable_port();
-  if (const auto host_id = fields.TakeText("binding:host_id")) SetHost(edit, *host_id, port);
+  if (const auto host_id = fields.TakeNullableText("binding:host_id")) SetHost(edit, *host_id, port);
   if (const json::value* profile = fields.Take("binding:profile")) {
     const std::string old_address = port.udp_address();
     SetProfile(edit, *profile, port);
@@ -153,10 +153,10 @@ void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
   if (const json::array* requests = fields.TakeArray("fixed_ips", kMaxFixedIpCount)) {
     AssignFixedIps(edit, *requests, resource);
   }
-  if (const json::array* ids = fields.TakeArray("security_groups", kMaxSecurityGroupCount)) {
+  if (const json::array* ids = fields.TakeNullableArray("security_groups", kMaxSecurityGroupCount)) {
     SetSecurityGroups(edit, *ids, resource);
   }
-  if (const json::array* pairs = fields.TakeArray("allowed_address_pairs", kMaxAddressPairCount)) {
+  if (const json::array* pairs = fields.TakeNullableArray("allowed_address_pairs", kMaxAddressPairCount)) {
     SetAddressPairs(*pairs, port);
   }
   fields.TakeConstant("binding:vnic_type", "normal");

@@ -35,6 +35,41 @@ TEST_F(PortTest, SubnetsHaveNeutronDefaults) {
   EXPECT_EQ(Call("GET /v2.0/networks/$1").at("network").at("subnets").as_array().size(), 3);
 }
 
+TEST_F(PortTest, NullIsAcceptedOnlyWhereNeutronAcceptsIt) {
+  CreatePort(R"("id": "$10")");
+  const auto send_null = [&](std::string_view kind, std::string_view id, std::string_view field) {
+    return Send(admin_, fmt::format(R"(PUT /v2.0/{0}s/{1} {{"{0}": {{"{2}": null}}}})", kind, id, field));
+  };
+  for (const char* field : {"fixed_ips", "name", "description", "device_id", "device_owner", "admin_state_up",
+                            "port_security_enabled", "binding:vnic_type"}) {
+    EXPECT_THAT(send_null("port", "$10", field), IsError(400, field));
+  }
+  for (const char* field : {"allocation_pools", "enable_dhcp"})
+    EXPECT_THAT(send_null("subnet", "$2", field), IsError(400, field));
+  for (const char* field : {"shared", "mtu"}) EXPECT_THAT(send_null("network", "$1", field), IsError(400, field));
+  EXPECT_THAT(Send(R"(PUT /v2.0/ports/$10 {"port": {"fixed_ips": [{"subnet_id": "$2", "ip_address": null}]}})"),
+              IsError(400, "ip_address"));
+  EXPECT_THAT(Send(FormatRule(R"("ethertype": null)")), IsError(400, "ethertype"));
+
+  for (const char* field :
+       {"security_groups", "allowed_address_pairs", "binding:host_id", "binding:profile", "extra_dhcp_opts"}) {
+    EXPECT_EQ(send_null("port", "$10", field).status, 200) << field;
+  }
+  for (const char* field : {"gateway_ip", "dns_nameservers", "host_routes", "service_types"})
+    EXPECT_EQ(send_null("subnet", "$2", field).status, 200) << field;
+  Call(FormatRule(R"("protocol": null, "port_range_min": null, "port_range_max": null, "remote_ip_prefix": null,
+                     "remote_group_id": null, "remote_address_group_id": null)"));
+  EXPECT_EQ(JoinAddresses(Call("GET /v2.0/ports/$10")), "10.0.0.2");
+}
+
+TEST_F(PortTest, ATagMayContainAnyCharacter) {
+  Call(R"(PUT /v2.0/networks/$1/tags {"tags": ["example.org/cluster=a", "a,b"]})");
+  EXPECT_EQ(ListField(tenant_, "/v2.0/networks?tags=example.org/cluster%3Da", "id"), MakeTestId(1));
+  Call("PUT /v2.0/networks/$1/tags/c%2Fd");
+  Call("DELETE /v2.0/networks/$1/tags/example.org%2Fcluster=a");
+  EXPECT_EQ(Call("GET /v2.0/networks/$1/tags"), ParseJson(R"({"tags": ["a,b", "c/d"]})"));
+}
+
 TEST_F(PortTest, UpdatingASubnetAdvancesItsNetworksRevision) {
   Call(R"(PUT /v2.0/subnets/$2 {"subnet": {"name": "renamed"}})");
   EXPECT_THAT(Call("GET /v2.0/networks/$1").at("network"), HasFields(R"({"revision_number": 3})"));

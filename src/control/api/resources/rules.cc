@@ -70,7 +70,7 @@ void ReadProtocol(const json::value& value, proto::RuleResource& entry) {
 void ReadPortRange(FieldReader& fields, proto::Rule& rule) {
   const auto take_bound = [&](std::string_view field) {
     try {
-      return fields.TakeInteger(field, 0, kMaxPort);
+      return fields.TakeNullableInteger(field, 0, kMaxPort);
     } catch (const ApiError& error) {
       const json::value& value = *fields.Peek(field);
       throw ApiError(
@@ -198,14 +198,14 @@ void CreateRule(Edit& edit, FieldReader& fields, Resource& resource) {
   if (ReadChoice("direction", fields.TakeRequired("direction"), {"ingress", "egress"}) == 1) {
     rule.set_direction(proto::Rule::EGRESS);
   }
-  if (const json::value* value = fields.TakeUnlessNull("ethertype")) {
+  if (const json::value* value = fields.Take("ethertype")) {
     rule.set_ipv6(ReadWithErrorType("SecurityGroupRuleInvalidEtherType",
                                     [&] { return ReadChoice("ethertype", *value, {"IPv4", "IPv6"}) == 1; }));
   }
   if (const json::value* value = fields.TakeUnlessNull("action")) {
     rule.set_action(ReadChoice("action", *value, {"allow", "deny"}) == 1 ? proto::Rule::DENY : proto::Rule::ALLOW);
   }
-  if (const auto priority = fields.TakeInteger("priority", 0, UINT16_MAX)) rule.set_priority(*priority);
+  if (const auto priority = fields.TakeNullableInteger("priority", 0, UINT16_MAX)) rule.set_priority(*priority);
   if (const json::value* value = fields.TakeUnlessNull("protocol")) ReadProtocol(*value, entry);
   ReadPortRange(fields, rule);
   ReadRemote(edit, fields, resource);

@@ -151,9 +151,9 @@ void UpdateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
   }
   if (const json::array* pools = fields.TakeArray("allocation_pools", kMaxPoolCount)) ReadPools(*pools, resource);
   if (const auto enabled = fields.TakeBoolean("enable_dhcp")) subnet.set_enable_dhcp(*enabled);
-  if (const json::array* values = fields.TakeArray("dns_nameservers", kMaxNameserverCount))
+  if (const json::array* values = fields.TakeNullableArray("dns_nameservers", kMaxNameserverCount))
     ReadNameservers(*values, subnet);
-  if (const json::array* values = fields.TakeArray("host_routes", kMaxHostRouteCount))
+  if (const json::array* values = fields.TakeNullableArray("host_routes", kMaxHostRouteCount))
     ReadHostRoutes(*values, resource);
   fields.TakeConstant("service_types", json::array());
 

@@ -21,13 +21,7 @@ constexpr size_t kMaxTagCount = 50;
 
 void SetTags(const json::value& values, Resource& resource) {
   std::set<std::string_view> tags;
-  for (const json::value& value : ReadArray("tags", values, kMaxTagCount)) {
-    const std::string_view tag = ReadText("tags", value);
-    if (tag.empty() || tag.find_first_of(",/") != std::string_view::npos) {
-      ThrowInvalidInput("tags", tag, "is empty or contains ',' or '/'");
-    }
-    tags.insert(tag);
-  }
+  for (const json::value& value : ReadArray("tags", values, kMaxTagCount)) tags.insert(ReadText("tags", value));
   resource.clear_tags();
   for (const std::string_view tag : tags) resource.add_tags(std::string(tag));
 }

@@ -2,6 +2,7 @@
 
 #include "control/api/catalog_state.h"
 #include "control/api/delta_builder.h"
+#include "control/api/history/record_projects.h"
 #include "control/api/history/restore_record.h"
 #include "control/api/history/retention.h"
 #include "control/api/job.h"
@@ -12,22 +13,13 @@
 #include "control/api/store/cluster_version_row.h"
 #include "control/api/store/former_hosts.h"
 #include "control/api/store/instance_ports.h"
-#include "protocol/policy/partial_parse.h"
 
 namespace epochwall::api {
 namespace {
 
 // Whether the encoded LogRecord `record` adds the history row of `project` for `epoch`.
 bool HasHistoryRow(std::string_view record, uint64_t project, Epoch epoch) {
-  const std::string key_prefix = MakeKey(RowType::kHistory, project, epoch);
-  bool is_found = false;
-  policy::VisitFields(record, [&](const policy::EncodedField& row) {
-    if (!row.IsLengthDelimited(proto::LogRecord::kRowsFieldNumber)) return;
-    policy::VisitFields(row.value, [&](const policy::EncodedField& field) {
-      is_found |= field.IsLengthDelimited(proto::RowChange::kKeyFieldNumber) && field.value.starts_with(key_prefix);
-    });
-  });
-  return is_found;
+  return std::ranges::count(ListProjectsOfRecord(record, epoch), TenantId{project}) > 0;
 }
 
 }  // namespace
@@ -245,6 +237,15 @@ bool Catalog::IsEpochVisible(const Caller& caller, Epoch epoch, std::optional<st
   } catch (const HistoryNotLoaded&) {
     throw ApiError(503, "ServiceUnavailable", "The controller is loading the history from etcd.");
   }
+}
+
+std::vector<ScopeId> Catalog::ListOperatorAddressGroups() const {
+  std::vector<ScopeId> scopes;
+  for (const uint64_t number :
+       state_->store.GetIndex().List(Index::kProject, Resource::kAddressGroup, ToNumber(kOperatorTenant))) {
+    scopes.push_back(ScopeId{number});
+  }
+  return scopes;
 }
 
 std::vector<uint64_t> Catalog::ListFormerHosts(TenantId tenant) const {

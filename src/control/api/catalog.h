@@ -175,6 +175,8 @@ class Catalog {
   // Throws a 503 if that part of the history is not loaded yet, and a 410 if a restore has discarded `epoch`.
   // `record` is the end of the epoch's encoded LogRecord, while the log has it.
   bool IsEpochVisible(const Caller& caller, Epoch epoch, std::optional<std::string_view> record = {}) const;
+  // Their numbers, which are also the scopes of the shared ones.
+  std::vector<ScopeId> ListOperatorAddressGroups() const;
   // The hosts that a port of `tenant` has left.
   std::vector<uint64_t> ListFormerHosts(TenantId tenant) const;
   // These find only what `caller` may see. The ID of a host is its host_id.

@@ -6,6 +6,7 @@
 #include <boost/url/parse.hpp>
 
 #include "absl/strings/numbers.h"
+#include "control/api/history/record_projects.h"
 #include "control/api/request/api_error.h"
 
 namespace epochwall::controller {
@@ -72,6 +73,15 @@ bool ParseWaitParameter(const boost::urls::url_view& url) {
   return waits;
 }
 
+// The operator's wait covers the projects that `epoch` has changed.
+std::vector<ScopeId> ListAwaitedScopes(sequencer::ReplicatedLog& log, const api::Caller& caller, Epoch epoch) {
+  if (!caller.IsOperator()) return {caller.tenant};
+  std::vector<ScopeId> scopes = api::ListProjectsOfRecord(log.replicator().FindRecordSuffix(epoch).value_or(""), epoch);
+  if (std::ranges::count(scopes, api::kOperatorTenant) == 0) return scopes;
+  std::ranges::copy(log.replica().catalog().ListOperatorAddressGroups(), std::back_inserter(scopes));
+  return scopes;
+}
+
 void GetEpoch(sequencer::ReplicatedLog& log, const boost::urls::url_view& url, const api::Caller& caller, Instant now,
               const Responder& respond) {
   const std::string epoch_text = url.path().substr(kEpochsPrefix.size());
@@ -83,11 +93,12 @@ void GetEpoch(sequencer::ReplicatedLog& log, const boost::urls::url_view& url, c
       !catalog.IsEpochVisible(caller, epoch, log.replicator().FindRecordSuffix(epoch))) {
     throw api::ApiError(404, "EpochNotFound", fmt::format("Epoch {} could not be found.", epoch));
   }
-  const auto check = [&log, epoch, waits, respond](Instant time, sequencer::CommitOutcome outcome) {
+  const auto check = [&log, epoch, waits, respond, caller](Instant time, sequencer::CommitOutcome outcome) {
     if (outcome != sequencer::CommitOutcome::kCommitted) return respond(time, {.status = sequencer::kNotActiveStatus});
-    log.replicator().hosts().CheckEnforcement(time, epoch, waits, [epoch, waits, respond](const auto& enforcement) {
-      respond(BootClock::now(), FormatEnforcement(epoch, waits, enforcement));
-    });
+    log.replicator().hosts().CheckEnforcementThrough(
+        time, epoch, ListAwaitedScopes(log, caller, epoch), waits, [epoch, waits, respond](const auto& enforcement) {
+          respond(BootClock::now(), FormatEnforcement(epoch, waits, enforcement));
+        });
   };
   if (epoch <= log.replicator().committed_epoch()) return check(now, sequencer::CommitOutcome::kCommitted);
   log.AwaitCommit(now, check);

@@ -21,6 +21,30 @@ bool HasSamePorts(const proto::PortReport& left, const proto::PortReport& right)
          std::ranges::equal(left.down_port_gaps(), right.down_port_gaps());
 }
 
+// A host counts as fenced only if it is for every epoch that it has not enforced.
+void AddEarlierEnforcement(Enforcement earlier, Enforcement& enforcement) {
+  std::vector<std::string> pending_hosts;
+  std::set<std::string> unfenced_hosts;
+  for (Enforcement* const part : {&earlier, &enforcement}) {
+    std::ranges::sort(part->pending_hosts);
+    std::ranges::set_difference(part->pending_hosts, part->fenced_hosts,
+                                std::inserter(unfenced_hosts, unfenced_hosts.end()));
+  }
+  std::ranges::set_union(earlier.pending_hosts, enforcement.pending_hosts, std::back_inserter(pending_hosts));
+  enforcement.host_count += pending_hosts.size() - enforcement.pending_hosts.size();
+  enforcement.pending_hosts = pending_hosts;
+  std::erase_if(pending_hosts, [&](const std::string& host_id) { return unfenced_hosts.contains(host_id); });
+  enforcement.fenced_hosts = std::move(pending_hosts);
+}
+
+// `results` has the latest epoch first.
+std::optional<Enforcement> MergeEnforcements(std::vector<std::optional<Enforcement>> results) {
+  if (!std::ranges::all_of(results, &std::optional<Enforcement>::has_value)) return std::nullopt;
+  for (size_t index = 1; index < results.size(); ++index)
+    AddEarlierEnforcement(*std::move(results[index]), *results[0]);
+  return std::move(results[0]);
+}
+
 }  // namespace
 
 HostStatus HostDirectory::GetStatus(Instant now, const std::string& host_id) const {
@@ -67,6 +91,38 @@ void HostDirectory::CheckEnforcement(Instant now, Epoch epoch, bool waits, Enfor
   waiters_.push_back(std::move(waiter));
 }
 
+void HostDirectory::CheckEnforcementThrough(Instant now, Epoch epoch, const std::vector<ScopeId>& scopes, bool waits,
+                                            const EnforcementCallback& callback) {
+  std::set<Epoch> epochs = {epoch};
+  for (const ScopeId scope : scopes) AddEarlierEpochs(scope, epoch, epochs);
+  const auto results = std::make_shared<std::vector<std::optional<Enforcement>>>(epochs.size());
+  const auto remaining_count = std::make_shared<size_t>(epochs.size());
+  size_t index = epochs.size();
+  for (const Epoch checked_epoch : epochs) {
+    CheckEnforcement(now, checked_epoch, waits, [=, index = --index](std::optional<Enforcement> result) {
+      (*results)[index] = std::move(result);
+      if (--*remaining_count == 0) callback(MergeEnforcements(std::move(*results)));
+    });
+  }
+}
+
+void HostDirectory::AddEarlierEpochs(ScopeId scope, Epoch epoch, std::set<Epoch>& epochs) const {
+  const PolicyHistory& policy = replica_.GetPolicy();
+  const Epoch last_change = policy.GetLastChangeEpoch(scope, epoch);
+  // The base epoch stands for every older one, and counts as affecting every host.
+  if (last_change == policy.GetBaseEpoch() && (last_change <= fenced_epoch_ || last_change > epoch)) return;
+  const auto is_preloading = [&](const std::string& host_id) {
+    const auto found = reports_.find(host_id);
+    return found != reports_.end() && std::ranges::count(found->second.report.pending_scopes(), ToNumber(scope)) > 0;
+  };
+  if (last_change > fenced_epoch_ || std::ranges::any_of(preloading_hosts_, is_preloading)) epochs.insert(last_change);
+  for (const auto& [removal_epoch, number] : policy.ListRemovals(scope, fenced_epoch_, last_change)) {
+    const policy::Host* const host = replica_.store().FindHost(number);
+    const auto found = host == nullptr ? reports_.end() : reports_.find(host->host_id);
+    if (found == reports_.end() || found->second.report.applied_epoch() < removal_epoch) epochs.insert(removal_epoch);
+  }
+}
+
 void HostDirectory::SendQuery(Instant now, QueryTargets targets, std::string payload, Duration timeout,
                               QueryCallback callback, QueryOptions options) {
   if (!is_active_) return callback(std::nullopt);
@@ -109,6 +165,7 @@ Instant HostDirectory::GetResendTime(const Query& query) {
 void HostDirectory::SetActive(bool is_active) {
   is_active_ = is_active;
   reports_.clear();
+  preloading_hosts_.clear();
   hosts_with_port_changes_.clear();
   if (is_active) ++activation_count_;
   for (const Waiter& waiter : std::exchange(waiters_, {})) waiter.callback(std::nullopt);
@@ -133,6 +190,11 @@ void HostDirectory::HandleReports(Instant now, const std::string& relay_name, co
     }
     last = {host.report(), host.relay_name().empty() ? relay_name : host.relay_name(), now,
             has_restarted ? last.report.process_nonce() : last.previous_process_nonce};
+    if (host.report().pending_scopes().empty()) {
+      preloading_hosts_.erase(host.host_id());
+    } else {
+      preloading_hosts_.insert(host.host_id());
+    }
     for (Waiter& waiter : waiters_) {
       if (IsEnforced(host.report(), waiter.epoch)) waiter.pending_hosts.erase(host.host_id());
     }

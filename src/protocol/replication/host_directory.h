@@ -69,6 +69,9 @@ class HostDirectory {
   // With `waits`, calls back once every pending host is fenced, or after a timeout if one is still preloading.
   // An epoch that has left the recent log counts as affecting every host.
   void CheckEnforcement(Instant now, Epoch epoch, bool waits, EnforcementCallback callback);
+  // The same for `epoch` and every earlier change of `scopes`. A write that repeats another affects no host itself.
+  void CheckEnforcementThrough(Instant now, Epoch epoch, const std::vector<ScopeId>& scopes, bool waits,
+                               const EnforcementCallback& callback);
   // Calls back once every reachable target has answered, or after `timeout`.
   void SendQuery(Instant now, QueryTargets targets, std::string payload, Duration timeout, QueryCallback callback,
                  QueryOptions options = {});
@@ -112,6 +115,8 @@ class HostDirectory {
 
   bool IsReachable(Instant now, const std::string& host_id) const;
   bool IsEnforced(const proto::SwitchReport& report, Epoch epoch) const;
+  // Adds the epochs before `epoch` whose enforcement implies that of all earlier changes of `scope`.
+  void AddEarlierEpochs(ScopeId scope, Epoch epoch, std::set<Epoch>& epochs) const;
   Instant GetFenceTime(Epoch epoch) const;
   Instant GetHostFenceTime(const Waiter& waiter, const std::string& host_id) const;
   // A lower bound, unless another report arrives. At most `now` once the wait is over.
@@ -134,6 +139,7 @@ class HostDirectory {
   absl::flat_hash_map<std::string, Report> reports_;
   std::set<std::string> hosts_with_port_changes_;
   uint64_t activation_count_ = 0;
+  std::set<std::string> preloading_hosts_;  // Their reports have pending_scopes.
   std::vector<Waiter> waiters_;
   std::map<uint64_t, Query> queries_;
   uint64_t last_request_id_ = 0;

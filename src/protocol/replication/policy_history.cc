@@ -129,6 +129,28 @@ std::vector<HostNumber> PolicyHistory::ListAffectedHosts(Epoch epoch) const {
   return hosts;
 }
 
+Epoch PolicyHistory::GetLastChangeEpoch(ScopeId scope, Epoch epoch) const {
+  const auto history = histories_.find(scope);
+  if (history == histories_.end()) return GetBaseEpoch();
+  const std::deque<Delta>& deltas = history->second.deltas;
+  const auto next = std::ranges::upper_bound(deltas, epoch, {}, &Delta::epoch);
+  return next == deltas.begin() ? GetBaseEpoch() : std::prev(next)->epoch;
+}
+
+std::vector<std::pair<Epoch, HostNumber>> PolicyHistory::ListRemovals(ScopeId scope, Epoch after, Epoch before) const {
+  std::vector<std::pair<Epoch, HostNumber>> removals;
+  const auto history = histories_.find(scope);
+  if (history == histories_.end()) return removals;
+  const std::deque<Delta>& deltas = history->second.deltas;
+  for (auto delta = std::ranges::upper_bound(deltas, after, {}, &Delta::epoch);
+       delta != deltas.end() && delta->epoch < before; ++delta) {
+    for (const policy::Subscription& removed : FindEntry(delta->epoch)->removed_subscriptions) {
+      if (removed.scope == scope) removals.emplace_back(delta->epoch, removed.host);
+    }
+  }
+  return removals;
+}
+
 bool PolicyHistory::ChangesScope(Epoch epoch, ScopeId scope) const {
   const Entry* const entry = FindEntry(epoch);
   return entry == nullptr || std::ranges::count(entry->scopes, scope) > 0;

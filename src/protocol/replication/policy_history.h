@@ -43,6 +43,10 @@ class PolicyHistory {
   Epoch GetBaseEpoch() const { return entries_.empty() ? store_.applied_epoch() : entries_.front().epoch - 1; }
   // Sorted. The hosts that had to apply something at `epoch`, or all hosts if it is older than the log.
   std::vector<HostNumber> ListAffectedHosts(Epoch epoch) const;
+  // The last epoch up to `epoch` that changed `scope`, or the base epoch if the log has none.
+  Epoch GetLastChangeEpoch(ScopeId scope, Epoch epoch) const;
+  // The hosts from which a change of `scope` in (`after`, `before`) took that scope, each with that change's epoch.
+  std::vector<std::pair<Epoch, HostNumber>> ListRemovals(ScopeId scope, Epoch after, Epoch before) const;
   std::vector<HostNumber> ListAllHosts() const;
   std::vector<HostNumber> ListHostsDeletedAfter(Epoch epoch) const;
   // Also true if `epoch` is older than the log.

@@ -25,5 +25,10 @@ discarded the count of syncs. A missing sample now keeps it, since the next samp
 With about nine clusters on three cores, 7 of 8 runs then elected a leader in time; before, 2 of 4 did, and none of 8 under more load. Four of the seven still failed later: two at the edit, and two at the return
 to the short timeout, which needs consecutive commits of under 100 ms.
 
-**Still open.** `test_edits_resume_after_the_etcd_leader_fails_with_slow_syncs` shows the outage, and is expected to fail. It passes with syncs of 1 ms.
+**Adapting before an election.** A member also restarts with the long timeout once its commits and its own syncs have taken over 100 ms for 5 s times its rank, with the leader last. One slow
+member does not, because it prevents no election. `test_members_that_have_adapted_to_slow_disks_elect_a_leader_within_8_seconds` has the limit of 8 s again, with syncs of 600 ms.
+
+**Rejected without a trial.** Pausing a candidate with SIGSTOP would stretch its timeout without a restart, because etcd counts ticks. A supervisor that died meanwhile would leave the database frozen.
+
+**Still open.** If the leader fails before the members have adapted, the restart's own syncs make the outage. `test_edits_resume_after_the_etcd_leader_fails_with_slow_syncs` shows it, and is expected to fail. It passes with syncs of 1 ms.
 The leader need not fail: with syncs of 250 ms on both followers it steps down for lack of an active quorum, and in 4 of 6 such runs an edit took over 3 s.

@@ -1,4 +1,4 @@
-// Gives a member a long election timeout while the short one elects no leader.
+// Gives a member a long election timeout while the disks are slow, or the short one elects no leader.
 //
 // A vote is synced before it is sent, so with slow disks it arrives after its candidate has timed out. A timeout that
 // is always long would slow every failover. etcd reads it only at its start, so each change restarts the member.
@@ -22,11 +22,15 @@ class ElectionTuner {
  private:
   struct Sample {
     Instant time;
+    bool has_leader = false;
     double leader_change_count = 0;
     double sync_count = 0;
+    double sync_seconds = 0;
   };
 
-  std::optional<Sample> FetchLeaderlessSample();
+  std::optional<Sample> FetchSample();
+  bool HaveDisksStayedSlow(const rpc::StatusResponse& status);
+  bool IsCommitFast(int member_index);
   bool HaveElectionsFailed();
   bool HaveDisksRecovered();
   // Returns false if the member still leads.
@@ -37,6 +41,8 @@ class ElectionTuner {
   Client& client_;
   Instant next_check_time_ = BootClock::now();
   std::optional<Sample> first_sample_;  // Since the member last had a leader.
+  std::optional<Sample> last_sample_;   // With a leader.
+  std::optional<Instant> slow_period_start_;
   int fast_check_count_ = 0;
 };
 

@@ -150,9 +150,8 @@ class Maintenance {
       spdlog::info("commits are fast again: restarting with the configured election timeout");
       std::filesystem::remove(member_.GetLongElectionMarkerFile());
     } else {
-      spdlog::warn(
-          "elections keep failing, probably because a disk is slow: restarting with an election timeout of {} ms",
-          kLongElectionTimeout / 1ms);
+      spdlog::warn("the disks are slow, or elections keep failing: restarting with an election timeout of {} ms",
+                   kLongElectionTimeout / 1ms);
       OpenFile(member_.GetLongElectionMarkerFile(), O_WRONLY | O_CREAT | O_CLOEXEC);
     }
     RestartMember(arguments_, etcd_process_id_);

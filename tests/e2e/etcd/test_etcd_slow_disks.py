@@ -1,12 +1,13 @@
 """etcd loses its leader while the other members' syncs take longer than its election timeout."""
 
 from collections.abc import Callable
+from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
 
 from support.cluster import Cluster
-from support.control_plane import find_etcd_leader
+from support.control_plane import fetch_health, find_etcd_leader
 from support.etcd import MEMBERS
 from support.slow_disk import delay_syncs
 from support.waiting import wait_until
@@ -19,11 +20,30 @@ def has_leader(cluster: Cluster, *names: str) -> bool:
         return False
 
 
-def has_short_timeout(cluster: Cluster, name: str) -> bool:
+def has_election_timeout(cluster: Cluster, name: str, milliseconds: int) -> bool:
     try:
-        return b"--election-timeout=100\0" in Path(f"/proc/{cluster.get_process_id(name)}/cmdline").read_bytes()
+        arguments = Path(f"/proc/{cluster.get_process_id(name)}/cmdline").read_text().split("\0")
+        return f"--election-timeout={milliseconds}" in arguments
     except OSError:
         return False
+
+
+def test_members_that_have_adapted_to_slow_disks_elect_a_leader_within_8_seconds(
+        start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(0)
+    with ExitStack() as stack:
+        for name in MEMBERS:
+            stack.enter_context(delay_syncs(cluster, name, 200, includes_children=True))
+        wait_until(lambda: all(has_election_timeout(cluster, name, 2000) for name in MEMBERS),
+                   "every member has the long timeout", timeout=150)
+        wait_until(lambda: all(member["reachable"] for member in fetch_health(cluster, "controller-0")["etcd_members"]),
+                   "every member serves", timeout=60)
+    leader = find_etcd_leader(cluster)
+    first, second = sorted(set(MEMBERS) - {leader})
+    with delay_syncs(cluster, first, includes_children=True), delay_syncs(cluster, second, includes_children=True):
+        cluster.kill_nodes(leader)
+        wait_until(lambda: has_leader(cluster, first, second), "a member leads", timeout=8)
+        cluster.admin.create_resource("network")
 
 
 def test_members_with_slow_disks_elect_a_leader(start_cluster: Callable[..., Cluster]) -> None:
@@ -41,5 +61,5 @@ def test_members_with_slow_disks_elect_a_leader(start_cluster: Callable[..., Clu
 
     cluster.start_nodes(leader)
     for name in (first, second):
-        wait_until(lambda: has_short_timeout(cluster, name), f"{name} fails over quickly again", timeout=90)
+        wait_until(lambda: has_election_timeout(cluster, name, 100), f"{name} fails over quickly again", timeout=90)
     assert cluster.admin.get_resource("network", network["id"]) == network

@@ -10,13 +10,13 @@
 that either lacks after a later revocation. All are suspended, except those whose creation epoch exceeds the last edit of the backup's version. Epochs order causes across clusters, because a restore's
 exceeds its backup's, so that version cannot have revoked them. The tokens of a project that the restore removes are compared with the other cluster's last restore.
 
-**Not finished.** A list of revoked token IDs in each project would tell a token that the other cluster revoked from one that it never had. It needs a new catalog field.
+**Second fix.** That merge still inferred a revocation from a token's absence, by epoch and wall clock. It deleted a token that only one cluster ever had, and with skewed clocks it only suspended a revoked one.
+Each project now lists its revoked tokens. The list is in the project's row, so it also reaches a restore through the relays' log and the history. It keeps the 256 newest tokens, and a
+floor for the rest: a missing token from before the floor counts as revoked. The inference remains only for tokens that an earlier release issued and may have revoked. To suspend those instead would let
+`--keep-tokens` revive them.
 
-**Cost.** Every import suspends the backup's tokens, as documented, also those that an earlier `--keep-tokens` had kept. A token that only one cluster ever had is deleted
-if the other revoked another of that project's later, by both epoch and wall clock. `restore` lists those projects.
+**Cost.** Every import suspends the backup's tokens, as documented, also those that an earlier `--keep-tokens` had kept. A project's row grows by up to 5 KiB.
 
 **Not changed.** A failback keeps the bindings of the ports that this cluster still has, and lists those that differ: a restore moves no VM.
 
-**Tests.** In `RestoredCatalogTest`, `FailbackKeepsTheRevocationsAndTokensOfBothClusters` and `FailbackSuspendsTheTokensOfAProjectThatItRemoves`.
-
-**Still open.** `test_an_import_keeps_a_token_that_nobody_revoked` shows the deleted token, and is expected to fail. It passes without the other token's revocation.
+**Tests.** `test_an_import_keeps_a_token_that_nobody_revoked`, and the `Failback` and `Import` cases of `RestoredCatalogTest`.

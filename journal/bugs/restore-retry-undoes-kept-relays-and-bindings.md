@@ -6,13 +6,12 @@
 
 **Cause.** A restore selected the keys by the history's changes, and these writes have none.
 
-**Fix.** It [selects them by the request's target](restore-replay-confirms-undone-edit.md), at no further cost.
+**First fix.** It [selected them by the request's target](restore-replay-confirms-undone-edit.md). That needed a case for each resource, and still dropped the keys of
+transactions, of delistings, of migrations of an edited port, and of writes whose history had expired.
 
-**Not fixed.** Only a digest of a request's body is stored, and a false success is worse than a second run. So a restore drops these keys, as 0.2.0 did:
+**Fix.** A restore no longer decides which writes it has kept. Every key that the backup lacks stays as a tombstone, and its retry gets 409 `RestoreIntervened`. A key
+that a controller generated gets a 503, because its client does not expect a 4xx after a possible effect.
 
-- a migration's, if the port's other fields then differed from the backup's;
-- a transaction's and a delisting's;
-- those whose history has expired;
-- those that an earlier restore kept, if this one uses an older backup or brings back a port. A deletion of connections keeps its key.
+**Cost.** The retry of a kept write is no longer replayed, and that of an undone one no longer runs. The 409 is an exception to "a 4xx means that nothing changed". The keys are still lost with etcd.
 
-**Test.** `test_a_restore_keeps_a_key_only_if_it_keeps_the_whole_write`. `test_a_restore_keeps_the_key_of_a_renamed_ports_migration` is expected to fail.
+**Tests.** `test_a_write_after_the_backup_is_neither_replayed_nor_run_again`, `test_a_restore_keeps_the_key_of_a_renamed_ports_migration` and `ARetryOfAWriteAfterTheBackupIsRefused`.

@@ -35,8 +35,7 @@ class CatalogBuilder {
     VisitBackupRows(&CatalogBuilder::LoadSavedRow);
     fleet_.LoadResources(result_.catalog);
     UpdateTimestamps();
-    if (live_.catalog != nullptr && !IsForeign())
-      CopyKeysOfKeptWrites(*live_.catalog, backup_.epoch(), result_.catalog);
+    if (live_.catalog != nullptr) AddKeyTombstones(*live_.catalog, result_.catalog);
     for (Resource& resource : saved_hosts_and_ports_) fleet_.RenumberPort(resource);
     AddRestoreHistory(saved_hosts_and_ports_, epoch_, result_.catalog);
     proto::RestoreRecord::Restore& restore = *record_.add_restores();

@@ -539,6 +539,92 @@ TEST(RestoredCatalogTest, ImportKeepsATokenThatIsNewerThanTheLastRevocation) {
   EXPECT_FALSE(cluster.IsValidToken(other.token));
 }
 
+TEST(RestoredCatalogTest, ImportDeletesExactlyTheRevokedTokensWhateverTheClocks) {
+  for (const Duration clock_offset : {-1h, 1h}) {
+    TestCluster cluster("own");
+    TestCluster other("other");
+    cluster.keeps_tokens = true;
+    cluster.Restore(other.CreateBackup());
+    const std::string remote_token = other.CreateToken(other.project_id);
+    cluster.time += clock_offset;
+    cluster.Call(fmt::format("DELETE /v1/projects/{}/tokens/{}", other.project_id, other.token_id));
+    cluster.Restore(other.CreateBackup());
+    EXPECT_TRUE(cluster.IsValidToken(remote_token));
+    EXPECT_FALSE(cluster.IsValidToken(other.token));
+  }
+}
+
+TEST(RestoredCatalogTest, ImportRevivesNoTokenWhoseRecordWasDiscarded) {
+  TestCluster cluster("own");
+  const TestCluster other("other");
+  cluster.keeps_tokens = true;
+  cluster.Restore(other.CreateBackup());
+  cluster.project_id = other.project_id;
+  cluster.token_id = other.token_id;
+  std::string last_token;
+  for (int index = 0; index < 300; ++index) last_token = cluster.RotateToken();
+  cluster.Restore(other.CreateBackup());
+  EXPECT_FALSE(cluster.IsValidToken(other.token));
+  EXPECT_TRUE(cluster.IsValidToken(last_token));
+}
+
+TEST(RestoredCatalogTest, ImportRevivesNoTokenThatAnEarlierReleaseRevoked) {
+  const auto edit_project = [](TestCluster& cluster, const std::string& id, const auto& edit) {
+    proto::Resource project =
+        cluster.catalog.FindResource({api::kOperatorTenant}, proto::Resource::kProjectSettings, id).value();
+    edit(*project.mutable_project_settings());
+    proto::LogRecord record;
+    record.set_epoch(cluster.catalog.GetHeadEpoch() + 1);
+    record.add_rows()->set_key(api::MakeKey(api::RowType::kResource, project.number()));
+    record.mutable_rows(0)->set_value(project.SerializeAsString());
+    cluster.catalog.Apply(record);
+  };
+  for (const bool has_epochs : {false, true}) {  // Since 0.3.0.
+    TestCluster cluster("own");
+    TestCluster other("other");
+    edit_project(other, other.project_id, [&](proto::ProjectResource& settings) {
+      settings.mutable_tokens(0)->clear_is_revocation_recorded();
+      if (!has_epochs) settings.mutable_tokens(0)->clear_creation_epoch();
+    });
+    cluster.keeps_tokens = true;
+    cluster.Restore(other.CreateBackup());
+    EXPECT_TRUE(cluster.IsValidToken(other.token));
+    edit_project(cluster, other.project_id, [&](proto::ProjectResource& settings) {
+      settings.set_unrecorded_revocation_epoch(has_epochs ? cluster.catalog.GetHeadEpoch() : 0);
+      settings.set_unrecorded_revocation_time(has_epochs ? settings.tokens(0).created_at() : 0);
+      settings.clear_tokens();
+    });
+    cluster.Restore(other.CreateBackup());
+    EXPECT_FALSE(cluster.IsValidToken(other.token));
+  }
+}
+
+TEST(RestoredCatalogTest, ARetryOfAWriteAfterTheBackupIsRefused) {
+  TestCluster cluster("own");
+  const auto send = [&](const std::string& text) {
+    return cluster.Send(api::kTestAdminToken, text, {{"idempotency-key", text}});
+  };
+  const std::string saved_write = R"(POST /v2.0/networks {"network": {"name": "saved"}})";
+  const std::vector<std::string> later_writes = {
+      R"(POST /v2.0/networks {"network": {"name": "undone"}})",
+      R"(PUT /v2.0/ports/$2 {"port": {"name": "undone", "binding:host_id": "host-1"}})",
+      R"(POST /v1/transactions {"operations": [
+          {"method": "PUT", "path": "/v2.0/ports/$2", "body": {"port": {"binding:host_id": "host-0"}}}]})"};
+  send(saved_write);
+  const proto::Backup older = cluster.CreateBackup();
+  for (const std::string& text : later_writes) EXPECT_LT(send(text).status, 300);
+  cluster.MigratePort(2);
+  const proto::Backup newer = cluster.CreateBackup();
+  for (int index = 0; index < 3; ++index) {
+    cluster.Restore(index < 2 ? older : cluster.CreateBackup());
+    EXPECT_EQ(send(saved_write).headers["Idempotent-Replayed"], "true");
+    for (const std::string& text : later_writes) EXPECT_THAT(send(text).body, HasSubstr("RestoreIntervened"));
+    EXPECT_EQ(cluster.GetPortHost(), "host-2");
+  }
+  cluster.Restore(newer);
+  for (const std::string& text : later_writes) EXPECT_EQ(send(text).headers["Idempotent-Replayed"], "true");
+}
+
 TEST(RestoredCatalogTest, LocalEditsSurviveImportsFromALaterGeneration) {
   TestCluster cluster("own");
   TestCluster other("other");

@@ -3,36 +3,19 @@
 #include "cli/backup/catalog_rows.h"
 #include "cli/backup/edit_epochs.h"
 #include "control/api/resources/projects.h"
+#include "control/api/resources/token_revocations.h"
 
 namespace epochwall::backup {
 
+using api::HasRevoked;
+using api::HasToken;
 using api::RowType;
 using proto::Resource;
 
 namespace {
 
-bool HasToken(const Resource& project, const std::string& id) {
-  const proto::ProjectResource& settings = project.project_settings();
-  return std::ranges::count(settings.tokens(), id, &api::Token::id) > 0 ||
-         std::ranges::count(settings.suspended_tokens(), id, &api::Token::id) > 0;
-}
-
 bool HasTokens(const Resource& project) {
   return !project.project_settings().tokens().empty() || !project.project_settings().suspended_tokens().empty();
-}
-
-// Whether `project` lacks `token` after a later revocation. Versions before 0.3.0 record neither the token's epoch nor
-// a revocation, so for their tokens any later edit counts as one.
-bool HasRevoked(const Resource& project, const api::Token& token) {
-  const proto::ProjectResource& settings = project.project_settings();
-  const int64_t revocation_time = token.creation_epoch() == 0 ? project.updated_at() : settings.revocation_time();
-  return !HasToken(project, token.id()) && token.created_at() <= revocation_time &&
-         token.creation_epoch() <= settings.revocation_epoch();
-}
-
-void MergeLastRevocation(const proto::ProjectResource& live, proto::ProjectResource& settings) {
-  settings.set_revocation_epoch(std::max(live.revocation_epoch(), settings.revocation_epoch()));
-  settings.set_revocation_time(std::max(live.revocation_time(), settings.revocation_time()));
 }
 
 // Returns `project` with only the valid tokens that were created after `epoch`.
@@ -65,8 +48,8 @@ bool MergeForeignTokens(const Resource& live, Resource& project) {
   settings.mutable_tokens()->Swap(merged.mutable_tokens());
   settings.mutable_suspended_tokens()->Swap(merged.mutable_suspended_tokens());
   if (GetEditEpoch(live) > GetEditEpoch(project)) project.set_kept_edit_epoch(GetEditEpoch(live));
-  MergeLastRevocation(live.project_settings(), settings);
-  // A later merge compares it with the tokens' creation times.
+  api::MergeRevocations(live.project_settings(), settings);
+  // A later merge compares it with the creation times of tokens from before 0.3.0.
   project.set_updated_at(std::max(live.updated_at(), project.updated_at()));
   return has_deleted_token;
 }
@@ -123,8 +106,7 @@ void RestoredTokens::UpdateProject(Resource& project) {
     // The project was deleted, and that history has expired.
     project.mutable_project_settings()->clear_tokens();
     project.mutable_project_settings()->clear_suspended_tokens();
-    project.mutable_project_settings()->set_revocation_epoch(live_epoch_);
-    project.mutable_project_settings()->set_revocation_time(project.updated_at());
+    project.mutable_project_settings()->set_revocation_floor(live_epoch_);
     project.set_kept_edit_epoch(live_epoch_);
   }
   if (had_tokens && !HasTokens(project)) ids_without_tokens_.push_back(project.id());
@@ -136,8 +118,7 @@ void RestoredTokens::AdoptLiveTokens(const Resource& live, Resource& project) co
   if (recovery_epoch_ && edit_epoch <= *recovery_epoch_) return;
   if (edit_epoch > GetEditEpoch(project)) project.set_kept_edit_epoch(edit_epoch);
   const auto was_revoked_before_backup = [&](const api::Token& token) {
-    return recovery_epoch_ && token.creation_epoch() <= *recovery_epoch_ &&
-           token.created_at() <= project.updated_at() && !HasToken(project, token.id());
+    return recovery_epoch_ && token.creation_epoch() <= *recovery_epoch_ && HasRevoked(project, token);
   };
   proto::ProjectResource& settings = *project.mutable_project_settings();
   proto::ProjectResource kept;
@@ -147,18 +128,19 @@ void RestoredTokens::AdoptLiveTokens(const Resource& live, Resource& project) co
   for (const api::Token& token : live.project_settings().suspended_tokens()) {
     if (!was_revoked_before_backup(token)) *kept.add_suspended_tokens() = token;
   }
-  // Without a revocation since the recovery, `live` lacks only the tokens that the older backup did.
-  const Epoch revocation_epoch = live.project_settings().revocation_epoch();
-  if (recovery_epoch_ && revocation_epoch <= *recovery_epoch_) {
+  // A rotation since the recovery also covers the tokens that the older backup lacked.
+  const Epoch rotation_epoch =
+      std::max(live.project_settings().rotation_epoch(), live.project_settings().unrecorded_revocation_epoch());
+  if (recovery_epoch_ && rotation_epoch <= *recovery_epoch_) {
     for (const auto* tokens : {&settings.tokens(), &settings.suspended_tokens()}) {
       for (const api::Token& token : *tokens) {
-        if (!HasToken(live, token.id())) *kept.add_suspended_tokens() = token;
+        if (!HasToken(live, token.id()) && !api::IsRevocationKnown(live, token)) *kept.add_suspended_tokens() = token;
       }
     }
   }
   settings.mutable_tokens()->Swap(kept.mutable_tokens());
   settings.mutable_suspended_tokens()->Swap(kept.mutable_suspended_tokens());
-  MergeLastRevocation(live.project_settings(), settings);
+  api::MergeRevocations(live.project_settings(), settings);
 }
 
 bool RestoredTokens::SuspendTokens(const Resource& current, Resource& project) const {

@@ -11,7 +11,7 @@ from support.cluster import Cluster
 from support.connection import Connection
 from support.control_plane import find_active_controller, find_etcd_leader
 from support.etcd import MEMBERS
-from support.known_issues import check_promise, intermittent_known_issue, known_issue
+from support.known_issues import check_promise, intermittent_known_issue
 from support.slow_disk import delay_syncs
 from support.vm import Tenant
 from support.waiting import wait_until
@@ -47,7 +47,6 @@ def test_a_retried_deletion_keeps_its_counts_after_a_switch_restart(start_cluste
     assert retry.body["initiator_count"] == 1, f"the retry omits the first attempt's deletion: {retry.body}"
 
 
-@known_issue
 def test_an_import_keeps_a_token_that_nobody_revoked(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     def import_backup(backup_file: Path) -> None:
         source.run_command("backup", backup_file)
@@ -62,7 +61,7 @@ def test_an_import_keeps_a_token_that_nobody_revoked(start_cluster: Callable[...
     import_backup(tmp_path / "second")
     client = ApiClient(standby.admin.urls, standby.admin.ca_file, source_token["token"])
     status = client.request("GET", "/v2.0/networks").status
-    check_promise(status == 200, f"a token that nobody revoked gets {status}")
+    assert status == 200
 
 
 @intermittent_known_issue  # etcd's election timeouts are random.

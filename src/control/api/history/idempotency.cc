@@ -33,6 +33,13 @@ std::string FindIssuerTokenId(const RowStore& store, uint64_t project, const pro
   return row ? ParseRow<proto::HistoryEntry>(row->value).actor() : "";
 }
 
+// A client that has sent no key does not expect a 4xx for a request that may have had an effect.
+[[noreturn]] void ThrowRestoreIntervened(bool is_key_generated) {
+  throw ApiError(is_key_generated ? 503 : 409, is_key_generated ? kNewRequestNeededType : "RestoreIntervened",
+                 "A backup was restored after this request was executed, and may have undone it. Read the current "
+                 "state, and repeat the request with a new Idempotency-Key if it is still needed.");
+}
+
 }  // namespace
 
 std::optional<IdempotencyKey> IdempotencyKey::FromRequest(const HttpRequest& request) {
@@ -83,6 +90,7 @@ std::optional<proto::WriteResult> IdempotencyKey::FindResult(const View& view) c
     throw ApiError(409, "IdempotencyKeyReused",
                    fmt::format("Idempotency-Key {} was used for a different request.", Quote(key_)));
   }
+  if (entry.precedes_restore()) ThrowRestoreIntervened(is_generated_);
   if (HasSecret(entry.result()) && !view.GetCaller().IsOperator() &&
       FindIssuerTokenId(view.GetStore(), project, entry) != view.GetCaller().token_id) {
     throw ApiError(403, "PolicyNotAuthorized",
@@ -134,7 +142,9 @@ void IdempotencyKey::MarkStarted(Edit& edit) const {
 }
 
 bool IdempotencyKey::HasStarted(const View& view) const {
-  return view.GetStore().FindIdempotencyEntry(ToNumber(view.GetCaller().tenant), ~refusal_tag_).has_value();
+  const RowValue value = view.GetStore().FindIdempotencyEntry(ToNumber(view.GetCaller().tenant), ~refusal_tag_);
+  if (value && ParseRow<proto::IdempotencyEntry>(*value).precedes_restore()) ThrowRestoreIntervened(is_generated_);
+  return value.has_value();
 }
 
 }  // namespace epochwall::api

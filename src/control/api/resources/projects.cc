@@ -12,6 +12,7 @@
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/resource_writes.h"
 #include "control/api/resources/security_groups.h"
+#include "control/api/resources/token_revocations.h"
 #include "control/api/store/cluster_version_row.h"
 
 namespace epochwall::api {
@@ -29,6 +30,9 @@ json::object RenderToken(const Token& token) {
 
 void RemoveTokens(Resource& project, absl::FunctionRef<bool(const Token&)> should_remove) {
   auto& tokens = *project.mutable_project_settings()->mutable_tokens();
+  for (const Token& token : tokens) {
+    if (should_remove(token)) RecordRevocation(token, *project.mutable_project_settings());
+  }
   tokens.erase(std::remove_if(tokens.begin(), tokens.end(), should_remove), tokens.end());
 }
 
@@ -50,7 +54,7 @@ int64_t ReadExpiry(const Edit& edit, const Call& call) {
   int64_t expires_at = 0;
   if (*call.body != json::object()) {
     FieldReader fields("token", call.GetBodyField("token"));
-    if (const auto lifetime = fields.TakeInteger("expires_in", 1, kMaxTokenLifetime)) {
+    if (const auto lifetime = fields.TakeNullableInteger("expires_in", 1, kMaxTokenLifetime)) {
       expires_at = edit.GetTime() + *lifetime;
     }
     fields.Finish();
@@ -77,11 +81,6 @@ proto::OperationResult CreateToken(Edit& edit, const TokenAuthority& authority, 
   return result;
 }
 
-void RecordRevocation(const Edit& edit, Resource& project) {
-  project.mutable_project_settings()->set_revocation_epoch(edit.GetEpoch());
-  project.mutable_project_settings()->set_revocation_time(edit.GetTime());
-}
-
 // In one write, because a token that outlived another could issue a successor.
 void RevokeOtherTokens(Edit& edit, const Call& call, Resource project) {
   AuthorizeTokenChange(edit, project);
@@ -91,8 +90,10 @@ void RevokeOtherTokens(Edit& edit, const Call& call, Resource project) {
   if (kept_id) GetToken(project, *kept_id);
   RemoveTokens(project,
                [&](const Token& token) { return token.id() != kept_id && token.id() != edit.GetCaller().token_id; });
-  project.mutable_project_settings()->clear_suspended_tokens();
-  RecordRevocation(edit, project);
+  proto::ProjectResource& settings = *project.mutable_project_settings();
+  for (const Token& token : settings.suspended_tokens()) RecordRevocation(token, settings);
+  settings.clear_suspended_tokens();
+  settings.set_rotation_epoch(edit.GetEpoch());
   edit.Put(project);
 }
 
@@ -152,6 +153,7 @@ std::string AddToken(Edit& edit, const TokenAuthority& authority, Token& token, 
   token.set_digest(ComputeSha256(authority.GetOperatorTokens().DeriveSecret(nonce)));
   token.set_created_at(edit.GetTime());
   token.set_creation_epoch(edit.GetEpoch());
+  token.set_is_revocation_recorded(ReadClusterVersion(edit.GetStore()) > policy::kPreviousClusterVersion);
   *project.mutable_project_settings()->add_tokens() = token;
   return nonce;
 }
@@ -160,7 +162,6 @@ void DeleteToken(Edit& edit, const std::string& token_id, Resource project) {
   AuthorizeTokenChange(edit, project);
   GetToken(project, token_id);
   RemoveTokens(project, [&](const Token& token) { return token.id() == token_id; });
-  RecordRevocation(edit, project);
   edit.Put(project);
 }
 
@@ -172,7 +173,7 @@ Resource MakeProject(Edit& edit, FieldReader& fields) {
   }
   Resource project = edit.MakeResource({}, absl::BytesToHexString(edit.GetRandomSource().GenerateBytes()));
   project.set_name(name);
-  project.set_description(fields.TakeText("description").value_or(""));
+  project.set_description(fields.TakeNullableText("description").value_or(""));
   return project;
 }
 

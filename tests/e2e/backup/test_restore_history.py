@@ -25,7 +25,7 @@ def test_a_rollback_after_an_import_keeps_the_hosts(start_cluster: Callable[...,
 
 
 def test_a_deletion_of_connections_does_not_run_again_after_a_restore(start_cluster: Callable[..., Cluster],
-                                                               tmp_path: Path) -> None:
+                                                                      tmp_path: Path) -> None:
     tenant = Tenant(start_cluster(2))
     group_id = tenant.create_open_security_group()
     client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])

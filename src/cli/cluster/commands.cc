@@ -14,6 +14,7 @@
 #include "cli/cluster/topology.h"
 #include "common/command_error.h"
 #include "common/core_count.h"
+#include "common/mtu.h"
 
 namespace epochwall::cluster {
 namespace {
@@ -32,6 +33,7 @@ struct UpOptions : CommonOptions {
   uint64_t etcd_quota_bytes = 0;
   std::string log_level;
   std::string tunnel_protection;
+  uint32_t underlay_mtu = 0;
   std::string data_directory;
 };
 
@@ -42,6 +44,7 @@ proto::ClusterSettings GetRequestedSettings(const UpOptions& options) {
   if (options.worker_count) settings.set_workers(*options.worker_count);
   settings.set_etcd_quota_bytes(options.etcd_quota_bytes);
   settings.set_log_level(options.log_level);
+  settings.set_underlay_mtu(options.underlay_mtu);
   settings.set_tunnel_protection(options.tunnel_protection);
   return settings;
 }
@@ -139,6 +142,10 @@ void RegisterUp(CLI::App& app) {
       .add_option("--tunnel-protection", options->tunnel_protection,
                   "header leaves inner packets unencrypted and unauthenticated (default encrypt)")
       ->transform(CLI::IsMember({"encrypt", "header"}, CLI::ignore_case));
+  command
+      .add_option("--underlay-mtu", options->underlay_mtu,
+                  "Between all hosts; new networks get 100 less, up to 8900 (default 1500)")
+      ->check(CLI::Range(kMinUnderlayMtu, kMaxUnderlayMtu));
   command.add_option("--etcd-quota-bytes", options->etcd_quota_bytes, "Size limit of each etcd member's database");
   command.add_option("--log-level", options->log_level, "For every daemon (default info)")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));

@@ -54,6 +54,7 @@ void FillControllerConfig(const ClusterDirectory& directory, proto::ControllerCo
     peer.set_link_address(node->peer_address());
   }
   AddEtcdMembers(directory, *config.mutable_etcd_members());
+  config.set_underlay_mtu(directory.manifest().settings().underlay_mtu());
   config.set_admin_token_file(directory.GetAdminTokenFile());
 }
 

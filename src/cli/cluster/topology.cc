@@ -12,6 +12,7 @@
 #include "cli/cluster/yaml_document.h"
 #include "common/core_count.h"
 #include "common/logging.h"
+#include "common/mtu.h"
 #include "switch/packet/tunnel_key.h"
 
 namespace epochwall::cluster {
@@ -41,11 +42,12 @@ void CheckFields(const YAML::Node& node, const std::string& description, const s
 }
 
 // Returns 0 if `field` is absent.
-uint64_t ReadInteger(const YAML::Node& parent, const std::string& field, uint64_t max_value) {
+uint64_t ReadInteger(const YAML::Node& parent, const std::string& field, uint64_t max_value, uint64_t min_value = 0) {
   const YAML::Node node = parent[field];
   uint64_t value = 0;
-  if (node && (!absl::SimpleAtoi(node.Scalar(), &value) || value > max_value)) {
-    Reject(node, fmt::format("{} is '{}', expected an integer from 0 to {}", field, node.Scalar(), max_value));
+  if (node && (!absl::SimpleAtoi(node.Scalar(), &value) || value < min_value || value > max_value)) {
+    Reject(node,
+           fmt::format("{} is '{}', expected an integer from {} to {}", field, node.Scalar(), min_value, max_value));
   }
   return value;
 }
@@ -91,6 +93,7 @@ proto::ClusterSettings ReadSettings(const YAML::Node& root) {
     }
     settings.set_log_level(level.Scalar());
   }
+  settings.set_underlay_mtu(ReadInteger(root, "underlay_mtu", kMaxUnderlayMtu, kMinUnderlayMtu));
   if (const YAML::Node protection = root["tunnel_protection"]) {
     try {
       packet::ParseTunnelProtection("tunnel_protection", protection.Scalar());
@@ -256,7 +259,7 @@ proto::ClusterManifest ParseTopology(const std::string& yaml_text) {
   const YAML::Node root = LoadYaml(yaml_text);
   CheckFields(root, "the topology",
               {"machines", "ports", "automatic_leaves", "simulated_hosts", "log_level", "load_balancer",
-               "max_connections", "workers", "tunnel_protection", "etcd_quota_bytes"});
+               "max_connections", "workers", "tunnel_protection", "underlay_mtu", "etcd_quota_bytes"});
   proto::ClusterManifest manifest;
   *manifest.mutable_settings() = ReadSettings(root);
   TopologyParser parser(manifest);

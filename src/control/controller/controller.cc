@@ -40,6 +40,12 @@ sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const api:
   options.catalog.admin_token = operator_tokens;
   options.catalog.random_seed = GenerateRandomBytes(32);
   *options.catalog.initial_relays.mutable_relays() = config.relays();
+  const uint32_t underlay_mtu = config.controller().underlay_mtu();
+  if (underlay_mtu != 0 && underlay_mtu < kMinUnderlayMtu) {
+    throw std::invalid_argument(
+        fmt::format("controller.underlay_mtu is {}; expected at least {}", underlay_mtu, kMinUnderlayMtu));
+  }
+  options.catalog.max_network_mtu = GetMaxNetworkMtu(underlay_mtu);
   if (config.controller().checkpoint_log_bytes() != 0) {
     options.checkpoint.min_log_bytes = config.controller().checkpoint_log_bytes();
   }

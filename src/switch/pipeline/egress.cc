@@ -9,9 +9,9 @@ namespace {
 using conntrack::Sender;
 using packet::FragmentKind;
 
-bool IsIrregular(const IpPacket& ip) {
+bool IsIrregular(const LocalPort& port, const IpPacket& ip) {
   return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || MayBeUnsolicitedReply(ip.tuple) ||
-         ip.bytes.size() > packet::kOverlayMtu;
+         (ip.bytes.size() > kMinNetworkMtu && ip.bytes.size() > port.policy->mtu);
 }
 
 }  // namespace
@@ -27,7 +27,7 @@ bool IsIrregular(const IpPacket& ip) {
   }
   const std::span packets = batch.first(packet_count);
   ProcessWithPrefetch(core_, packets, [&](const OutboundPacket& packet) {
-    if (IsIrregular(packet.ip)) [[unlikely]]
+    if (IsIrregular(*packet.port, packet.ip)) [[unlikely]]
       return slow_path_.ProcessIrregular(*packet.port, packet.ip);
     Process(packet);
   });

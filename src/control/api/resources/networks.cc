@@ -4,7 +4,7 @@
 #include "control/api/parsed_request.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/rendering.h"
-#include "switch/packet/ip_packet.h"
+#include "control/api/store/cluster_version_row.h"
 
 namespace epochwall::api {
 namespace {
@@ -102,6 +102,16 @@ void ChangeAdminState(Edit& edit, const FieldReader& fields, Resource& resource,
   WriteTransition(edit, resource.number(), next);
 }
 
+// Ports and their VMs' devices copy the MTU when they are created.
+void UpdateMtu(const Edit& edit, FieldReader& fields, Resource& resource) {
+  const uint32_t current_mtu = DecodeMtu(resource.network().mtu());
+  const auto mtu = fields.TakeInteger("mtu", kMinNetworkMtu, std::max(current_mtu, edit.GetCaller().max_network_mtu));
+  if (!mtu || *mtu == current_mtu) return;
+  RequireFinishedUpgrade(edit, "Another mtu than 1400");
+  RefuseIfUsed(edit, resource, edit.GetIndex().FindFirst(Index::kReference, resource.number(), Resource::kPort));
+  resource.mutable_network()->set_mtu(EncodeMtu(*mtu));
+}
+
 void UpdateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::NetworkResource& network = *resource.mutable_network();
   if (const auto enabled = fields.TakeBoolean("port_security_enabled"); enabled && !edit.HasCommittedStep()) {
@@ -111,8 +121,13 @@ void UpdateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
   fields.TakeConstant("shared", false);
   fields.TakeConstant("router:external", false);
   fields.TakeConstant("is_default", false);
-  const auto mtu = static_cast<int64_t>(packet::kOverlayMtu);
-  fields.TakeInteger("mtu", mtu, mtu);
+  UpdateMtu(edit, fields, resource);
+}
+
+void CreateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
+  if (ReadClusterVersion(edit.GetStore()) > policy::kPreviousClusterVersion)
+    resource.mutable_network()->set_mtu(EncodeMtu(edit.GetCaller().max_network_mtu));
+  UpdateNetwork(edit, fields, resource);
 }
 
 void PrepareNetworkDelete(Edit& edit, const Resource& network) {
@@ -133,7 +148,7 @@ void RenderNetwork(const Resource& resource, FieldWriter& fields) {
                            : "ACTIVE");
   fields.Set("shared", false);
   fields.Set("router:external", false);
-  fields.Set("mtu", packet::kOverlayMtu);
+  fields.Set("mtu", DecodeMtu(resource.network().mtu()));
   if (const RowStore* store = fields.GetStoreFor("subnets")) {
     json::array ids;
     for (const uint64_t subnet : store->GetIndex().List(Index::kReference, resource.number(), Resource::kSubnet)) {
@@ -176,7 +191,7 @@ std::vector<NetworkTransition> ListUnfinishedTransitions(const RowStore& store) 
 
 constinit const ResourceType kNetworkType = {
     .names = GetNames(Resource::kNetwork),
-    .create = UpdateNetwork,
+    .create = CreateNetwork,
     .update = UpdateNetwork,
     .prepare_delete = PrepareNetworkDelete,
     .render = RenderNetwork,

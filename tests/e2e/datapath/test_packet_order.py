@@ -70,8 +70,8 @@ def test_a_packet_is_not_overtaken_after_the_order_record_is_lost(
 
 
 def test_a_cut_off_sender_loses_no_packet_in_its_upgrade(
-        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], release_0_2_0_directory: Path) -> None:
-    cluster = start_cluster(4, build_directory=release_0_2_0_directory)
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> None:
+    cluster = start_cluster(4, build_directory=previous_build_directory)
     tenant = Tenant(cluster)
     group_id = tenant.create_open_security_group()
     connection = Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])).open()

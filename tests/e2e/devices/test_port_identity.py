@@ -10,6 +10,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.namespace_vm import NamespaceVm, list_holder_processes
+from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -20,12 +21,15 @@ pytestmark = pytest.mark.skipif(os.geteuid() != 0 or not Path("/dev/net/tun").ex
 @pytest.mark.parametrize("wipes_switch", [False, True])
 def test_device_is_refused_when_another_port_gets_its_number(
         start_cluster: Callable[..., Cluster], release_0_2_0_directory: Path, tmp_path: Path,
-        wipes_switch: bool) -> None:
+        previous_build_directory: Path, wipes_switch: bool) -> None:
     """Only the `restore` of version 0.2.0 reuses a port's number."""
     other_cluster = start_cluster(1, build_directory=release_0_2_0_directory)
     with closing(NamespaceVm(Tenant(other_cluster), 0, [])) as other_vm:
         other_cluster.run_command("backup", tmp_path / "backup")
-    cluster = start_cluster(1)
+    # The relays of an upgraded cluster refuse that `restore`.
+    cluster = start_cluster(1, build_directory=previous_build_directory)
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.run_command("node", "restart", "switch-0")
     with closing(NamespaceVm(Tenant(cluster), 0, [])) as vm:
         assert vm.device == other_vm.device
         cluster.run_command("port", "attach", vm.id, "--netns", vm.name)

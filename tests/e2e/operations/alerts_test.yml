@@ -1,6 +1,6 @@
 # Input for `promtool test rules`, run by test_monitoring.py.
 rule_files:
-  - ../../packaging/prometheus/alerts.yml
+  - ../../../packaging/prometheus/alerts.yml
 evaluation_interval: 10s
 tests:
   - interval: 1m

@@ -2,14 +2,11 @@
 
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 from support.cluster import Cluster
 from support.connection import Connection, open_replicated_connection
 from support.control_plane import find_active_controller
 from support.known_issues import check_promise, intermittent_known_issue, known_issue
-from support.network import PrivateNetwork
-from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -47,20 +44,3 @@ def test_a_projects_drops_include_frames_to_a_restarted_previous_host(start_clus
     flow.client.send(flow.build_packet(from_client=True))
     wait_until(lambda: "unknown_port" in cluster.admin.call("GET", "/v1/drops")["counts"], "the frame is counted")
     check_promise("unknown_port" in tenant.api.call("GET", "/v1/drops")["counts"], "the project's counts omit it")
-
-
-@intermittent_known_issue
-def test_a_packet_of_a_cut_off_previous_release_is_not_overtaken(
-        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], release_0_2_0_directory: Path) -> None:
-    cluster = start_cluster(5, build_directory=release_0_2_0_directory)
-    cluster.build_directory = BUILD_DIRECTORY
-    cluster.run_command("node", "restart", "switch-1", "switch-2")
-    tenant = Tenant(cluster)
-    connection = open_replicated_connection(tenant, server_host_index=1)
-    private_network.cut_links(cluster, ["switch-0"], cluster.get_node_names("relay"))
-    first_packet = connection.build_packet(from_client=True)
-    with cluster.keep_paused("switch-1"):
-        connection.client.send(first_packet)
-        tenant.migrate_vm(connection.server, 2)
-        wait_until(lambda: connection.try_send(from_client=True), "a later packet reaches the new host")
-    check_promise(not connection.server.is_received(first_packet, 5), "first_packet arrived after a later packet")

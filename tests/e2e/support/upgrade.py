@@ -8,18 +8,16 @@ from support.waiting import wait_until
 
 
 def list_resources(tenant: Tenant) -> list[Any]:
-    """Omit a port's `status`, which is observed and not stored."""
-    ports = tenant.api.call("GET", "/v2.0/ports")["ports"]
-    for port in ports:
-        del port["status"]
-    return [ports, *(tenant.api.call("GET", f"/v2.0/{path}")
-                     for path in ("networks", "subnets", "security-groups", "address-groups"))]
+    return [tenant.api.call("GET", f"/v2.0/{path}")
+            for path in ("networks", "subnets", "ports", "security-groups", "address-groups")]
 
 
 def assert_contains(actual: Any, expected: Any, path: str = "") -> None:
     """Compare JSON values, but allow the fields that a later release has added."""
     if isinstance(expected, dict):
         for key, value in expected.items():
+            if key == "status" and "mac_address" in expected:
+                continue  # A port's status is observed, not stored.
             assert_contains(actual[key], value, f"{path}/{key}")
     elif isinstance(expected, list):
         assert len(actual) == len(expected), path

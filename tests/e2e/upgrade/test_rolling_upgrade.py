@@ -112,8 +112,8 @@ def test_the_store_changes_its_version_with_the_last_controller(
     assert cluster.admin.get_resource("network", network["id"]) == network
 
 
-def test_an_earlier_switch_restores_its_table_instead_of_reading_it(start_cluster: Callable[..., Cluster],
-                                                                    previous_build_directory: Path) -> None:
+def test_an_earlier_switch_continues_with_the_table(
+        start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> None:
     cluster = start_cluster(3, build_directory=previous_build_directory)
     pair = open_revoked_pair(Tenant(cluster), 0, 0)
     for build_directory in (BUILD_DIRECTORY, previous_build_directory):
@@ -123,7 +123,7 @@ def test_an_earlier_switch_restores_its_table_instead_of_reading_it(start_cluste
         cluster.run_command("node", "restart", "switch-0")
         pair.assert_orientations_kept()
         pair.revoke()
-    assert "discarded" in cluster.read_log("switch-0")
+    assert "discarded" not in cluster.read_log("switch-0")
     assert cluster.read_log("switch-0").count("ms after the request") == 1, "only the upgrade is a handover"
 
 

@@ -27,14 +27,13 @@ struct FleetOptions : CommandOptions {
 void ListHosts(ApiClient& client, const CommandOptions& options) {
   const json::value body = client.Get(kHostsPath);
   if (options.prints_json) return PrintJson(body);
-  Table table({"HOST", "STATE", "EPOCH", "ENTRIES", "TUNNEL", "RELAY", "MACHINE", "HOLDERS", "ZONE", "RACK"});
+  Table table({"HOST", "STATE", "EPOCH", "ENTRIES", "TUNNEL", "RELAY", "MACHINE", "ZONE", "RACK", "HOLDERS"});
   for (const json::value& host : body.at("hosts").as_array()) {
     const std::string state = host.at("reachable").as_bool() ? "up" : "unreachable";
     table.AddRow({GetText(host, "host_id"), host.at("draining").as_bool() ? state + ",draining" : state,
                   GetText(host, "applied_epoch"), GetText(host, "connection_count"), GetText(host, "tunnel_address"),
-                  GetText(host, "relay"), GetText(host, "machine"),
-                  fmt::format("{}", fmt::join(json::value_to<std::vector<std::string>>(host.at("holders")), ",")),
-                  GetText(host, "zone"), GetText(host, "rack")});
+                  GetText(host, "relay"), GetText(host, "machine"), GetText(host, "zone"), GetText(host, "rack"),
+                  fmt::format("{}", fmt::join(json::value_to<std::vector<std::string>>(host.at("holders")), ","))});
   }
   table.Print();
 }

@@ -17,6 +17,7 @@ def test_status_reports_only_a_relay_that_stays_unreachable(tmp_path: Path, is_l
     relay = {"name": "relay-0", "reachable": False, "certificate_expiry": None}
     bodies = {"/v1/health": {"controller": "controller-0", "active": True, "ready": True, "problem": "",
                              "certificate_expiry": None, "etcd_members": [], "relays": [relay]},
+              "/v1/hosts": {"hosts": []},
               "/v1/status": {"problems": [], "earliest_certificate_expiry": None}}
 
     class Handler(BaseHTTPRequestHandler):

@@ -53,6 +53,10 @@ class Connection : public std::enable_shared_from_this<Connection> {
     list_ = &server_->waiting;
     position_ = list_->insert(list_->end(), shared_from_this());
     WaitForClient();
+    sockaddr_in peer{};
+    socklen_t peer_size = sizeof peer;
+    getpeername(socket.get(), reinterpret_cast<sockaddr*>(&peer), &peer_size);
+    client_address_ = Endpoint::FromSocketAddress(peer).address;
     stream_.Accept(std::move(socket), /*requires_certificate=*/false, [self = shared_from_this()](error_code error) {
       if (error || self->server_ == nullptr) return self->Close();
       self->StartRequest();
@@ -190,6 +194,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     HttpRequest request{std::string(message.method_string()), std::string(message.target()), reader_.GetHeaders(),
                         std::move(message.body())};
     request.arrival_time = now - GetPausedDuration(now);
+    request.client_address = client_address_;
     if (PeerIdentity peer = stream_.GetPeerIdentity(); !peer.role.empty() && !stream_.AreCredentialsWithdrawn()) {
       request.peer_name = std::move(peer.name);
       request.peer_role = std::move(peer.role);
@@ -228,6 +233,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   ConnectionList* list_ = nullptr;
   ConnectionList::iterator position_;
   Stream stream_;
+  uint32_t client_address_ = 0;
   Timer timer_;
   Instant deadline_;
   Instant timer_expiry_;

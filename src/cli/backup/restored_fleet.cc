@@ -6,6 +6,7 @@
 #include "cli/backup/catalog_rows.h"
 #include "cli/backup/edit_epochs.h"
 #include "control/api/resources/address_claims.h"
+#include "control/api/resources/port_bindings.h"
 #include "control/api/store/edit.h"
 #include "control/api/store/resource_ids.h"
 
@@ -237,6 +238,7 @@ void RestoredFleet::ResolvePortHosts() {
   std::vector<std::string> unbound_ids;
   for (Resource& resource : ports_) {
     proto::PortResource& port = *resource.mutable_port();
+    api::ClearMigration(port);  // One that was in progress at the backup has ended.
     if (const auto host = hosts_.find(port.host().id()); host != hosts_.end()) {
       port.mutable_host()->set_number(host->second.number());
     } else if (port.has_host()) {

@@ -242,11 +242,7 @@ const std::string& ApiClient::GetProjectId() {
   return project_id_ = FetchOwnProjectId();
 }
 
-std::string ApiClient::FetchOwnProjectId() {
-  // Only the operator sees more than its own project.
-  const json::array projects = Get(MakeTarget(kProjects.path, {{"limit", "2"}})).at(kProjects.plural).as_array();
-  return projects.size() == 1 ? GetText(projects.front(), "id") : std::string(api::kOperatorProjectId);
-}
+std::string ApiClient::FetchOwnProjectId() { return GetText(Get("/v2.0/quotas/tenant").at("tenant"), "tenant_id"); }
 
 std::string ApiClient::FetchOwnTokenId() {
   const json::object identity{{"methods", json::array(1, "token")}, {"token", json::object{{"id", token_}}}};

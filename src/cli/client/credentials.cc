@@ -7,9 +7,11 @@
 
 #include "absl/strings/ascii.h"
 #include "absl/strings/str_split.h"
+#include "cli/cluster/keystone_credentials.h"
 #include "cli/cluster/load_balancer.h"
 #include "common/command_error.h"
 #include "common/files.h"
+#include "control/openstack/session.h"
 
 namespace epochwall::client {
 namespace {
@@ -67,14 +69,41 @@ std::optional<cluster::ClusterDirectory> SelectCluster(const ConnectionOptions& 
   return directory;
 }
 
+// Only if neither a token nor a cluster directory is selected.
+std::optional<proto::KeystoneCredentials> FindKeystoneCredentials(const ConnectionOptions& options) {
+  if (!options.state_directory.empty() || !options.token_file.empty() || getenv("OS_TOKEN") ||
+      !GetEnvironment("EPOCHWALL_STATE_DIR").empty()) {
+    return std::nullopt;
+  }
+  return cluster::FindEnvironmentCredentials();
+}
+
+Credentials LogInToKeystone(const proto::KeystoneCredentials& keystone) {
+  Credentials credentials{.ca_file = keystone.cacert().empty() ? GetEnvironment("OS_CACERT") : keystone.cacert()};
+  if (credentials.ca_file.empty())
+    throw CommandError(ExitCode::kUsage, "cacert or OS_CACERT must name a file that includes the cluster's ca.pem");
+  try {
+    const auto login = openstack::Session(keystone).GetLogin();
+    credentials.token = login->token;
+    const std::string urls = getenv("OS_ENDPOINT") ? GetEnvironment("OS_ENDPOINT") : login->GetEndpoint("network");
+    for (const absl::string_view url : absl::StrSplit(urls, ','))
+      credentials.endpoints.push_back(ParseApiUrl(std::string(absl::StripAsciiWhitespace(url))));
+  } catch (const openstack::ServiceError& error) {
+    throw CommandError(ExitCode::kUsage, error.what());
+  }
+  return credentials;
+}
+
 }  // namespace
 
 std::optional<cluster::ClusterDirectory> FindClusterDirectory(const ConnectionOptions& options) {
+  if (FindKeystoneCredentials(options)) return std::nullopt;
   Credentials credentials;
   return SelectCluster(options, credentials);
 }
 
 Credentials LoadCredentials(const ConnectionOptions& options) {
+  if (const auto keystone = FindKeystoneCredentials(options)) return LogInToKeystone(*keystone);
   Credentials credentials;
   const std::optional<cluster::ClusterDirectory> directory = SelectCluster(options, credentials);
   // An OS_TOKEN that is set but empty must not fall back to the operator's token.
@@ -93,7 +122,7 @@ Credentials LoadCredentials(const ConnectionOptions& options) {
 }
 
 std::vector<Credentials> LoadSwitchCredentials(const ConnectionOptions& options) {
-  if (!options.token_file.empty() || getenv("OS_TOKEN")) return {};
+  if (!options.token_file.empty() || getenv("OS_TOKEN") || FindKeystoneCredentials(options)) return {};
   Credentials credentials;
   const std::optional<cluster::ClusterDirectory> directory = SelectCluster(options, credentials);
   if (!directory || std::filesystem::exists(directory->GetAdminTokenFile())) return {};

@@ -8,6 +8,7 @@
 #include "cli/client/commands.h"
 #include "cli/client/execution.h"
 #include "cli/client/input_file.h"
+#include "cli/client/neutron_import.h"
 #include "cli/client/output.h"
 #include "cli/client/policy_replay.h"
 
@@ -104,7 +105,7 @@ void ImportPrefixes(const ImportOptions& options) {
 }
 
 void RegisterImport(CLI::App& app) {
-  CLI::App& group = *app.add_subcommand("import", "Convert another format to a policy file, on standard output");
+  CLI::App& group = *app.add_subcommand("import", "Convert another format to a policy file, or copy from Neutron");
   group.require_subcommand(1);
   const auto options = std::make_shared<ImportOptions>();
 
@@ -119,6 +120,8 @@ void RegisterImport(CLI::App& app) {
   prefixes.add_option("--name", options->name, "The address group's name")->required();
   prefixes.add_flag("--shared", options->is_shared, "Make it an operator's group that every project can reference");
   prefixes.callback([options] { ImportPrefixes(*options); });
+
+  RegisterNeutronImport(group);
 }
 
 }  // namespace

@@ -6,15 +6,18 @@
 
 #include "cli/cluster/address_block.h"
 #include "cli/cluster/command_options.h"
+#include "cli/cluster/keystone_credentials.h"
 #include "cli/cluster/load_balancer.h"
 #include "cli/cluster/local_cluster.h"
 #include "cli/cluster/node_commands.h"
 #include "cli/cluster/provisioning.h"
 #include "cli/cluster/rotation.h"
 #include "cli/cluster/topology.h"
+#include "common/atomic_file.h"
 #include "common/command_error.h"
 #include "common/core_count.h"
 #include "common/mtu.h"
+#include "control/openstack/session.h"
 
 namespace epochwall::cluster {
 namespace {
@@ -35,6 +38,7 @@ struct UpOptions : CommonOptions {
   std::string tunnel_protection;
   uint32_t underlay_mtu = 0;
   std::string data_directory;
+  std::string keystone_file;
 };
 
 // Has only the settings that `options` gives.
@@ -97,8 +101,27 @@ bool HasNewQuota(const ClusterDirectory& directory) {
          ClusterDirectory::Open(directory.path()).manifest().settings().etcd_quota_bytes();
 }
 
+proto::KeystoneCredentials ReadVerifiedCredentials(const fs::path& path) {
+  proto::KeystoneCredentials credentials = ReadCloudsFile(path);
+  try {
+    openstack::Session(credentials).GetLogin();
+  } catch (const openstack::ServiceError& error) {
+    throw CommandError(ExitCode::kUsage, fmt::format("--keystone {}: {}", path.string(), error.what()));
+  }
+  return credentials;
+}
+
+// Controllers read the file only when they start.
+void ReplaceKeystoneFile(const ClusterDirectory& directory, const std::string& content, Duration timeout) {
+  if (fs::exists(directory.GetKeystoneFile()) && ReadFile(directory.GetKeystoneFile()) == content) return;
+  WriteFileAtomically(directory.GetKeystoneFile(), content);
+  RestartRunningNodes(directory, kControllerRole, timeout);
+}
+
 void RunUp(const UpOptions& options) {
   const Instant start_time = BootClock::now();
+  const std::string keystone_json =
+      options.keystone_file.empty() ? "" : FormatJson(ReadVerifiedCredentials(options.keystone_file));
   if (options.host_count) fs::create_directories(options.state_directory);
   const FileDescriptor lock = ClusterDirectory::Lock(options.state_directory);
   const ClusterDirectory directory = OpenOrCreateCluster(options);
@@ -107,7 +130,8 @@ void RunUp(const UpOptions& options) {
   if (!options.data_directory.empty()) LinkDataDirectory(directory, options.data_directory);
   // Otherwise a cluster that has reached its old quota would never become ready.
   if (directory.IsOperatorDirectory() && HasNewQuota(directory))
-    RestartRunningEtcdMembers(directory, options.GetTimeout());
+    RestartRunningNodes(directory, kEtcdRole, options.GetTimeout());
+  if (!keystone_json.empty()) ReplaceKeystoneFile(directory, keystone_json, options.GetTimeout());
   StartCluster(directory, options.GetTimeout());
   const double seconds = ToSeconds(BootClock::now() - start_time);
   if (!directory.IsOperatorDirectory()) {
@@ -149,6 +173,10 @@ void RegisterUp(CLI::App& app) {
   command.add_option("--etcd-quota-bytes", options->etcd_quota_bytes, "Size limit of each etcd member's database");
   command.add_option("--log-level", options->log_level, "For every daemon (default info)")
       ->check(CLI::IsMember({"debug", "info", "warning", "error"}));
+  command
+      .add_option("--keystone", options->keystone_file,
+                  "Accept Keystone's tokens; a clouds.yaml with the service's login")
+      ->check(CLI::ExistingFile);
   command.add_option("--data-dir", options->data_directory, "Keep the nodes' state here (default STATE_DIR/state)")
       ->type_name("DIR");
   options->AddTimeoutOption(command);
@@ -178,20 +206,28 @@ struct DeployOptions : CommonOptions {
   std::string topology_file;
 };
 
-proto::ClusterManifest ReadTopologyFile(const std::string& path) {
+proto::ClusterManifest ReadTopologyFile(const std::string& path, std::string& keystone_file) {
   try {
-    return ParseTopology(ReadTextFile(path));
+    return ParseTopology(ReadTextFile(path), &keystone_file);
   } catch (const std::invalid_argument& error) {
     throw CommandError(ExitCode::kUsage, fmt::format("{}: {}", path, error.what()));
   }
 }
 
 void RunDeploy(const DeployOptions& options) {
-  const proto::ClusterManifest manifest = ReadTopologyFile(options.topology_file);
+  std::string keystone_file;
+  const proto::ClusterManifest manifest = ReadTopologyFile(options.topology_file, keystone_file);
+  const std::string keystone_json =
+      keystone_file.empty() ? ""
+                            : FormatJson(ReadCloudsFile(fs::path(options.topology_file).parent_path() / keystone_file));
   fs::create_directories(options.state_directory);
   const FileDescriptor lock = ClusterDirectory::Lock(options.state_directory);
   RequireUnusedDirectory(options.state_directory);
   const ClusterDirectory directory = CreateDeployment(options.state_directory, manifest);
+  if (!keystone_json.empty()) {
+    WriteFileAtomically(directory.GetKeystoneFile(), keystone_json);
+    ProvisionMachines(directory);
+  }
   std::set<std::string> machines;
   for (const Node* node : directory.GetNodes()) machines.insert(node->machine());
   fmt::print(

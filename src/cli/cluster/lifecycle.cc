@@ -303,10 +303,12 @@ void RestartNodes(const NodeList& nodes, size_t batch_size, Duration timeout) {
   for (const Node* node : wiped_nodes) RestartWithWipe(*node, timeout);
 }
 
-void RestartRunningEtcdMembers(const ClusterDirectory& directory, Duration timeout) {
-  const NodeList members = SelectNodes(SelectNodes(directory.GetLocalNodes(), IsEtcdNode), IsRunningNode);
-  WriteNodeConfigs(directory, members);
-  RestartNodes(members, 1, timeout);
+void RestartRunningNodes(const ClusterDirectory& directory, std::string_view role, Duration timeout) {
+  NodeList nodes = directory.GetLocalNodes();
+  std::erase_if(nodes, [&](const Node* node) { return node->role() != role; });
+  nodes = SelectNodes(std::move(nodes), IsRunningNode);
+  WriteNodeConfigs(directory, nodes);
+  RestartNodes(nodes, 1, timeout);
 }
 
 void ReloadNodes(NodeList nodes, Duration timeout) {

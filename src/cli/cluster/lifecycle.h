@@ -28,8 +28,8 @@ NodeList HandOverSwitches(const NodeList& nodes, Duration timeout, bool is_super
 // Restarts `nodes` in order, each once the one before is healthy; switches and hosts `batch_size` at a time.
 // A switch that will lose its table restarts alone, and only while its replicas are complete.
 void RestartNodes(const NodeList& nodes, size_t batch_size = 1, Duration timeout = kDefaultStartTimeout);
-// Restarts the local etcd members one at a time, for a setting that etcd reads only when it starts.
-void RestartRunningEtcdMembers(const ClusterDirectory& directory, Duration timeout);
+// Restarts the local nodes of `role` one at a time, for a setting that they read only when they start.
+void RestartRunningNodes(const ClusterDirectory& directory, std::string_view role, Duration timeout);
 // Makes those of `nodes` that are running reread their certificates and keys, and waits until each confirms.
 void ReloadNodes(NodeList nodes, Duration timeout = kDefaultStartTimeout);
 

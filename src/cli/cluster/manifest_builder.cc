@@ -69,6 +69,7 @@ ManifestBuilder::ManifestBuilder(proto::ClusterManifest manifest)
     : manifest_(std::move(manifest)), ports_(GetDefaultPorts()) {
   ports_.MergeFrom(manifest_.settings().ports());
   for (const Node& node : manifest_.nodes()) {
+    host_ids_.insert(node.host_id());
     for (const std::string& endpoint :
          {node.monitoring_address(), node.service_address(), node.peer_address(), node.vm_link(), node.tunnel_address(),
           node.control_address(), node.udp_address()}) {
@@ -77,13 +78,16 @@ ManifestBuilder::ManifestBuilder(proto::ClusterManifest manifest)
   }
 }
 
-std::string ManifestBuilder::AddNode(const std::string& role, const Machine& machine) {
+std::string ManifestBuilder::AddNode(const std::string& role, const Machine& machine,
+                                     const std::optional<std::string>& host_id) {
+  if (host_id) ReserveHostId(*host_id);
   if (role == kRelayRole &&
       std::cmp_greater_equal(std::ranges::count(manifest_.nodes(), role, &Node::role), kMaxRelayCount))
     throw std::invalid_argument(fmt::format("a cluster has at most {} relays", kMaxRelayCount));
   const uint32_t number = (*manifest_.mutable_next_node_numbers())[role]++;
   Node& node = AppendNode(role, number, machine);
   if (role == kSwitchRole) {
+    if (host_id) node.set_name(*host_id);
     ConfigureSwitch(node, number, machine);
   } else if (role == kEtcdRole) {
     node.set_service_address(AllocateEndpoint(machine, node.address(), ports_.etcd_client()));
@@ -111,9 +115,22 @@ Node& ManifestBuilder::AppendNode(const std::string& role, uint32_t number, cons
   return node;
 }
 
+void ManifestBuilder::ReserveHostId(const std::string& host_id) {
+  CheckFailureDomainName("host_id", host_id);
+  const std::string prefix = host_id.substr(0, host_id.find_last_not_of("0123456789") + 1);
+  const auto is_generated_for = [&](const std::string& role) { return prefix == role + "-"; };
+  if (GetHostIdOfSwitch(host_id) != host_id ||
+      std::ranges::any_of(std::array{kEtcdRole, kControllerRole, kRelayRole, kLeafRole, kHostRole}, is_generated_for)) {
+    throw std::invalid_argument(
+        fmt::format("host_id is '{}', but names such as host-N, relay-N and switch-* are reserved", host_id));
+  }
+  if (!host_ids_.insert(host_id).second)
+    throw std::invalid_argument(fmt::format("host_id '{}' is already in use", host_id));
+}
+
 void ManifestBuilder::ConfigureSwitch(Node& node, uint32_t number, const Machine& machine) {
-  // Relays rely on this: the certificate of switch-N may claim only host-N.
-  node.set_host_id(fmt::format("{}-{}", kHostRole, number));
+  // Relays rely on this: a certificate may claim only the host that follows from its name.
+  node.set_host_id(GetHostIdOfSwitch(node.name()));
   node.set_tunnel_address(AllocateEndpoint(machine, node.address(), ports_.tunnel()));
   node.set_vm_link(AllocateEndpoint(machine, GetLoopbackAddress(node), ports_.vm_link()));
   if (!manifest_.settings().simulated_hosts()) return;

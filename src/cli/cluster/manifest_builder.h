@@ -28,18 +28,20 @@ class ManifestBuilder {
   explicit ManifestBuilder(proto::ClusterManifest manifest);
 
   // `role` is etcd, controller, relay, leaf or switch. A switch comes with a simulated host if the settings say so.
-  // Returns the node's name.
-  std::string AddNode(const std::string& role, const Machine& machine);
+  // Returns the node's name. A switch with a `host_id` has that name. Throws std::invalid_argument.
+  std::string AddNode(const std::string& role, const Machine& machine, const std::optional<std::string>& host_id = {});
 
   const proto::ClusterManifest& manifest() const { return manifest_; }
 
  private:
   Node& AppendNode(const std::string& role, uint32_t number, const Machine& machine);
+  void ReserveHostId(const std::string& host_id);
   void ConfigureSwitch(Node& node, uint32_t number, const Machine& machine);
   std::string AllocateEndpoint(const Machine& machine, const std::string& address, uint32_t first_port);
 
   proto::ClusterManifest manifest_;
   proto::ClusterPorts ports_;
+  absl::flat_hash_set<std::string> host_ids_;
   absl::flat_hash_set<std::pair<std::string, std::string>> used_endpoints_;  // (machine, "IP:PORT")
 };
 

@@ -89,12 +89,13 @@ std::set<std::string> SelectColocatedNodes(const ClusterDirectory& directory, co
 }  // namespace
 
 std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, const std::string& role, uint32_t count,
-                                  Machine machine, Duration timeout) {
+                                  Machine machine, const std::optional<std::string>& host_id, Duration timeout) {
+  if (host_id && role != kSwitchRole) throw CommandError(ExitCode::kUsage, "--host-id applies only to a switch");
   RequireOperatorDirectory(operator_directory);
   CompleteMachine(operator_directory, machine);
   ManifestBuilder builder(operator_directory.manifest());
   std::vector<std::string> names(count);
-  for (std::string& name : names) name = builder.AddNode(role, machine);
+  for (std::string& name : names) name = builder.AddNode(role, machine, host_id);
   const ClusterDirectory directory(operator_directory.path(), builder.manifest());
   ProvisionMachines(directory);
 

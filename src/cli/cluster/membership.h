@@ -13,7 +13,7 @@ namespace epochwall::cluster {
 // Adds `count` nodes of `role` (switch, relay or leaf) and returns their names. In a local cluster, where `machine` is
 // empty, they are started and registered. Otherwise only the machine's directory is written.
 std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, const std::string& role, uint32_t count,
-                                  Machine machine, Duration timeout);
+                                  Machine machine, const std::optional<std::string>& host_id, Duration timeout);
 // Sets the zone and the rack of the machines or nodes with `names`, and of their hosts in the API. A node stands for
 // its machine, except in a local cluster. An empty label is left unchanged, and "none" is removed. Returns the node
 // count.

@@ -23,6 +23,7 @@ struct NodeOptions : CommonOptions {
   bool upgrades_switches = false;
   std::string added_role;
   uint32_t added_count = 1;
+  std::optional<std::string> host_id;
   Machine machine;
 };
 
@@ -131,8 +132,8 @@ void PrintSwitchListAdvice() {
 }
 
 void RunAdd(const ClusterDirectory& directory, const NodeOptions& options) {
-  const std::vector<std::string> names =
-      AddNodes(directory, options.added_role, options.added_count, options.machine, options.GetTimeout());
+  const std::vector<std::string> names = AddNodes(directory, options.added_role, options.added_count, options.machine,
+                                                  options.host_id, options.GetTimeout());
   fmt::print("Added {}.\n", fmt::join(names, ", "));
   if (options.machine.name.empty()) return;
   fmt::print("Copy {} to that machine and run `epochwall up` there, then here.\n",
@@ -215,6 +216,7 @@ void RegisterNodeCommands(CLI::App& app) {
   CLI::App* add = add_command("add", "Add a relay, a leaf, or a switch and its host", RunAdd, Locking::kExclusive);
   add->add_option("role", options->added_role)->required()->check(CLI::IsMember({kSwitchRole, kRelayRole, kLeafRole}));
   add->add_option("--count", options->added_count, "Nodes to add")->check(CLI::Range(1, 900))->capture_default_str();
+  add->add_option("--host-id", options->host_id, "The name of a new switch and of its host")->excludes("--count");
   add->add_option("--machine", options->machine.name, "The machine's host name or address (not for a local cluster)");
   add->add_option("--zone", options->machine.zone, "The zone of a new machine");
   add->add_option("--rack", options->machine.rack, "The rack of a new machine, whose leaves serve its switches");

@@ -56,6 +56,7 @@ void FillControllerConfig(const ClusterDirectory& directory, proto::ControllerCo
   AddEtcdMembers(directory, *config.mutable_etcd_members());
   config.set_underlay_mtu(directory.manifest().settings().underlay_mtu());
   config.set_admin_token_file(directory.GetAdminTokenFile());
+  if (std::filesystem::exists(directory.GetKeystoneFile())) config.set_keystone_file(directory.GetKeystoneFile());
 }
 
 proto::Relay DescribeRelay(const Node& node) {

@@ -90,6 +90,8 @@ void WriteMachineDirectory(const ClusterDirectory& source, const ClusterDirector
       WriteFileAtomically(GetAcceptedTokensFile(machine.GetAdminTokenFile()), ReadFile(file));
     }
     WriteFileAtomically(machine.GetAdminTokenFile(), ReadFile(source.GetAdminTokenFile()));
+    if (fs::exists(source.GetKeystoneFile()))
+      WriteFileAtomically(machine.GetKeystoneFile(), ReadFile(source.GetKeystoneFile()));
     proto::ClusterManifest switches;
     for (const Node* node : source.GetNodes(kSwitchRole)) *switches.add_nodes() = *node;
     WriteFileAtomically(machine.GetSwitchListFile(), FormatJson(switches), 0644);

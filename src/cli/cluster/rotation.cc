@@ -147,7 +147,7 @@ void ApplyToLocalNodes(const ClusterDirectory& directory, const RotationOptions&
   // An interrupted restart leaves a member stopped, and then each further restart would take the quorum down.
   StartNodes(nodes, options.timeout);
   WaitForStartedNodes(nodes, NodeCondition::kHealthy, BootClock::now() + options.timeout);
-  if (!has_expired) RestartRunningEtcdMembers(directory, options.timeout);
+  if (!has_expired) RestartRunningNodes(directory, kEtcdRole, options.timeout);
 }
 
 }  // namespace

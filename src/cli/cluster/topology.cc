@@ -168,7 +168,7 @@ class TopologyParser {
   explicit TopologyParser(const proto::ClusterManifest& manifest) : builder_(manifest) {}
 
   void ReadGroup(const YAML::Node& group) {
-    CheckFields(group, "each entry of machines", {"addresses", "roles", "hosts", "rack", "zone"});
+    CheckFields(group, "each entry of machines", {"addresses", "roles", "hosts", "host_ids", "rack", "zone"});
     std::vector<std::string> roles;
     for (const YAML::Node& role : ReadList(group["roles"])) {
       if (role.Scalar() != kEtcdRole && role.Scalar() != kControllerRole && role.Scalar() != kRelayRole &&
@@ -177,11 +177,19 @@ class TopologyParser {
       }
       roles.push_back(role.Scalar());
     }
-    roles.insert(roles.end(), ReadInteger(group, "hosts", kMaxHostsPerMachine), kSwitchRole);
+    const YAML::Node host_ids = group["host_ids"];
+    host_ids_.clear();
+    host_count_ = 0;
+    for (const YAML::Node& pattern : ReadList(host_ids)) ExpandRanges(pattern, pattern.Scalar(), host_ids_);
+    roles.insert(roles.end(), host_ids && !group["hosts"] ? 1 : ReadInteger(group, "hosts", kMaxHostsPerMachine),
+                 kSwitchRole);
     if (roles.empty()) Reject(group, "these machines run nothing; set roles or hosts");
     const std::vector<YAML::Node> patterns = ReadList(group["addresses"]);
     if (patterns.empty()) Reject(group, "addresses is missing or empty");
     for (const YAML::Node& pattern : patterns) AddMachines(pattern, roles, group);
+    if (host_ids && host_ids_.size() != host_count_)
+      Reject(host_ids,
+             fmt::format("host_ids has {} names, but these machines have {} hosts", host_ids_.size(), host_count_));
   }
 
   // In a large fleet, gives a leaf to each machine that has several hosts and no leaf on it or in its rack.
@@ -236,13 +244,26 @@ class TopologyParser {
       ReadFailureDomain(group, "zone", name, machine.zone);
       ReadFailureDomain(group, "rack", name, machine.rack);
       if (group["rack"]) resolved.rack = machine.rack;
-      for (const std::string& role : roles) builder_.AddNode(role, resolved);
+      for (const std::string& role : roles) AddNode(role, resolved, group);
       if (manifest().nodes_size() > kMaxNodeCount) Reject(pattern, fmt::format("more than {} nodes", kMaxNodeCount));
+    }
+  }
+
+  void AddNode(const std::string& role, const Machine& machine, const YAML::Node& group) {
+    std::optional<std::string> host_id;
+    if (role == kSwitchRole && ++host_count_ <= host_ids_.size()) host_id = host_ids_[host_count_ - 1];
+    try {
+      builder_.AddNode(role, machine, host_id);
+    } catch (const std::invalid_argument& error) {
+      Reject(group, error.what());
     }
   }
 
   ManifestBuilder builder_;
   std::map<std::string, Machine> machines_;  // By address.
+  // Of the current entry of `machines`.
+  std::vector<std::string> host_ids_;
+  size_t host_count_ = 0;
 };
 
 YAML::Node LoadYaml(const std::string& yaml_text) {
@@ -255,11 +276,15 @@ YAML::Node LoadYaml(const std::string& yaml_text) {
 
 }  // namespace
 
-proto::ClusterManifest ParseTopology(const std::string& yaml_text) {
+proto::ClusterManifest ParseTopology(const std::string& yaml_text, std::string* keystone_file) {
   const YAML::Node root = LoadYaml(yaml_text);
   CheckFields(root, "the topology",
-              {"machines", "ports", "automatic_leaves", "simulated_hosts", "log_level", "load_balancer",
+              {"machines", "keystone", "ports", "automatic_leaves", "simulated_hosts", "log_level", "load_balancer",
                "max_connections", "workers", "tunnel_protection", "underlay_mtu", "etcd_quota_bytes"});
+  if (const YAML::Node path = root["keystone"]) {
+    if (path.Scalar().empty()) Reject(path, "keystone must be the path of a clouds.yaml");
+    if (keystone_file != nullptr) *keystone_file = path.Scalar();
+  }
   proto::ClusterManifest manifest;
   *manifest.mutable_settings() = ReadSettings(root);
   TopologyParser parser(manifest);

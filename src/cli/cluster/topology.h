@@ -8,6 +8,7 @@
 namespace epochwall::cluster {
 
 // Resolves host names. Throws std::invalid_argument, naming the line and the value, for a bad `yaml_text`.
-proto::ClusterManifest ParseTopology(const std::string& yaml_text);
+// `keystone_file` gets the field `keystone`, whose secrets do not belong in a manifest.
+proto::ClusterManifest ParseTopology(const std::string& yaml_text, std::string* keystone_file = nullptr);
 
 }  // namespace epochwall::cluster

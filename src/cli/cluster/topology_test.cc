@@ -19,6 +19,13 @@ ClusterDirectory ParseWithControlPlane(const std::string& text) {
   return {"/deployment", ParseTopology(kControlPlane + text)};
 }
 
+TEST(TopologyTest, SwitchesTakeTheNamesOfTheirHosts) {
+  const ClusterDirectory directory =
+      ParseWithControlPlane("  - {addresses: '10.0.1.{1..3}', host_ids: 'kvm{01..03}.example'}");
+  EXPECT_EQ(directory.GetNode("kvm02.example").host_id(), "kvm02.example");
+  EXPECT_EQ(directory.GetNode("kvm02.example").address(), "10.0.1.2");
+}
+
 TEST(TopologyTest, ExpandsRangesAndNumbersHostsInOrder) {
   const ClusterDirectory directory = ParseWithControlPlane("  - addresses: 10.0.{1..2}.{1..125}\n    hosts: 8\n");
   EXPECT_EQ(directory.GetNodes(kSwitchRole).size(), 2000);
@@ -103,6 +110,12 @@ TEST(TopologyTest, NamesTheLineAndValueOfAnError) {
       {"  - {addresses: 10.0.1.1, hosts: 1, rack: [a]}", "line 3: rack is ''"},
       {"  - {addresses: 10.0.1.1, hosts: 1, zone: a}\n  - {addresses: 10.0.1.1, roles: leaf, zone: b}",
        "line 4: machine '10.0.1.1' is in zone 'a' and in zone 'b'"},
+      {"  - {addresses: '10.0.1.{1..2}', host_ids: a}", "host_ids has 1 names, but these machines have 2 hosts"},
+      {"  - {addresses: '10.0.1.{1..2}', host_ids: [a, a]}", "line 3: host_id 'a' is already in use"},
+      {"  - {addresses: 10.0.1.1, host_ids: host-7}", "are reserved"},
+      {"  - {addresses: 10.0.1.1, host_ids: switch-a}", "are reserved"},
+      {"  - {addresses: 10.0.1.1, host_ids: ../a}", "host_id is '../a'"},
+      {"keystone: [a]", "line 3: keystone must be"},
       {"ports: {api: 70000}", "line 3: api is '70000'"},
       {"log_level: loud", "line 3: log_level is 'loud'"},
       {"load_balancer: api.example", "line 3: load_balancer is 'api.example'"},

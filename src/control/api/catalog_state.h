@@ -6,6 +6,7 @@
 #include "control/api/catalog.h"
 #include "control/api/history/log_clock.h"
 #include "control/api/rate_limiter.h"
+#include "control/api/resources/keystone_projects.h"
 #include "control/api/router.h"
 
 namespace epochwall::api {
@@ -31,7 +32,10 @@ struct CatalogState {
 
   std::optional<Caller> Authenticate(const ParsedRequest& request, WallTime now) const {
     if (request.internal_caller) return request.internal_caller;
-    auto caller = router.GetAuthority().Authenticate(store, request.token_digest(), ToUnixSeconds(now));
+    const auto keystone_caller = FindKeystoneCaller(request);
+    auto caller = keystone_caller
+                      ? ResolveKeystoneCaller(store, *keystone_caller, ToUnixSeconds(now))
+                      : router.GetAuthority().Authenticate(store, request.token_digest(), ToUnixSeconds(now));
     if (caller) caller->max_network_mtu = max_network_mtu;
     if (caller) caller->client = IdentifyClientLibrary(request);
     if (caller) caller->may_use_routers = serves_routers;

@@ -12,6 +12,7 @@
 #include "control/api/resources/cluster.h"
 #include "control/api/resources/discovery.h"
 #include "control/api/resources/listing.h"
+#include "control/api/resources/port_bindings.h"
 #include "control/api/resources/precondition.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/resources/rendering.h"
@@ -38,6 +39,7 @@ HttpResponse ReadNeutron(const View& view, const Call& call) {
   if (call.HasPath({"v2.0", "ports", "*", "shared_addresses"})) {
     return MakeJsonResponse(200, ListSharedAddresses(view, call));
   }
+  if (IsBindingPath(call)) return MakeJsonResponse(200, ReadBindings(view, call));
   if (segments[3] != "tags" || segments.size() > 5) call.ThrowUnknownPath();
   return ReadTags(call, view.Get(type->names.kind, segments[2]));
 }

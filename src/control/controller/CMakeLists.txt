@@ -1,5 +1,5 @@
-epochwall_component(controller PROGRAM epochwall-controller DEPENDS epochwall_inspection epochwall_sequencer epochwall_etcd Boost::url
-  TEST_DEPENDS epochwall_cluster epochwall_relay)
+epochwall_component(controller PROGRAM epochwall-controller DEPENDS epochwall_inspection epochwall_sequencer epochwall_etcd
+  epochwall_openstack Boost::url TEST_DEPENDS epochwall_cluster epochwall_relay)
 
 # glibc's allocator takes about a quarter of the sequencer thread: journal/controller-throughput.md.
 if(NOT EPOCHWALL_SANITIZE)

@@ -13,9 +13,11 @@ HttpResponse MakeRefusal(int status, const std::string& message) {
 
 }  // namespace
 
-ApiServer::ApiServer(Daemon& daemon, EventLoop& http_loop, Endpoint address, ForwardingServer::Handler handler)
+ApiServer::ApiServer(Daemon& daemon, EventLoop& http_loop, Endpoint address, OpenStackServices* openstack,
+                     ForwardingServer::Handler handler)
     : daemon_loop_(daemon.loop()),
       http_loop_(http_loop),
+      openstack_(openstack),
       handler_(std::move(handler)),
       server_(http_loop,
               {.address = address,
@@ -42,6 +44,13 @@ void ApiServer::HandleRequest(HttpRequest request, HttpServer::Responder respond
   const auto exchange = std::make_shared<Exchange>(
       Exchange{api::ParsedRequest(std::move(request)), std::move(respond), BootClock::now()});
   exchange->request.Preparse();
+  if (openstack_ == nullptr) return PassToHandler(exchange);
+  openstack_->Authenticate(exchange->request, [this, exchange](std::optional<HttpResponse> refusal) {
+    refusal ? FinishExchange(*exchange, std::move(*refusal)) : PassToHandler(exchange);
+  });
+}
+
+void ApiServer::PassToHandler(const std::shared_ptr<Exchange>& exchange) {
   HttpServer::Responder finish = [this, exchange](HttpResponse response) {
     http_loop_.Post(
         [this, exchange, response = std::move(response)]() mutable { FinishExchange(*exchange, std::move(response)); });

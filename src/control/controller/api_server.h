@@ -8,13 +8,16 @@
 
 #include "common/loop_thread.h"
 #include "control/controller/forwarding.h"
+#include "control/controller/openstack_services.h"
 
 namespace epochwall::controller {
 
 class ApiServer {
  public:
   // Calls `handler` on the daemon's loop. `http_loop` must outlive everything that holds one of its responders.
-  ApiServer(Daemon& daemon, EventLoop& http_loop, Endpoint address, ForwardingServer::Handler handler);
+  // `openstack` is null without Keystone.
+  ApiServer(Daemon& daemon, EventLoop& http_loop, Endpoint address, OpenStackServices* openstack,
+            ForwardingServer::Handler handler);
 
   void Start() { thread_.emplace(http_loop_); }
   // See HttpServer::Drain. Calls `callback` on the daemon's loop.
@@ -30,10 +33,12 @@ class ApiServer {
   };
 
   void HandleRequest(HttpRequest request, HttpServer::Responder respond);
+  void PassToHandler(const std::shared_ptr<Exchange>& exchange);
   void FinishExchange(const Exchange& exchange, HttpResponse response);
 
   EventLoop& daemon_loop_;
   EventLoop& http_loop_;
+  OpenStackServices* openstack_;
   ForwardingServer::Handler handler_;
   HttpServer server_;
 

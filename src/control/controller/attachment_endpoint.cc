@@ -6,6 +6,7 @@
 
 #include "common/roles.h"
 #include "control/api/request/api_error.h"
+#include "control/api/resources/keystone_projects.h"
 #include "control/api/store/resource_ids.h"
 
 namespace epochwall::controller {
@@ -134,7 +135,7 @@ bool IsAttachmentRequest(const HttpRequest& request) {
 void AttachmentEndpoint::Serve(api::ParsedRequest& request, HttpServer::Responder respond) {
   std::shared_ptr<Lookup> lookup;
   try {
-    const bool is_operator = tokens_.IsAccepted(request.token_digest());
+    const bool is_operator = tokens_.IsAccepted(request.token_digest()) || api::IsKeystoneOperator(request);
     const bool is_host = !is_operator && request.peer_role == kSwitchRole && !request.peer_name.empty();
     if (!is_operator && !is_host) {
       throw api::ApiError(401, "HTTPUnauthorized",

@@ -7,6 +7,7 @@
 #include "common/logging.h"
 #include "common/token_files.h"
 #include "control/api/request/api_error.h"
+#include "control/api/resources/keystone_projects.h"
 #include "control/controller/fleet_endpoints.h"
 #include "control/controller/health_endpoint.h"
 #include "control/controller/upgrade_endpoint.h"
@@ -38,6 +39,7 @@ sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const api:
                                      const RequestRouter* router, WorkerThread& worker) {
   sequencer::LogOptions options{.cluster_id = config.cluster_id(), .controller_name = config.name(), .worker = &worker};
   options.catalog.admin_token = operator_tokens;
+  options.catalog.uses_keystone = !config.controller().keystone_file().empty();
   options.catalog.random_seed = GenerateRandomBytes(32);
   *options.catalog.initial_relays.mutable_relays() = config.relays();
   const uint32_t underlay_mtu = config.controller().underlay_mtu();
@@ -59,6 +61,9 @@ sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const api:
 
 Controller::Controller(Daemon& daemon)
     : daemon_(daemon),
+      openstack_(daemon.config().controller().keystone_file().empty()
+                     ? nullptr
+                     : std::make_unique<OpenStackServices>(daemon, http_loop_, operator_tokens_)),
       relay_links_(daemon),
       store_(daemon.loop(), daemon.config(), [this] { HandleStoreResult(); }),
       executor_(daemon.loop(), [this] { relay_links_.RequestPoll(); }),
@@ -70,7 +75,7 @@ Controller::Controller(Daemon& daemon)
                          std::bind_front(&Controller::Submit, this)),
       router_(daemon.loop(), sequencer_.log(), std::bind_front(&Controller::Submit, this)),
       api_server_(daemon, http_loop_, Endpoint::ParseField("api_address", FindOwnEntry(daemon.config()).api_address()),
-                  std::bind_front(&Controller::HandleClientRequest, this)) {
+                  openstack_.get(), std::bind_front(&Controller::HandleClientRequest, this)) {
   for (const auto& peer : daemon.config().controller().controllers()) {
     if (peer.name() == daemon.config().name()) continue;
     const auto handle_exit = [this, name = peer.name()] {
@@ -82,6 +87,7 @@ Controller::Controller(Daemon& daemon)
                         daemon, Endpoint::ParseField("link_address", peer.link_address()), handle_exit),
                     "https://" + peer.api_address());
   }
+  if (openstack_) sequencer_.port_notifier().SetSender(std::bind_front(&Controller::SendPortEvents, this));
   sequencer_.AddExtension(MakeFleetEndpoints(sequencer_.log()));
   sequencer_.AddExtension(MakeUpgradeEndpoint(sequencer_.log()));
   sequencer_.AddExtension(inspection::MakeEndpoints(sequencer_, [this](std::function<void()> task) {
@@ -131,7 +137,8 @@ void Controller::HandleClientRequest(SharedRequest request, HttpServer::Responde
   if (IsAttachmentRequest(*request)) return attachment_endpoint_.Serve(*request, std::move(respond));
   if (!IsHealthRequest(*request)) return Route(std::move(request), std::move(respond));
   // The operator's token is configuration, so checking it needs no current catalog.
-  if (!operator_tokens_.IsAccepted(request->token_digest())) return respond(api::MakeUnauthorizedResponse());
+  if (!operator_tokens_.IsAccepted(request->token_digest()) && !api::IsKeystoneOperator(*request))
+    return respond(api::MakeUnauthorizedResponse());
   store_.FetchMemberStatuses([this, respond = std::move(respond)](const EtcdStore::MemberStatuses& statuses) {
     respond(DescribeHealth(daemon_, sequencer_.log(), statuses, certificate_monitor_, token_fingerprint_));
   });
@@ -146,6 +153,29 @@ void Controller::Route(SharedRequest request, HttpServer::Responder respond) {
 }
 
 void Controller::Submit(SharedRequest request, HttpServer::Responder respond) {
+  const std::optional<proto::KeystoneCaller> caller = api::FindKeystoneCaller(*request);
+  std::optional<HttpRequest> registration =
+      caller ? api::MakeProjectRegistration(sequencer_.log().replica().catalog().GetRows(), *caller) : std::nullopt;
+  if (!registration) return SubmitToSequencer(std::move(request), std::move(respond));
+  registration->headers["x-auth-token"] = operator_tokens_.GetCurrentToken();
+  SubmitToSequencer(std::make_shared<api::ParsedRequest>(std::move(*registration)),
+                    [=, this](const HttpResponse& response) {
+                      daemon_.loop().Post([=, this] {
+                        if (sequencer_.log().replica().catalog().Authenticate(*request, WallClock::now()))
+                          return SubmitToSequencer(request, respond);
+                        respond(response.status >= 400 ? response : sequencer::MakeNotActiveResponse());
+                      });
+                    });
+}
+
+void Controller::SendPortEvents(std::vector<sequencer::PortEvent> events, std::function<void(Instant, bool)> finish) {
+  openstack_->SendPortEvents(std::move(events), [this, finish = std::move(finish)](bool is_delivered) {
+    finish(BootClock::now(), is_delivered);
+    relay_links_.RequestPoll();
+  });
+}
+
+void Controller::SubmitToSequencer(SharedRequest request, HttpServer::Responder respond) {
   if (IsExpired(*request)) return respond(sequencer::MakeNotActiveResponse());
   sequencer_.Submit({BootClock::now(), WallClock::now()}, std::move(request),
                     [respond = std::move(respond)](Instant, HttpResponse response) { respond(std::move(response)); });

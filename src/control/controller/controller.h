@@ -34,6 +34,8 @@ class Controller {
   void HandleClientRequest(SharedRequest request, HttpServer::Responder respond);
   void Route(SharedRequest request, HttpServer::Responder respond);
   void Submit(SharedRequest request, HttpServer::Responder respond);
+  void SubmitToSequencer(SharedRequest request, HttpServer::Responder respond);
+  void SendPortEvents(std::vector<sequencer::PortEvent> events, std::function<void(Instant, bool)> finish);
   void HandleStoreResult();
   void CheckState();
   void CheckReadiness();
@@ -45,6 +47,7 @@ class Controller {
   AttachmentEndpoint attachment_endpoint_{daemon_.loop(), operator_tokens_, std::bind_front(&Controller::Route, this)};
   // Outlives everything that holds a responder.
   EventLoop http_loop_;
+  std::unique_ptr<OpenStackServices> openstack_;  // Null without Keystone.
   LinkThread relay_links_;
   EtcdStore store_;
   WorkerThread policy_worker_;

@@ -69,6 +69,7 @@ std::shared_ptr<Port> DecodePort(const proto::Port& message) {
     port.claims.push_back({*address, claim.epoch()});
   }
   if (!message.previous_hosts().empty()) port.previous_host = HostNumber{message.previous_hosts(0)};
+  port.next_host = HostNumber{message.next_host()};
   port.security_groups.reserve(message.security_groups_size());
   for (const uint64_t number : message.security_groups()) {
     port.security_groups.push_back(DecodeId<SecurityGroupId>("port.security_groups", number));
@@ -320,6 +321,7 @@ void EncodePort(const Port& port, proto::Port& message) {
   for (const IpPrefix& prefix : port.addresses) message.add_addresses(prefix.Encode());
   for (const SecurityGroupId group : port.security_groups) message.add_security_groups(ToNumber(group));
   if (port.previous_host != HostNumber{}) message.add_previous_hosts(ToNumber(port.previous_host));
+  message.set_next_host(ToNumber(port.next_host));
   for (const AddressClaim& claim : port.claims) EncodeClaim(claim, *message.add_claims());
   message.set_udp_address(EncodeEndpoint(port.udp_address));
   message.set_fingerprint(port.fingerprint);

@@ -10,7 +10,7 @@ constexpr size_t kChangesPerRule = 4;  // Each level of the classifier rebuilds 
 bool HasSameDefinition(const Port& one, const Port& other) {
   const auto get_fields = [](const Port& port) {
     return std::tie(port.network, port.host_number, port.binding, port.udp_address, port.mtu, port.disabled,
-                    port.port_security_disabled, port.addresses, port.previous_host, port.fingerprint,
+                    port.port_security_disabled, port.addresses, port.previous_host, port.next_host, port.fingerprint,
                     port.project_fingerprint, port.claims);
   };
   return get_fields(one) == get_fields(other) && one.security_groups == other.security_groups;

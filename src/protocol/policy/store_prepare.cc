@@ -153,6 +153,7 @@ class PortChangeCollector {
     if (!counts_ports_) return;
     update_.port_counts.push_back({tenant, port.host_number, difference});
     if (port.previous_host != HostNumber{}) update_.port_counts.push_back({tenant, port.previous_host, difference});
+    if (port.next_host != HostNumber{}) update_.port_counts.push_back({tenant, port.next_host, difference});
   }
 
   const Cluster& cluster_;

@@ -1,11 +1,14 @@
 """A port's `status` follows its device and its host."""
 
+import subprocess
 from collections.abc import Callable
 
 from support.api import ApiClient
 from support.attachment import attach_port
 from support.cluster import Cluster
+from support.known_issues import check_promise, known_issue
 from support.namespace_vm import AttachVm
+from support.network import PrivateNetwork
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -51,3 +54,16 @@ def test_status_follows_the_socket_and_the_host(start_cluster: Callable[..., Clu
         assert statuses[0] != "DOWN" and statuses[1] != "ACTIVE", f"after the loss of {name}"
         cluster.start_nodes(name)
         cluster.wait_until_healthy(name)
+
+
+@known_issue
+def test_a_port_behind_nat_is_active(private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    vm = Tenant(cluster).create_vm(0, [])
+    address, port = vm.socket.getsockname()
+    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=(
+        "add table ip vm\nadd chain ip vm output { type nat hook output priority 0; }\n"
+        f"add rule ip vm output ip daddr 127.0.0.9 udp dport 9 dnat to {address}:{port}\n"))
+    cluster.admin.update_resource("port", vm.id, **{"binding:profile": {"udp_address": "127.0.0.9:9"}})
+    cluster.admin.wait_until_enforced()
+    check_promise(cluster.admin.get_resource("port", vm.id)["status"] == "ACTIVE", "the port is DOWN")

@@ -66,7 +66,7 @@ Resource RegisterHost(Edit& edit, FieldReader& fields) {
     throw ApiError(409, "HostExists",
                    fmt::format("host_id {} is registered with other values; change them with PUT.", Quote(host_id)));
   }
-  Resource resource = edit.MakeResource(edit.SelectProject(std::nullopt), host_id);
+  Resource resource = edit.MakeResource(edit.SelectProject(std::string(kOperatorProjectId)), host_id);
   resource.mutable_host()->set_number(resource.number());
   resource.mutable_host()->set_host_id(host_id);
   ReadHostFields(edit, fields, *resource.mutable_host());

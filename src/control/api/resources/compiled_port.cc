@@ -15,6 +15,7 @@ proto::Port CompilePort(const Resource& resource) {
   port.set_host(source.host().number());
   port.set_binding(source.binding());
   *port.mutable_previous_hosts() = source.previous_hosts();
+  port.set_next_host(source.has_inactive_host() ? source.inactive_host().number() : source.migrating_to().number());
   for (const IpPrefix& prefix : ListPortPrefixes(source)) port.add_addresses(prefix.Encode());
   *port.mutable_claims() = source.claims();
   for (const auto& group : source.security_groups()) port.add_security_groups(group.number());

@@ -17,6 +17,7 @@ constexpr Extension kExtensions[] = {
     {"address-group", "Named sets of prefixes."},
     {"allowed-address-pairs", "Further prefixes that a port may use."},
     {"binding", "The host of a port."},
+    {"binding-extended", "An inactive binding, for a live migration."},
     {"empty-string-filtering", "Filters on empty values."},
     {"epochwall-epochs", "Epochs, transactions and idempotency keys."},
     {"epochwall-rule-action", "The action and priority of a rule."},

@@ -8,6 +8,7 @@
 #include "control/api/request/api_error.h"
 #include "control/api/resources/address_claims.h"
 #include "control/api/resources/fixed_ips.h"
+#include "control/api/resources/port_bindings.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/router_interfaces.h"
 #include "control/api/resources/security_groups.h"
@@ -88,40 +89,6 @@ void SetAddressPairs(const json::array& pairs, proto::PortResource& port) {
   }
 }
 
-void SetHost(const Edit& edit, const std::string& host_id, proto::PortResource& port) {
-  edit.RequireOperator(fmt::format("set binding:host_id ({})", Quote(host_id)));
-  if (host_id == port.host().id()) return;
-  if (port.has_host()) {
-    port.clear_previous_hosts();
-    port.add_previous_hosts(port.host().number());
-  }
-  port.clear_host();
-  port.set_binding(edit.GetEpoch());
-  if (!host_id.empty()) {
-    const auto host = edit.Find(Resource::kHost, host_id);
-    if (!host) ThrowInvalidInput("binding:host_id", host_id, "is not a registered host");
-    if (host->host().draining()) {
-      throw ApiError(409, "HostDraining", fmt::format("binding:host_id {} is draining.", Quote(host_id)));
-    }
-    *port.mutable_host() = MakeReference(*host);
-  }
-}
-
-void SetProfile(const View& view, const json::value& profile, proto::PortResource& port) {
-  view.RequireOperator(fmt::format("set binding:profile ({})", Quote(json::serialize(profile))));
-  port.clear_udp_address();
-  if (profile.is_null()) return;
-  FieldReader fields("binding:profile", profile);
-  if (const json::value* value = fields.TakeUnlessNull("udp_address")) {
-    const Endpoint endpoint = ReadEndpoint("binding:profile.udp_address", *value);
-    if (endpoint.address >> 24 != IN_LOOPBACKNET) {
-      ThrowInvalidValue("binding:profile.udp_address", *value, "is not a loopback address");
-    }
-    port.set_udp_address(endpoint.ToString());
-  }
-  fields.Finish();
-}
-
 void CheckPortSecurity(const proto::PortResource& port, bool request_names_groups) {
   if (!port.port_security_disabled()) return;
   if (!port.security_groups().empty()) {
@@ -138,13 +105,7 @@ void CheckPortSecurity(const proto::PortResource& port, bool request_names_group
 
 void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::PortResource& port = *resource.mutable_port();
-  if (const auto host_id = fields.TakeNullableText("binding:host_id")) SetHost(edit, *host_id, port);
-  if (const json::value* profile = fields.Take("binding:profile")) {
-    const std::string old_address = port.udp_address();
-    SetProfile(edit, *profile, port);
-    // No verdict covers udp_address, so only a new binding keeps a cut-off host from serving the previous VM.
-    if (port.has_host() && port.udp_address() != old_address) port.set_binding(edit.GetEpoch());
-  }
+  ReadBindingFields(edit, fields, port);
   if (const auto is_up = fields.TakeBoolean("admin_state_up")) port.set_admin_state_down(!*is_up);
   if (const auto enabled = fields.TakeBoolean("port_security_enabled")) port.set_port_security_disabled(!*enabled);
   if (const auto device_id = fields.TakeText("device_id")) port.set_device_id(*device_id);
@@ -159,7 +120,6 @@ void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
   if (const json::array* pairs = fields.TakeNullableArray("allowed_address_pairs", kMaxAddressPairCount)) {
     SetAddressPairs(*pairs, port);
   }
-  fields.TakeConstant("binding:vnic_type", "normal");
   fields.TakeConstant("extra_dhcp_opts", json::array());
   RemoveOrphanedClaims(port);
   CheckPortSecurity(port, fields.Peek("security_groups") != nullptr);
@@ -242,13 +202,7 @@ void RenderPort(const Resource& resource, FieldWriter& fields) {
   fields.Set("device_owner", port.device_owner());
   fields.Set("port_security_enabled", !port.port_security_disabled());
   RenderPortLists(port, fields);
-  json::object profile;
-  if (!port.udp_address().empty()) profile["udp_address"] = port.udp_address();
-  fields.Set("binding:host_id", port.host().id());
-  fields.Set("binding:profile", std::move(profile));
-  fields.Set("binding:vnic_type", "normal");
-  fields.Set("binding:vif_type", port.has_host() ? "other" : "unbound");
-  fields.Set("binding:vif_details", json::object{{"port_number", resource.number()}});
+  RenderBindingFields(resource, fields);
 }
 
 }  // namespace

@@ -8,6 +8,7 @@
 #include "common/crypto.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
+#include "control/api/resources/keystone_projects.h"
 #include "control/api/resources/listing.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/resource_writes.h"
@@ -165,12 +166,18 @@ void DeleteToken(Edit& edit, const std::string& token_id, Resource project) {
   edit.Put(project);
 }
 
-Resource MakeProject(Edit& edit, FieldReader& fields) {
-  const std::string name(ReadText("name", fields.TakeRequired("name")));
+std::string ReadProjectName(const View& view, FieldReader& fields, std::string_view project_id) {
+  std::string name(ReadText("name", fields.TakeRequired("name")));
   if (name.empty()) ThrowInvalidInput("name", name, "is empty");
-  if (!edit.ListByName(Resource::kProjectSettings, name).empty()) {
+  for (const uint64_t number : view.ListByName(Resource::kProjectSettings, name)) {
+    if (view.GetStore().GetProject(number)->id() == project_id) continue;
     throw ApiError(409, "ProjectExists", fmt::format("A project with the name {} exists.", Quote(name)));
   }
+  return name;
+}
+
+Resource MakeProject(Edit& edit, FieldReader& fields) {
+  const std::string name = ReadProjectName(edit, fields);
   Resource project = edit.MakeResource({}, absl::BytesToHexString(edit.GetRandomSource().GenerateBytes()));
   project.set_name(name);
   project.set_description(fields.TakeNullableText("description").value_or(""));
@@ -241,6 +248,7 @@ proto::OperationResult WriteProjects(Edit& edit, const TokenAuthority& authority
     if (call.method != "POST") call.ThrowUnsupportedMethod();
     return CreateProjects(edit, authority, call);
   }
+  if (call.method == "PUT" && call.segments.size() == 3) return RegisterProject(edit, call);
   Resource project = GetWritableProject(edit, call.segments[2]);
   if (call.method == "POST" && call.HasPath({"v1", "projects", "*", "tokens"})) {
     return CreateToken(edit, authority, call, std::move(project));

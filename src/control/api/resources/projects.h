@@ -37,6 +37,8 @@ const Token& GetToken(const Resource& project, std::string_view id);
 std::string AddToken(Edit& edit, const TokenAuthority& authority, Token& token, Resource& project);
 void DeleteToken(Edit& edit, const std::string& token_id, Resource project);
 
+// Throws a 409 if another project than `project_id` has the name.
+std::string ReadProjectName(const View& view, FieldReader& fields, std::string_view project_id = {});
 // Returns a project with the name and description in `fields`, for StoreNewProject.
 Resource MakeProject(Edit& edit, FieldReader& fields);
 void StoreNewProject(Edit& edit, Resource& project);

@@ -8,6 +8,7 @@
 
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
+#include "control/api/resources/keystone_projects.h"
 #include "control/api/store/resource_names.h"
 
 namespace epochwall::api {
@@ -122,7 +123,9 @@ std::string ReadQuotas(const View& view, const Call& call) {
   if (call.HasPath({"v2.0", "quotas", "tenant"})) {
     return serialize(json::object{{"tenant", json::object{{"tenant_id", view.GetCaller().project_id}}}});
   }
-  const Resource project = view.Get(Resource::kProjectSettings, call.segments[2]);
+  const Resource project = MayBeKeystoneProject(view, call.segments[2])
+                               ? Resource()
+                               : view.Get(Resource::kProjectSettings, call.segments[2]);
   json::object quota;
   if (call.segments.size() == 3) {
     quota = RenderLimits(project);
@@ -140,6 +143,7 @@ std::string ReadQuotas(const View& view, const Call& call) {
 proto::OperationResult WriteQuotas(Edit& edit, const Call& call) {
   if (call.segments.size() != 3 || call.method == "POST") call.ThrowUnsupportedMethod();
   edit.RequireOperator("change quotas");
+  EnsureKeystoneProject(edit, call.segments[2]);
   Resource project = edit.Get(Resource::kProjectSettings, call.segments[2]);
   if (call.method == "DELETE") {
     project.mutable_project_settings()->clear_quotas();

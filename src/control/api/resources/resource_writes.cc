@@ -9,7 +9,9 @@
 #include "control/api/request/operation_result.h"
 #include "control/api/resources/address_claims.h"
 #include "control/api/resources/address_groups.h"
+#include "control/api/resources/keystone_projects.h"
 #include "control/api/resources/networks.h"
+#include "control/api/resources/port_bindings.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/resources/routers.h"
 #include "control/api/resources/tags.h"
@@ -30,17 +32,23 @@ std::string ReadClientId(const View& view, const ResourceType& type, uint64_t pr
   return id;
 }
 
-proto::Reference ChooseProject(const View& view, const ResourceType& type, FieldReader& fields) {
+proto::Reference ChooseProject(Edit& edit, const ResourceType& type, FieldReader& fields) {
   std::optional<std::string> project_id = fields.TakeNonEmptyText("project_id");
   if (const auto tenant_id = fields.TakeNonEmptyText("tenant_id")) {
     if (project_id && project_id != tenant_id) ThrowBadRequest("'project_id' and 'tenant_id' do not match");
     project_id = tenant_id;
   }
-  if (!project_id && view.GetCaller().IsOperator() && !type.parent_field.empty()) {
+  if (!project_id && edit.GetCaller().IsOperator() && !type.parent_field.empty()) {
     const std::string_view parent_id = ReadText(type.parent_field, fields.TakeRequired(type.parent_field));
-    return view.Get(type.parent_kind, parent_id, type.parent_field).project();
+    return edit.Get(type.parent_kind, parent_id, type.parent_field).project();
   }
-  return view.SelectProject(project_id);
+  if (const json::value* shared = fields.Peek("shared"); !project_id && edit.GetCaller().IsOperator() &&
+                                                         type.names.kind == Resource::kAddressGroup &&
+                                                         shared != nullptr && ReadBoolean("shared", *shared)) {
+    project_id = kOperatorProjectId;
+  }
+  if (project_id) EnsureKeystoneProject(edit, *project_id);
+  return edit.SelectProject(project_id);
 }
 
 void ReadStandardFields(const ResourceType& type, FieldReader& fields, Resource& resource) {
@@ -164,6 +172,7 @@ proto::OperationResult WriteResources(Edit& edit, const ResourceType& type, cons
   if (segments.size() == 3 && call.method == "PUT") return UpdateResource(edit, type, call);
   if (segments.size() == 3 && call.method == "DELETE") return DeleteResource(edit, type, call);
   if (segments.size() <= 3) call.ThrowUnsupportedMethod();
+  if (IsBindingPath(call)) return WriteBindings(edit, call, GetForWrite(edit, type, call));
   if (segments[3] == "tags" && segments.size() <= 5) return WriteTags(edit, call, GetForWrite(edit, type, call));
   if (type.names.kind == Resource::kPort && call.HasPath({"v2.0", "*", "*", "claim_addresses"})) {
     return WriteClaims(edit, type, call);

@@ -41,8 +41,20 @@ void UpdateSecurityGroup(Edit&, FieldReader& fields, Resource& resource) {
   fields.TakeConstant("shared", false);
 }
 
+std::optional<Resource> FindDefaultSecurityGroup(const View& view, const proto::Reference& project) {
+  const uint64_t name_hash = HashText(kDefaultName, Resource::kSecurityGroup);
+  for (const uint64_t number : view.GetIndex().List(Index::kName, name_hash, project.number())) {
+    Resource group = view.GetStore().GetResource(number);
+    if (group.security_group().is_default()) return group;
+  }
+  return std::nullopt;
+}
+
 void CreateSecurityGroup(Edit& edit, FieldReader& fields, Resource& resource) {
-  resource.mutable_security_group();
+  // An import keeps the ID of the default group.
+  resource.mutable_security_group()->set_is_default(resource.name() == kDefaultName && edit.GetCaller().IsOperator() &&
+                                                    fields.Peek("id") != nullptr &&
+                                                    !FindDefaultSecurityGroup(edit, resource.project()));
   UpdateSecurityGroup(edit, fields, resource);
   if (!fields.TakeBoolean("default_rules").value_or(true)) return;
   edit.CountResources(2);
@@ -110,11 +122,7 @@ void RenderSecurityGroup(const Resource& resource, FieldWriter& fields) {
 }  // namespace
 
 Resource EnsureDefaultSecurityGroup(Edit& edit, const proto::Reference& project) {
-  const uint64_t name_hash = HashText(kDefaultName, Resource::kSecurityGroup);
-  for (const uint64_t number : edit.GetIndex().List(Index::kName, name_hash, project.number())) {
-    Resource group = edit.GetStore().GetResource(number);
-    if (group.security_group().is_default()) return group;
-  }
+  if (std::optional<Resource> group = FindDefaultSecurityGroup(edit, project)) return std::move(*group);
   Resource group = edit.MakeResource(project);
   group.set_name(kDefaultName);
   group.set_description("Default security group");

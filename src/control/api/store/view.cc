@@ -61,7 +61,7 @@ proto::Reference View::SelectProject(const std::optional<std::string>& project_i
     return MakeReference(Get(Resource::kProjectSettings, *project_id, "project_id"));
   }
   proto::Reference project;
-  project.set_number(ToNumber(caller_.tenant));
+  project.set_number(ToNumber(caller_.keystone_project != TenantId{} ? caller_.keystone_project : caller_.tenant));
   project.set_id(caller_.project_id);
   return project;
 }

@@ -1,0 +1,187 @@
+#include "cli/client/neutron_conversion.h"
+
+#include <fmt/format.h>
+
+#include "absl/container/flat_hash_map.h"
+#include "absl/strings/str_replace.h"
+
+namespace epochwall::client {
+namespace {
+
+using Fields = std::vector<std::string_view>;
+
+struct Kind {
+  std::string singular;
+  Fields copied_fields;
+  Fields references;
+  Fields dropped_fields;  // The resource is imported without these.
+};
+
+std::vector<Kind> ListKinds() {
+  return {
+      {"address_group", {"name", "addresses"}},
+      {"security_group", {"name"}},
+      {"security_group_rule",
+       {"direction", "ethertype", "protocol", "port_range_min", "port_range_max", "remote_ip_prefix", "action",
+        "priority"},
+       {"security_group_id", "remote_group_id", "remote_address_group_id"}},
+      {"network",
+       {"name", "admin_state_up", "port_security_enabled"},
+       {},
+       {"shared", "qos_policy_id", "dns_domain", "vlan_transparent"}},
+      {"subnet",
+       {"name", "cidr", "ip_version", "gateway_ip", "allocation_pools", "enable_dhcp", "dns_nameservers",
+        "host_routes"},
+       {"network_id"},
+       {"ipv6_address_mode", "ipv6_ra_mode", "subnetpool_id", "segment_id", "service_types"}},
+      {"port",
+       {"name", "admin_state_up", "port_security_enabled", "mac_address", "fixed_ips", "allowed_address_pairs",
+        "device_id", "device_owner"},
+       {"network_id", "security_groups"},
+       {"extra_dhcp_opts", "qos_policy_id", "dns_name", "trunk_details"}},
+  };
+}
+
+bool IsSet(const json::value& resource, std::string_view field) {
+  const json::value* const value = resource.as_object().if_contains(field);
+  return value != nullptr && !value->is_null() && *value != false && *value != "" && *value != json::array();
+}
+
+// Returns why a copy of `resource` would not behave like it, or an empty string.
+std::string FindObstacle(const json::value& resource) {
+  if (GetText(resource, "project_id").empty()) return "it has no project";
+  if (GetText(resource, "stateful") == "false") return "it is stateless";
+  if (IsSet(resource, "router:external")) return "it is external";
+  if (IsSet(resource, "provider:physical_network")) return "it is a provider network";
+  if (const std::string type = GetText(resource, "binding:vnic_type"); !type.empty() && type != "normal")
+    return "its binding:vnic_type is " + type;
+  return "";
+}
+
+class Converter {
+ public:
+  Converter(const CollectionReader& read_source, const CollectionReader& read_destination,
+            const std::set<std::string>& host_ids)
+      : read_source_(read_source), read_destination_(read_destination), host_ids_(host_ids) {}
+
+  NeutronConversion Convert() && {
+    for (const Kind& kind : ListKinds()) ConvertCollection(kind);
+    ConvertQuotas();
+    for (const auto& [path, plural] : std::map<std::string, std::string>{{"routers", "routers"},
+                                                                         {"floatingips", "floatingips"},
+                                                                         {"trunks", "trunks"},
+                                                                         {"rbac-policies", "rbac_policies"}}) {
+      for (const json::value& resource : read_source_(path, plural))
+        result_.omissions.push_back(
+            fmt::format("{}/{} is skipped: no {} are imported", path, GetText(resource, "id"), path));
+    }
+    return std::move(result_);
+  }
+
+ private:
+  void ConvertCollection(const Kind& kind) {
+    const std::string plural = kind.singular + "s";
+    const std::string path = absl::StrReplaceAll(plural, {{"_", "-"}});
+    const auto is_default_group = [&](const json::value& resource) {
+      return kind.singular == "security_group" && GetText(resource, "name") == "default";
+    };
+    std::map<std::string, std::string> default_groups;  // By project.
+    for (const json::value& resource : read_destination_(path, plural)) {
+      projects_[GetText(resource, "id")] = GetText(resource, "project_id");
+      if (is_default_group(resource)) default_groups[GetText(resource, "project_id")] = GetText(resource, "id");
+    }
+    for (const json::value& resource : read_source_(path, plural)) {
+      const std::string id = GetText(resource, "id");
+      // The ports of Neutron's own routers and DHCP servers have no counterpart.
+      if (projects_.contains(id) || GetText(resource, "device_owner").starts_with("network:")) continue;
+      const std::string subject = fmt::format("{} {}", kind.singular, id);
+      std::string obstacle = FindObstacle(resource);
+      if (obstacle.empty()) obstacle = FindBrokenReference(kind, resource);
+      if (!obstacle.empty()) {
+        result_.omissions.push_back(fmt::format("{} is skipped: {}", subject, obstacle));
+        continue;
+      }
+      const std::string project = projects_[id] = GetText(resource, "project_id");
+      std::vector<NeutronOperation>& operations = result_.operations[project];
+      if (const auto replaced = default_groups.find(project);
+          replaced != default_groups.end() && is_default_group(resource)) {
+        operations.push_back({"the removal of the default group " + replaced->second,
+                              {{"method", "DELETE"}, {"path", "/v2.0/security-groups/" + replaced->second}}});
+      }
+      operations.push_back({subject,
+                            {{"method", "POST"},
+                             {"path", fmt::format("/v2.0/{}?fields=id", path)},
+                             {"body", json::object{{kind.singular, ConvertFields(kind, resource, subject)}}}}});
+    }
+  }
+
+  std::string FindBrokenReference(const Kind& kind, const json::value& resource) const {
+    for (const std::string_view field : kind.references) {
+      if (!IsSet(resource, field)) continue;
+      const json::value& value = resource.at(field);
+      for (const json::value& item : value.is_array() ? value.get_array() : json::array(1, value)) {
+        const std::string id(item.as_string());
+        const auto project = projects_.find(id);
+        if (project == projects_.end()) return fmt::format("{} {} is not imported", field, id);
+        if (project->second != GetText(resource, "project_id"))
+          return fmt::format("{} {} belongs to another project", field, id);
+      }
+    }
+    return "";
+  }
+
+  json::object ConvertFields(const Kind& kind, const json::value& resource, const std::string& subject) {
+    json::object fields;
+    for (const Fields& names :
+         {Fields{"id", "project_id", "description", "tags"}, kind.copied_fields, kind.references}) {
+      for (const std::string_view name : names) {
+        const json::value* const value = resource.as_object().if_contains(name);
+        if (value != nullptr && (!value->is_null() || name == "gateway_ip")) fields[name] = *value;
+      }
+    }
+    const auto note_dropped_field = [&](std::string_view name, std::string_view reason) {
+      result_.omissions.push_back(fmt::format("{} loses {} ({}): {}", subject, name, GetText(resource, name), reason));
+    };
+    for (const std::string_view name : kind.dropped_fields) {
+      if (IsSet(resource, name)) note_dropped_field(name, "it is not supported");
+    }
+    if (kind.singular == "security_group") fields["default_rules"] = false;
+    if (IsSet(resource, "mtu")) fields["mtu"] = resource.at("mtu");
+    if (const std::string host_id = GetText(resource, "binding:host_id"); host_ids_.contains(host_id)) {
+      fields["binding:host_id"] = host_id;
+    } else if (!host_id.empty()) {
+      note_dropped_field("binding:host_id", "that host is not registered");
+    }
+    return fields;
+  }
+
+  // These come last, because a project may exceed a quota that was lowered.
+  void ConvertQuotas() {
+    for (const json::value& quota : read_source_("quotas", "quotas")) {
+      json::object limits;
+      for (const char* name : {"network", "subnet", "port", "security_group", "security_group_rule"}) {
+        if (const json::value* limit = quota.as_object().if_contains(name)) limits[name] = *limit;
+      }
+      const std::string project = GetText(quota, "project_id");
+      result_.operations[project].push_back({"the quota of project " + project,
+                                             {{"method", "PUT"},
+                                              {"path", "/v2.0/quotas/" + project},
+                                              {"body", json::object{{"quota", std::move(limits)}}}}});
+    }
+  }
+
+  const CollectionReader& read_source_;
+  const CollectionReader& read_destination_;
+  const std::set<std::string>& host_ids_;
+  absl::flat_hash_map<std::string, std::string> projects_;  // Of each resource that the destination has or gets, by ID.
+  NeutronConversion result_;
+};
+
+}  // namespace
+
+NeutronConversion ConvertNeutronResources(const CollectionReader& read_source, const CollectionReader& read_destination,
+                                          const std::set<std::string>& host_ids) {
+  return Converter(read_source, read_destination, host_ids).Convert();
+}
+
+}  // namespace epochwall::client

@@ -1,0 +1,1 @@
+epochwall_component(openstack DEPENDS epochwall_common Boost::url)

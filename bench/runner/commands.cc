@@ -62,7 +62,8 @@ boost::json::object RunOnCluster(const workload::Scenario& scenario, const Bench
   }
   std::optional<PrivateNetwork> network;
   if (NeedsPacketFilter(*scenario.workload)) run_options.controls.network = &network.emplace();
-  const TemporaryCluster cluster(scenario.workload->host_count(), options.log_directory);
+  const TemporaryCluster cluster(scenario.workload->host_count(), scenario.workload->zone_count(),
+                                 options.log_directory);
   const CoreReservation cores(scenario.workload->control_plane_core_share());
   for (const cluster::Node* node : cluster.directory().GetNodes()) cores.ConfineNode(*node);
   run_options.controls.cores = &cores;

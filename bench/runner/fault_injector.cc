@@ -119,6 +119,10 @@ void FaultInjector::RunFault(Fault& fault, const std::string& name) {
   if (fault.spec->active_controller()) {
     fault.nodes = nodes = SelectActiveControllers(nodes);
     if (fault.is_injected_here && nodes.empty()) throw std::runtime_error("no controller is active");
+    if (fault.spec->whole_zone()) {
+      if (!fault.is_injected_here) throw std::runtime_error("whole_zone with active_controller needs a local cluster");
+      fault.nodes = nodes = ExpandToZones(directory_, nodes);
+    }
   }
   if (nodes.empty()) return;
 
@@ -147,7 +151,7 @@ void FaultInjector::BeginFault(const Fault& fault, const NodeList& nodes, const 
     std::erase_if(others, [&](const Node* node) {
       return node->role() == kHostRole || std::ranges::find(nodes, node) != nodes.end();
     });
-    return controls_.network->Cut(name, nodes, others);
+    return controls_.network->Cut(name, nodes, others, fault.spec->one_way());
   }
   for (const Node* node : nodes) {
     if (!cluster::SignalNode(*node, type == Spec::PAUSE ? SIGSTOP : SIGKILL)) {

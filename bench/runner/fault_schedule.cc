@@ -87,6 +87,19 @@ bool NeedsPacketFilter(const proto::Workload& workload) {
       workload.faults(), [](const Spec& spec) { return !spec.external() && Fault{.spec = &spec}.UsesPacketFilter(); });
 }
 
+cluster::NodeList ExpandToZones(const cluster::ClusterDirectory& directory, const cluster::NodeList& nodes) {
+  std::set<std::string> zones;
+  for (const cluster::Node* node : nodes) {
+    if (node->zone().empty())
+      throw std::invalid_argument(fmt::format("faults.whole_zone is set, but {} has no zone", node->name()));
+    zones.insert(node->zone());
+  }
+  cluster::NodeList members = directory.GetNodes();
+  std::erase_if(members,
+                [&](const cluster::Node* node) { return node->role() == kHostRole || !zones.contains(node->zone()); });
+  return members;
+}
+
 std::vector<Fault> ScheduleFaults(const proto::Workload& workload, const cluster::ClusterDirectory& directory) {
   workload::Random random(~workload.seed());
   std::map<std::string, RunTime> busy_until;
@@ -108,6 +121,7 @@ std::vector<Fault> ScheduleFaults(const proto::Workload& workload, const cluster
         busy_until[name] = end + workload::ConvertSeconds(workload.recovery_limit_s());
     }
     ResolveNodes(directory, names, fault);
+    if (spec->whole_zone()) fault.nodes = ExpandToZones(directory, fault.nodes);
     faults.push_back(std::move(fault));
   }
   return faults;

@@ -35,6 +35,8 @@ struct Fault {
 std::string GetSwitchName(uint32_t host);
 std::string GetHostName(uint32_t host);
 bool NeedsPacketFilter(const proto::Workload& workload);
+// The nodes that share a zone with one of `nodes`. Throws std::invalid_argument if that has none.
+cluster::NodeList ExpandToZones(const cluster::ClusterDirectory& directory, const cluster::NodeList& nodes);
 
 // `workload` and `directory` must outlive the result. Throws std::invalid_argument if a target does not exist.
 std::vector<Fault> ScheduleFaults(const proto::Workload& workload, const cluster::ClusterDirectory& directory);

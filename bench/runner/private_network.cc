@@ -79,10 +79,12 @@ PrivateNetwork::PrivateNetwork() {
   EnableLoopback();
 }
 
-void PrivateNetwork::Cut(const std::string& name, const cluster::NodeList& side,
-                         const cluster::NodeList& other_side) const {
-  AddInputRules(name, fmt::format("ip saddr {0} ip daddr {1} drop\nip saddr {1} ip daddr {0} drop\n",
-                                  FormatAddressSet(side), FormatAddressSet(other_side)));
+void PrivateNetwork::Cut(const std::string& name, const cluster::NodeList& side, const cluster::NodeList& other_side,
+                         bool is_one_way) const {
+  const auto format_rule = [](const cluster::NodeList& sources, const cluster::NodeList& destinations) {
+    return fmt::format("ip saddr {} ip daddr {} drop\n", FormatAddressSet(sources), FormatAddressSet(destinations));
+  };
+  AddInputRules(name, format_rule(side, other_side) + (is_one_way ? "" : format_rule(other_side, side)));
 }
 
 void PrivateNetwork::LosePackets(const std::string& name, const cluster::NodeList& switches, double share) const {

@@ -14,8 +14,10 @@ class PrivateNetwork {
   // enters a user namespace, which the kernel allows only while the process has one thread.
   PrivateNetwork();
 
-  // Drops all packets between the two sides until Heal is called with the same `name`. All are thread-safe.
-  void Cut(const std::string& name, const cluster::NodeList& side, const cluster::NodeList& other_side) const;
+  // Drops all packets between the two sides until Heal is called with the same `name`. If `is_one_way`, drops only
+  // those from `side`. All are thread-safe.
+  void Cut(const std::string& name, const cluster::NodeList& side, const cluster::NodeList& other_side,
+           bool is_one_way) const;
   // Likewise drops a random `share` of the tunnel datagrams to `switches`.
   void LosePackets(const std::string& name, const cluster::NodeList& switches, double share) const;
   void Heal(const std::string& name) const;

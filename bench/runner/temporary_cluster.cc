@@ -19,11 +19,11 @@ fs::path CreateTemporaryDirectory() {
 
 }  // namespace
 
-TemporaryCluster::TemporaryCluster(uint32_t host_count, fs::path log_directory)
+TemporaryCluster::TemporaryCluster(uint32_t host_count, uint32_t zone_count, fs::path log_directory)
     : path_(CreateTemporaryDirectory()), log_directory_(std::move(log_directory)) {
   PrintProgress(fmt::format("Starting a cluster of {} hosts in {}", host_count, path_.string()));
   try {
-    directory_ = cluster::CreateLocalCluster(path_, {.host_count = host_count});
+    directory_ = cluster::CreateLocalCluster(path_, {.host_count = host_count, .zone_count = zone_count});
     cluster::StartCluster(*directory_);
   } catch (...) {
     Remove();

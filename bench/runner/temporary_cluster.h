@@ -10,7 +10,7 @@ namespace epochwall::bench {
 class TemporaryCluster {
  public:
   // With a `log_directory`, the nodes' logs are copied there before the cluster's files are removed.
-  TemporaryCluster(uint32_t host_count, std::filesystem::path log_directory);
+  TemporaryCluster(uint32_t host_count, uint32_t zone_count, std::filesystem::path log_directory);
   TemporaryCluster(const TemporaryCluster&) = delete;
   TemporaryCluster& operator=(const TemporaryCluster&) = delete;
   ~TemporaryCluster() { Remove(); }

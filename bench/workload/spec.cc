@@ -150,6 +150,8 @@ void ValidateFault(const proto::Workload& workload, const Fault& fault) {
   Require(selector_count == 1, "each entry of faults needs exactly one of nodes, machines, active_controller and role");
   RequireRange("faults.loss_share", fault.loss_share(), 1e-6, 1);
   Require(!fault.in_turn() || fault.has_role(), "faults.in_turn needs a role");
+  Require(!fault.one_way() || fault.type() == Fault::CUT_OFF || fault.type() == Fault::ISOLATE,
+          "faults.one_way needs the type cut_off or isolate");
   if (fault.type() == Fault::RESTART) RequireRange("a RESTART fault's duration_s", fault.duration_s(), 0, 0);
   if (fault.type() == Fault::RESTORE_OLD_FILES) RequireRange("faults.file_age_s", fault.file_age_s(), 0, fault.at_s());
 }

@@ -23,6 +23,7 @@ constexpr size_t kMaxSwitchMessageBytes = kMaxLinkMessageBytes - 16 * replicatio
 Leaf::Leaf(const Options& options, replication::LinkTransport& transport)
     : name_(options.name),
       has_hedging_(options.has_hedging),
+      near_relays_(options.near_relays),
       transport_(transport),
       relays_(options.cluster_id, transport, [this](LinkId link) {
         candidates_.erase(link);
@@ -123,7 +124,7 @@ bool Leaf::Candidate::IsGranting(Instant now) const {
 }
 
 void Leaf::SetRelays(std::vector<proto::Relay> relays) {
-  replication::SortByPreference(name_, relays);
+  replication::SortByPreference(name_, relays, near_relays_);
   relays_.SetRelays(relays);
 }
 

@@ -34,6 +34,7 @@ class Leaf final : public replication::LinkEndpoint {
     std::string name;
     std::vector<proto::Relay> relays;  // The configured set, until a relay names the policy's.
     bool has_hedging = true;
+    std::vector<std::string> near_relays;  // As in proto::NodeConfig.
   };
 
   Leaf(const Options& options, replication::LinkTransport& transport);
@@ -93,6 +94,7 @@ class Leaf final : public replication::LinkEndpoint {
 
   std::string name_;
   bool has_hedging_;
+  std::vector<std::string> near_relays_;
   std::string hedge_hello_;
   replication::LinkTransport& transport_;
   std::map<replication::LinkId, ChunkDecoder> chunk_decoders_;

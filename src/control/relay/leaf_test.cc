@@ -241,5 +241,26 @@ TEST(ChannelBatchTest, RejectsPrefixLongerThanThePreviousMessage) {
   EXPECT_FALSE(ExpandFrame(frame, message));
 }
 
+class NearRelayTest : public VirtualCluster {
+ protected:
+  NearRelayTest() { near_relays = {"relay-1"}; }
+};
+
+TEST_F(NearRelayTest, SwitchesLeaveTheirNearRelayOnlyWhileItIsDown) {
+  constexpr size_t kSwitchCount = 12;
+  StartCluster(3, kSwitchCount);
+  StopRelay("relay-1");
+  EXPECT_TRUE(RunWithoutLapse(3s));
+  StartRelay("relay-1");
+  EXPECT_TRUE(RunWithoutLapse(3 * lease::kRebalanceInterval));
+  EXPECT_EQ(CountSwitchesOn("relay-1"), kSwitchCount);
+}
+
+TEST_F(NearRelayTest, LeavesPreferTheirNearRelay) {
+  StartCluster(3, 1, 6);
+  RunFor(3 * lease::kRebalanceInterval);
+  for (const auto& [name, leaf] : leaves) EXPECT_EQ(leaf->GetUpstreamName(), "relay-1") << name;
+}
+
 }  // namespace
 }  // namespace epochwall::relay::testing

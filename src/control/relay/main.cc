@@ -57,7 +57,12 @@ void RunRelay(Daemon& daemon) {
   if (config.relay().is_leaf()) {
     const bool has_hedging = !config.relay().has_hedging() || config.relay().hedging();
     // A real-time thread must not wait for ordinary ones.
-    return RunCore<Leaf>(daemon, {config.cluster_id(), config.name(), relays, has_hedging},
+    return RunCore<Leaf>(daemon,
+                         {config.cluster_id(),
+                          config.name(),
+                          relays,
+                          has_hedging,
+                          {config.near_relays().begin(), config.near_relays().end()}},
                          TrySetRealTimePriority() ? 1 : kMaxSendThreadCount);
   }
   RunCore<Relay>(daemon,

@@ -65,9 +65,12 @@ bool ContainsRelay(std::span<const proto::Relay> relays, const proto::Relay& rel
   return std::ranges::any_of(relays, [&](const proto::Relay& other) { return IsSameRelay(relay, other); });
 }
 
-void SortByPreference(const std::string& client_name, std::vector<proto::Relay>& relays) {
-  std::ranges::sort(relays, {},
-                    [&](const proto::Relay& relay) { return ComputeSha256(client_name + "/" + relay.name()); });
+void SortByPreference(const std::string& client_name, std::vector<proto::Relay>& relays,
+                      const std::vector<std::string>& near_relays) {
+  std::ranges::sort(relays, {}, [&](const proto::Relay& relay) {
+    return std::pair(std::ranges::count(near_relays, relay.name()) == 0,
+                     ComputeSha256(client_name + "/" + relay.name()));
+  });
 }
 
 absl::Cord SerializeToCord(const proto::ControlMessage& message) {

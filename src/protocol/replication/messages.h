@@ -33,7 +33,9 @@ inline bool IsSameRelay(const proto::Relay& one, const proto::Relay& other) {
 bool ContainsRelay(std::span<const proto::Relay> relays, const proto::Relay& relay);
 
 // Rendezvous hashing: a relay's clients scatter evenly when it fails, and a change of the set moves no others.
-void SortByPreference(const std::string& client_name, std::vector<proto::Relay>& relays);
+// The relays that `near_relays` names come first.
+void SortByPreference(const std::string& client_name, std::vector<proto::Relay>& relays,
+                      const std::vector<std::string>& near_relays = {});
 
 absl::Cord SerializeToCord(const proto::ControlMessage& message);
 

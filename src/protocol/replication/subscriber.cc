@@ -221,7 +221,7 @@ void Subscriber::WriteMetrics(MetricsWriter& writer) const {
 }
 
 void Subscriber::SetRelays(std::vector<proto::Relay> relays) {
-  SortByPreference(options_.host_id, relays);
+  SortByPreference(options_.host_id, relays, options_.near_relays);
   relays.insert(relays.begin(), options_.leaves.begin(), options_.leaves.end());
   options_.relays = std::move(relays);
   next_relay_index_ = 0;

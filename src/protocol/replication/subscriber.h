@@ -70,8 +70,9 @@ class Subscriber final : public LinkEndpoint {
     bool needs_start_epoch = false;
     size_t min_preload_item_count = 0;  // As in proto::Subscription.
     std::vector<proto::Relay> leaves;
-    proto::PendingDeltas pending_deltas;  // As of `position`.
-    std::vector<ScopeId> partial_groups;  // Among `scopes`.
+    proto::PendingDeltas pending_deltas;   // As of `position`.
+    std::vector<ScopeId> partial_groups;   // Among `scopes`.
+    std::vector<std::string> near_relays;  // As in proto::NodeConfig.
   };
 
   Subscriber(Options options, LinkTransport& transport, Owner& owner);

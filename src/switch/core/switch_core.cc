@@ -98,7 +98,8 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .min_preload_item_count = options.min_preload_item_count,
           .leaves = options.leaves,
           .pending_deltas = policy_->pending_deltas,
-          .partial_groups = store_.ListPartialGroups()};
+          .partial_groups = store_.ListPartialGroups(),
+          .near_relays = options.near_relays};
 }
 
 void SwitchCore::ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames, size_t worker_index) {

@@ -34,6 +34,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
     size_t max_inline_update_size = 256;
     size_t min_preload_item_count = 4096;  // About 2 ms of building. See protocol/replication/preload.h.
     std::vector<proto::Relay> leaves;
+    std::vector<std::string> near_relays;
   };
   // All must outlive the core.
   struct Dependencies {

@@ -57,7 +57,8 @@ SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
                    .tunnel_protection =
                        packet::ParseTunnelProtection("switch.tunnel_protection", config.tunnel_protection())},
       .relays = {node.relays().begin(), node.relays().end()},
-      .leaves = {config.leaves().begin(), config.leaves().end()}};
+      .leaves = {config.leaves().begin(), config.leaves().end()},
+      .near_relays = {node.near_relays().begin(), node.near_relays().end()}};
   if (options.datapath.tunnel_address.address == INADDR_ANY)
     throw std::invalid_argument("switch.tunnel_address is 0.0.0.0; expected the address to which other switches send");
   if (config.max_connections() != 0) options.datapath.max_entries = config.max_connections();

@@ -150,6 +150,11 @@ void ReadBindingFields(const Edit& edit, FieldReader& fields, proto::PortResourc
     edit.RequireOperator(fmt::format("set binding:profile ({})", Quote(json::serialize(*profile))));
     SetProfile(edit, ReadProfile("binding:profile", profile), port);
   }
+  if (fields.TakeBoolean("binding:rebooted").value_or(false)) {
+    edit.RequireOperator("set binding:rebooted");
+    port.set_binding(edit.GetEpoch());
+    port.set_reboot_epoch(edit.GetEpoch());
+  }
   fields.TakeConstant("binding:vnic_type", "normal");
 }
 

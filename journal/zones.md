@@ -1,0 +1,39 @@
+# Surviving the loss of a zone
+
+With 150 switches, a third of them killed and holders ranked only by machine, 12 of 50 evacuated VMs opened no connection for up to 10 minutes, and 7 of 20
+survivors that were then wiped stalled. One host in 27 had all of its holders in its own third, so a wipe of that third ended its connections and let denied UDP flows pass.
+
+## Which holders
+
+| Option | Result |
+| --- | --- |
+| Every holder outside the host's zone | Not built. With three zones one has two of the holders, and its loss leaves a survivor one replica. |
+| A ranking that alternates among the zones | The prototype. The next candidate after a dead holder is in another zone, so one failure ends the spread. |
+| **Choose greedily among the candidates that answer: by zone, then rack, then machine** | Chosen. A dead holder is replaced within its zone. |
+
+There are 24 candidates instead of 8, of which seven are dead for 0.26% of the survivors of a third.
+Changes are pushed after 90 ms instead of 100, because a connection of 100 ms must have left its host.
+
+A holder that is silent for 3 to 6 s is replaced, but leaves only once three others are filled. A side of a partition therefore gives up only copies that it has replaced.
+The spread of the timeout, the [window](many-ports.md) and the controller's batches bound the rate. An idle host probes with one port every 2 s.
+
+The cost of a round trip between zones to a same-host open has not been measured.
+
+## Evacuation without labels
+
+A port whose host and two or three holders are dead cannot read two complete replicas. The silent switches may only be partitioned, and may have the only copy of an entry.
+
+| Option | Result |
+| --- | --- |
+| Delist them after seconds | Rejected: it gives up that copy. |
+| Open connections meanwhile, and merge later | Unsafe: after another wipe, an outdated entry is restored (`skip_restore`, `admit_on_peer` in the model). |
+| **The operator declares a reboot** | Built. The port starts as if it were new. |
+| **Deferral:** the log marks a listing, so that only the table that asked may use its TCP entries | Sound in the model. The log and `switch/replica` implement it, but the packet path does not call `AwaitRestoreForHandshake` yet, so no switch asks for it. |
+
+Under a deferral, handshakes do not wait for that holder, and the table's entries and tombstones override its replica when it returns. A second wipe or migration before
+then voids its TCP entries. UDP must still wait, because a first datagram cannot be told from a reply (`defer_udp`). The simulator's oracle has yet to learn which copies are void.
+
+The model passed 150,000 seeds that have deferrals and reboots, and catches six broken variants. Three of those were not caught in 15 s each until a whole evacuation became one action.
+
+The model also refuted an unconditional reboot. If the VM boots, and within one lease migrates back to a cut-off previous host, that host's old table disagrees with the new one.
+The model now assumes that no VM does so, and that the VM starts after the edit is committed and applied; `--wait` ensures the latter.

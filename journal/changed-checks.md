@@ -79,3 +79,42 @@ By a reader (a model) who wrote none of them.
 | d2536fb | **As strict.** The repeated commands only fill or empty etcd. The one that is a check, a write after the alarm, fails at once on a space error, and after 30 s on any other. |
 | d1ab84a | **Looser than 0.2.0, with the promise.** That release gave up its last holders, and could lose connections. Since 01efde7 the excuse is the [documented wait](../docs/connections.md#what-waits): only opens within a host or on a reused tuple, and only while too few other switches are up. The same commit added a case for abandoned holders. |
 | 855aa85 | **Not restored.** It lost only the CPU cost of owner queries, which 0.4.0 removes. |
+
+The three excuses of the simulator's oracle (1a77990, 77ed622, 340e86c) are settled [with the pins](#pins). The slow-disk election is under 9ad398dd below.
+
+# Checks that changed since 0.3.0
+
+By a reader (a model) who wrote none of them, from the authors' lists and from the whole difference of the tests.
+
+## The benchmark
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 97a63980 | A lost packet is no violation if the captures prove it late. | **Looser, rightly.** It must have left within 0.5 s, arrived as often as it left, and arrived after the deny's submission by the kernel's clock. A missing timestamp, an unseen departure or an overflowed capture proves nothing. A packet that arrived in time stays a violation, and `strict` keeps all. A sender's switch can cause up to 0.5 s of that delay, but the drop is then still right. |
+| 97a63980 | `cut_off_host_admitted` excuses a SYN that the cut-off host's VM sent in time, and also judges SYN-ACKs. | **Stricter** for handshakes, which it had not judged. **Looser** than needed between machines: it does not use the capture's departure time, so it misses a cut-off host that holds a SYN and passes it late. That handshake still fails the check, and runs on one machine catch the SYN. |
+| 97a63980 | A batch's edits keep the order of their unrounded times. | **Corrected.** Every edit is planned through `AddEdit`, so none keeps the default time, which would sort first. |
+| 97a63980 | Each edit has its own floor. | **Stricter** in general: its machines are a subset of all, and a lost probe lowers the floor. The figure is still a difference of quantiles. |
+| 66bbe46e | The capture decrypts datagrams to find their labels. | **As strict.** It has its own code. What it cannot decrypt, as after a rotation during the run, has no departure and so proves no loss. |
+| d617c79c, daaee8c6 | The mutant `drop_one_frame_on_change`, and the audit's unknown initiator. | **Stricter.** Read again, and as described above. |
+
+## Tests
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 66bbe46e | Three unit tests and the simulator seal a duplicate again. | **As strict.** The replay window would otherwise hide the duplicates from the protocol. |
+| 66bbe46e | `NeverDeliversADatagramWithAFlippedBit` also counts `network_mismatch`. | **As strict.** It delivers nothing, and the total is exact. Each bit is flipped in a fresh datagram, so the window cannot cause the drop. |
+| 66bbe46e | Two tests of isolation name a wrong tenant instead of a wrong network. | **Changed with the format.** Both keep a number that differs only above the VNI. Two networks of one tenant are now kept apart by the sender's verdict, which P4 does not depend on. |
+| 66bbe46e | `PmacTest` and four cases of `TunnelTest` went. | **As strict.** New cases cover the layouts and keys. `tshark`, the end-to-end tests' own encoder and the real 0.3.0 check the formats from outside. |
+| 66bbe46e | `test_duplicates_hide_no_tunnel_loss` sends its duplicates after the partition. | **Stricter.** The count of losses is the same, and each duplicate must be `replayed` and undelivered. |
+| f2ebe839 | The audit's upgrade counts as restarts instead of stops. | **Stricter.** It excuses no loss. |
+| b8279a98 | `trace` must say "unknown" for a `udp_address` without a socket. | **Changed with the command.** A bound socket must give "passes", which is new. The checks of `drops`, `status` and the metrics are the same. |
+| d4495177 | Retries across a restore must get 409. | **Changed with the API.** At-most-once is checked for more kinds of write, with the state compared. Writes that the restore keeps had been replayed, and now get 409 too, which the changelog says. |
+| 9ad398dd | The election with slow disks has its 8 s again, in a new test. | **Restored only for members that have adapted.** After sudden slowness the limit is still 90 s, and the README lists the 25 s that it takes. |
+| 4f86bf4e | A silent holder is replaced within 9 s instead of 6 minutes. | **Changed with the switch.** It is still listed at 2.9 s. |
+| 794c2b04 | The model ignores a deferred holder's void TCP copy, and excuses a loss at a declared reboot or when a table that has deferred a holder ends. | **Looser, with the design.** Such a TCP connection is lost although a returning holder has a copy. It gets no wrong verdict, and datagrams are not excused. |
+| 64131dde | The reference policy ranks owners by claims, and skips ports that were never bound. | **Changed with the design,** and **stricter**: it also compares the sole owner. |
+| 190d81c5 | The upgrade tests allow added fields, and ignore a port's `status`. | **As strict** for stored data: every earlier field and list length must be equal. `status` is now observed, and has its own tests. |
+| 190d81c5, 99b52b81, 4424722b, 89533f32 | Tests of running beside 0.1.0 or 0.2.0, or of reading their tables and policy caches, went. | **Removed with that code.** `test_stored_data.py` opens each release's store, backup and directory. `test_upgrade_owners.py` returns with the pins, from 0.3.0. |
+| ce6c2f46 | `test_idle_timeouts.py` waits 2 s before it reads the segment's size. | **As strict.** The bound is the same. |
+| 3f987a10, 1037a559 | Tests' sockets force their buffer size, and the virtual clock starts at 10 years. | **As strict.** Only the set-up changed. |
+| 4f31c09c | A merge had lost the MTU in `EncodePort`. | 27f62a18 restored it. Every other line that this commit deletes was moved or replaced on purpose. |

@@ -77,3 +77,19 @@ The windows are not saved. The protocol was already safe under duplicates, and t
 
 A switch without a policy does not know the cluster version, and a store's default is the old one. It therefore sends the new format, which 0.3.0 drops, and
 states version 0, so that upgraded peers do not take it for the raise. A cut-off switch learns of the raise from its peers' datagrams.
+
+## Review
+
+A second reader (a model) checked the code against these requirements, and added three unit tests.
+
+| Requirement | Finding |
+| --- | --- |
+| No nonce repeats after a kill, a wipe, an old `state_dir` or a handover | Holds. The seed is drawn at each start and is in no file or handover message, and each worker has one codec. Of 1,000 starts, some share a session for redirects; their random sequence numbers keep the nonces apart. |
+| Replay window | Holds under random delays of up to 90 s and two workers: no datagram passes twice, and none under 30 s is refused. A forged copy uses up no number. |
+| The tenant in the tag | A packet is delivered only after all 96 bits match. A previous host passes the recovered number on, so the last receiver still checks it. |
+
+Two weaknesses remain, and neither delivers a forged packet.
+
+- The window records a number once 64 bits match. So a copy whose last 4 tag bytes are damaged, if it arrives first, makes the intact datagram `replayed`.
+  Only someone who can read the datagram and overtake it can cause that.
+- The format of 0.3.0 is accepted after the upgrade and has no window, so its recorded datagrams pass as duplicates until the key is rotated. The runbook says to rotate it.

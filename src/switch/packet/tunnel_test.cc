@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <map>
 #include <set>
 #include <thread>
 
@@ -271,6 +272,63 @@ TEST_F(TunnelTest, IdleSessionStillRejectsReplays) {
   for (int hour = 1; hour < 10; ++hour) receiver.AdvanceTime(Instant(hour * 1h));
   EXPECT_EQ(OpenDatagram(bytes), Kind::kReplayed);
   EXPECT_EQ(OpenDatagram(SealMessages(sender)), Kind::kMessage);
+}
+
+TEST_F(TunnelTest, ForgedCopyDoesNotUseUpTheSequenceNumber) {
+  constexpr size_t kTenantOffset = kPacketHeaderSize - sizeof(uint32_t);
+  for (const size_t offset : {kFlowHashOffset, kTenantOffset - 1, kPacketHeaderSize}) {
+    const Bytes intact = SealPacket();
+    Bytes forged = intact;
+    forged[offset] ^= 1;
+    EXPECT_EQ(OpenDatagram(forged), Kind::kForged) << offset;
+    EXPECT_EQ(OpenDatagram(intact), Kind::kPacket) << offset;
+  }
+}
+
+// A session for redirected packets has only 16 random bits, so some of these starts share one.
+TEST_F(TunnelTest, NoNonceRepeatsAmongStartsThatShareARedirectSession) {
+  constexpr size_t kSessionOffset = 12, kSessionSize = 8, kStartCount = 1000;
+  header.flags = PacketHeader::kRedirected;
+  std::set<Bytes> sessions, ciphertexts;
+  for (uint64_t seed = 0; seed < kStartCount; ++seed) {
+    TunnelCodec codec({"cluster", kSender, TunnelProtection::kEncrypt, seed}, keys);
+    for (int count = 0; count < 10; ++count) {
+      const Bytes bytes = SealPacket(codec);
+      sessions.emplace(&bytes[kSessionOffset], &bytes[kSessionOffset + kSessionSize]);
+      ASSERT_TRUE(ciphertexts.emplace(bytes.begin() + kPacketHeaderSize, bytes.end()).second) << seed;
+    }
+  }
+  EXPECT_LT(sessions.size(), kStartCount);
+}
+
+TEST_F(TunnelTest, RandomDelaysLoseNoTimelyDatagramAndAdmitNoDuplicate) {
+  const auto state = std::make_shared<TunnelState>();
+  TunnelCodec first({.cluster_id = "cluster", .address = kReceiver}, keys, state);
+  TunnelCodec second({.cluster_id = "cluster", .address = kReceiver, .worker_index = 1}, keys, state);
+  std::mt19937 random(1);
+  std::vector<Bytes> datagrams;
+  std::vector<Instant> send_times;
+  std::multimap<Instant, size_t> arrivals;
+  for (Instant now{1000s}; datagrams.size() < 40'000; now += random() % 1000 == 0 ? 5s : 1ms) {
+    for (int copy = 0; copy < 2; ++copy)
+      arrivals.emplace(now + std::chrono::seconds(random() % 4 == 0 ? random() % 90 : 0), datagrams.size());
+    datagrams.push_back(SealPacket());
+    send_times.push_back(now);
+  }
+  std::vector<bool> is_accepted(datagrams.size());
+  size_t expired_count = 0;
+  for (const auto& [now, index] : arrivals) {
+    TunnelCodec& codec = random() % 2 == 0 ? first : second;
+    codec.AdvanceTime(now);
+    if (OpenDatagram(codec, datagrams[index]) == Kind::kPacket) {
+      ASSERT_FALSE(is_accepted[index]) << index;
+      is_accepted[index] = true;
+    } else if (!is_accepted[index]) {
+      ASSERT_GE(now - send_times[index], ReplayWindows::kMaxDelay) << index;
+      ++expired_count;
+    }
+  }
+  EXPECT_GT(expired_count, 0);
 }
 
 TEST(ReplayWindowsTest, ForgetsOnlyTheOldestIdleWindows) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "absl/strings/escaping.h"
+#include "protocol/policy/link_encoding.h"
 #include "protocol/policy/partial_parse.h"
 
 namespace epochwall::policy {
@@ -76,6 +77,7 @@ std::shared_ptr<Port> DecodePort(const proto::Port& message) {
     port.security_group_mask |= GetSecurityGroupBit(port.security_groups.back());
   }
   SortAndDeduplicate(port.security_groups);
+  DecodePortLink(message, port);
   return decoded;
 }
 
@@ -216,6 +218,12 @@ void DecodeChange(const proto::Change& change, ScopeEdit& edit) {
     case proto::Change::kDeleteRouter:
       edit.routers.emplace_back(change.delete_router(), nullptr);
       return;
+    case proto::Change::kPutSubnet:
+      edit.subnets.emplace_back(change.put_subnet().number(), DecodeSubnet(change.put_subnet()));
+      return;
+    case proto::Change::kDeleteSubnet:
+      edit.subnets.emplace_back(change.delete_subnet(), nullptr);
+      return;
     case proto::Change::kPutQuota:
       edit.connections_per_host = change.put_quota().connections_per_host();
       return;
@@ -329,6 +337,7 @@ void EncodePort(const Port& port, proto::Port& message) {
   message.set_disabled(port.disabled);
   message.set_port_security_disabled(port.port_security_disabled);
   message.set_mtu(EncodeMtu(port.mtu));
+  EncodePortLink(port, message);
 }
 
 void EncodeRule(const Rule& rule, proto::Rule& message) {

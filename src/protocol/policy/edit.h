@@ -9,6 +9,7 @@
 #include "proto/policy.pb.h"
 #include "protocol/policy/address_groups.h"
 #include "protocol/policy/cluster_version.h"
+#include "protocol/policy/link_table.h"
 #include "protocol/policy/route_table.h"
 #include "protocol/policy/rule.h"
 
@@ -20,6 +21,7 @@ struct ScopeEdit {
   std::vector<std::pair<RuleId, std::optional<Rule>>> rules;    // No value deletes.
   AddressGroups::Edits address_groups;
   RouteTable::Changes routers;
+  LinkTable::SubnetChanges subnets;
   std::optional<uint32_t> connections_per_host;
 };
 

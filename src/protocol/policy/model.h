@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <stdexcept>
 #include <string>
 #include <vector>
@@ -10,6 +11,7 @@
 #include "common/ids.h"
 #include "common/ip_address.h"
 #include "common/ip_protocol.h"
+#include "common/mac_address.h"
 #include "common/mtu.h"
 #include "protocol/policy/placement.h"
 
@@ -47,6 +49,33 @@ struct AddressClaim {
   Epoch epoch = 0;
 };
 
+struct DhcpOption {
+  bool operator==(const DhcpOption&) const = default;
+
+  IpFamily family = IpFamily::kV4;
+  uint16_t code = 0;
+  std::string value;
+};
+
+// Stands for the `siaddr` field of a DHCPv4 header.
+inline constexpr uint16_t kNextServerOptionCode = 255;
+
+struct PortLink {
+  struct AddressPair {
+    bool operator==(const AddressPair&) const = default;
+
+    IpPrefix prefix;
+    MacAddress mac_address{};
+  };
+
+  bool operator==(const PortLink&) const = default;
+
+  std::string device_name;
+  size_t fixed_ip_count = 0;               // They are the first of Port::addresses.
+  std::vector<AddressPair> address_pairs;  // Only those with another MAC address than the port's.
+  std::vector<DhcpOption> dhcp_options;
+};
+
 // A large tenant's ports do not fit the cache, so all that a verdict reads of an IPv4 port is in the first 56 bytes.
 struct Port {
   bool OwnsAddress(const IpAddress& address) const {
@@ -73,6 +102,9 @@ struct Port {
   uint64_t project_fingerprint = 0;
   HostNumber next_host{};  // Holds the tenant before a live migration.
   std::vector<AddressClaim> claims;
+  // Both are unset until the port is written at cluster version 4. A port on the VM link may have no `link`.
+  MacAddress mac_address{};
+  std::shared_ptr<const PortLink> link;
 };
 
 enum class Direction : uint8_t { kIngress, kEgress };

@@ -13,7 +13,9 @@ bool HasSameDefinition(const Port& one, const Port& other) {
                     port.port_security_disabled, port.addresses, port.previous_host, port.next_host, port.fingerprint,
                     port.project_fingerprint, port.claims);
   };
-  return get_fields(one) == get_fields(other) && one.security_groups == other.security_groups;
+  const bool has_same_link = one.link && other.link ? *one.link == *other.link : one.link == other.link;
+  return get_fields(one) == get_fields(other) && one.security_groups == other.security_groups &&
+         one.mac_address == other.mac_address && has_same_link;
 }
 
 size_t CountItems(const Port& port) { return 1 + port.addresses.size() + port.security_groups.size(); }
@@ -50,8 +52,9 @@ std::vector<ScopeId> Scope::ListSharedGroups() const {
 }
 
 EditReach Scope::Apply(ScopeEdit& edit, WorkBudget& budget) {
-  // A new port or quota changes no verdict, but a packet on any host may depend on it.
-  bool is_unbounded = !classifies_ && (!edit.ports.empty() || edit.connections_per_host);
+  // A new port, subnet or quota changes no verdict, but a packet on any host may depend on it.
+  bool is_unbounded = !classifies_ && (!edit.ports.empty() || !edit.subnets.empty() || edit.connections_per_host);
+  link_table_.ApplySubnetChanges(std::exchange(edit.subnets, {}), budget);
   is_unbounded |= ApplyPorts(edit, budget);
   is_unbounded |= route_table_.ApplyChanges(std::exchange(edit.routers, {}), budget);
   const EditReach reach = ApplyRules(edit, budget);
@@ -105,7 +108,10 @@ bool Scope::ApplyPorts(ScopeEdit& edit, WorkBudget& budget) {
     port_filter_.AddPort(*port);
     added.push_back(port);
   }
-  if (classifies_) address_index_.Update(removed, added);  // While `ports_` still owns the removed ones.
+  if (classifies_) {  // While `ports_` still owns the removed ones.
+    address_index_.Update(removed, added);
+    link_table_.UpdatePorts(removed, added);
+  }
   ports_.Update(erasures, puts);
   return changed;
 }

@@ -10,6 +10,7 @@
 #include "protocol/policy/address_index.h"
 #include "protocol/policy/classifier.h"
 #include "protocol/policy/edit_reach.h"
+#include "protocol/policy/link_table.h"
 #include "protocol/policy/model.h"
 #include "protocol/policy/route_table.h"
 
@@ -23,7 +24,7 @@ struct ScopeEdit;
 
 // The next item of an export in slices. It holds keys, not iterators, so the scope may change between slices.
 struct ExportCursor {
-  enum class Section { kStart, kAddressGroups, kRules, kRouters, kPorts, kEnd };
+  enum class Section { kStart, kAddressGroups, kRules, kRouters, kSubnets, kPorts, kEnd };
 
   Section section = Section::kStart;
   uint64_t number = 0;
@@ -74,11 +75,13 @@ class Scope {
     return classifier_.FindMatch(query, address_groups_, shared_groups_);
   }
   const RouteTable& route_table() const { return route_table_; }
+  const LinkTable& link_table() const { return link_table_; }
   bool HasRule(RuleId id) const { return rules_.Find(id) != nullptr; }
   const PersistentMap<PortId, std::shared_ptr<Port>>& ports() const { return ports_; }
-  // Of ports, their addresses and security groups, rules, members and routes: what loading the scope costs.
+  // Of ports, their addresses and security groups, rules, members, routes and subnets: what loading the scope costs.
   size_t GetItemCount() const {
-    return port_item_count_ + rules_.size() + address_groups_.member_count() + route_table_.item_count();
+    return port_item_count_ + rules_.size() + address_groups_.member_count() + route_table_.item_count() +
+           link_table_.subnets().size();
   }
   size_t port_item_count() const { return port_item_count_; }
   std::vector<ScopeId> ListSharedGroups() const;
@@ -123,6 +126,7 @@ class Scope {
   PersistentMap<PortId, std::shared_ptr<Port>> ports_;
   PersistentTree<RuleTraits> rules_;
   RouteTable route_table_;
+  LinkTable link_table_;
   size_t port_item_count_ = 0;
   PortFilter port_filter_;
   Epoch last_unbounded_change_ = 0;

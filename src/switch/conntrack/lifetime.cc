@@ -3,36 +3,38 @@
 namespace epochwall::conntrack {
 namespace {
 
-constexpr unsigned kBothFins = Entry::kLocalFin | Entry::kRemoteFin;
-constexpr unsigned kBothFinsAcked = Entry::kLocalFinAcked | Entry::kRemoteFinAcked;
+constexpr unsigned kBothFins = TcpState::kLocalFin | TcpState::kRemoteFin;
+constexpr unsigned kBothFinsAcked = TcpState::kLocalFinAcked | TcpState::kRemoteFinAcked;
 
-unsigned GetResetFlag(Sender sender) { return sender == Sender::kLocal ? Entry::kLocalReset : Entry::kRemoteReset; }
+bool HasTcpState(const Entry& entry) { return entry.IsTcp() && !entry.IsNote(); }
+
+unsigned GetResetFlag(Sender sender) { return sender == Sender::kLocal ? TcpState::kLocalReset : TcpState::kRemoteReset; }
 
 void TrackReset(Entry& entry, Sender sender, uint32_t sequence) {
   const bool is_in_sequence = sender == Sender::kLocal
-                                  ? entry.local_sequence != 0 && sequence == entry.local_sequence
-                                  : entry.HasAny(Entry::kRemoteSequenceVerified) && sequence == entry.sequence_or_id;
-  entry.flags |= GetResetFlag(sender) | (is_in_sequence ? Entry::kResetInSequence : 0);
+                                  ? entry.tcp.local_sequence != 0 && sequence == entry.tcp.local_sequence
+                                  : entry.tcp.HasAny(TcpState::kRemoteSequenceVerified) && sequence == entry.tcp.remote_sequence;
+  entry.tcp.flags |= GetResetFlag(sender) | (is_in_sequence ? TcpState::kResetInSequence : 0);
 }
 
 // It may be a duplicate or stray, or open a connection whose note was overwritten. So a close becomes one that later
 // segments undo.
 void TrackSynAck(Entry& entry, Sender sender, const packet::IpPacket& syn_ack) {
-  if (IsClosed(entry) || entry.HasAll(kBothFins) || (sender == Sender::kLocal && entry.HasAny(kBothFins))) {
-    entry.flags = (entry.flags & ~kCloseFlags) | Entry::kLocalReset | Entry::kRemoteReset;
+  if (IsClosed(entry) || entry.tcp.HasAll(kBothFins) || (sender == Sender::kLocal && entry.tcp.HasAny(kBothFins))) {
+    entry.tcp.flags = (entry.tcp.flags & ~kCloseFlags) | TcpState::kLocalReset | TcpState::kRemoteReset;
   }
-  if (sender == Sender::kRemote || syn_ack.tcp_acknowledgement != entry.sequence_or_id) {
-    entry.flags &= ~Entry::kRemoteSequenceVerified;
+  if (sender == Sender::kRemote || syn_ack.tcp_acknowledgement != entry.tcp.remote_sequence) {
+    entry.tcp.flags &= ~TcpState::kRemoteSequenceVerified;
   }
-  if (sender == Sender::kLocal) entry.local_sequence = syn_ack.tcp_sequence + 1;
+  if (sender == Sender::kLocal) entry.tcp.local_sequence = syn_ack.tcp_sequence + 1;
   // The opener's SYN-ACK completes a simultaneous open.
   if (entry.IsInitiator() == (sender == Sender::kLocal)) entry.flags |= Entry::kEstablished;
 }
 
 // No later fragment shows its TCP header, so the local VM's next number within a datagram's length is the FIN's end.
-void ExtendFragmentedFin(Entry& entry, Entry::Mark mark, uint32_t& fin_end, uint32_t sequence) {
-  if (!entry.HasMark(mark) || sequence - fin_end - 1 >= UINT16_MAX) return;
-  entry.SetMark(mark, false);
+void ExtendFragmentedFin(Entry& entry, TcpState::Flag flag, uint32_t& fin_end, uint32_t sequence) {
+  if (!entry.tcp.HasAny(flag) || sequence - fin_end - 1 >= UINT16_MAX) return;
+  entry.tcp.SetFlags(flag, false);
   fin_end = sequence;
 }
 
@@ -41,20 +43,20 @@ void ExtendFragmentedFin(Entry& entry, Entry::Mark mark, uint32_t& fin_end, uint
 void TrackSentSegment(Entry& entry, const packet::IpPacket& segment) {
   const bool is_fin = (segment.tcp_flags & packet::kTcpFin) != 0;
   const uint32_t end = GetDataEnd(segment) + (is_fin ? 1 : 0);
-  ExtendFragmentedFin(entry, Entry::kFragmentedLocalFin, entry.local_sequence, end);
-  if (!entry.HasAny(Entry::kLocalFin) || (is_fin ? end != entry.local_sequence : IsAfter(end, entry.local_sequence))) {
-    entry.flags = (entry.flags & ~(Entry::kLocalFin | Entry::kLocalFinAcked)) | (is_fin ? Entry::kLocalFin : 0);
-    entry.SetMark(Entry::kFragmentedLocalFin, is_fin && segment.fragment == packet::FragmentKind::kFirst);
-    if (is_fin || !IsProbe(entry, segment)) entry.local_sequence = end;
+  ExtendFragmentedFin(entry, TcpState::kFragmentedLocalFin, entry.tcp.local_sequence, end);
+  if (!entry.tcp.HasAny(TcpState::kLocalFin) || (is_fin ? end != entry.tcp.local_sequence : IsAfter(end, entry.tcp.local_sequence))) {
+    entry.tcp.flags = (entry.tcp.flags & ~(TcpState::kLocalFin | TcpState::kLocalFinAcked)) | (is_fin ? TcpState::kLocalFin : 0);
+    entry.tcp.SetFlags(TcpState::kFragmentedLocalFin, is_fin && segment.fragment == packet::FragmentKind::kFirst);
+    if (is_fin || !IsProbe(entry, segment)) entry.tcp.local_sequence = end;
   }
   if ((segment.tcp_flags & packet::kTcpAck) == 0) return;
-  ExtendFragmentedFin(entry, Entry::kFragmentedRemoteFin, entry.sequence_or_id, segment.tcp_acknowledgement);
-  if (!entry.HasAny(Entry::kRemoteFin) || IsAfter(segment.tcp_acknowledgement, entry.sequence_or_id)) {
-    entry.flags &= ~(Entry::kRemoteFin | Entry::kRemoteFinAcked);
-    entry.SetMark(Entry::kFragmentedRemoteFin, false);
+  ExtendFragmentedFin(entry, TcpState::kFragmentedRemoteFin, entry.tcp.remote_sequence, segment.tcp_acknowledgement);
+  if (!entry.tcp.HasAny(TcpState::kRemoteFin) || IsAfter(segment.tcp_acknowledgement, entry.tcp.remote_sequence)) {
+    entry.tcp.flags &= ~(TcpState::kRemoteFin | TcpState::kRemoteFinAcked);
+    entry.tcp.SetFlags(TcpState::kFragmentedRemoteFin, false);
     TrackAcknowledgement(entry, segment.tcp_acknowledgement);
-  } else if (segment.tcp_acknowledgement == entry.sequence_or_id) {
-    entry.flags |= Entry::kRemoteFinAcked | Entry::kRemoteSequenceVerified;
+  } else if (segment.tcp_acknowledgement == entry.tcp.remote_sequence) {
+    entry.tcp.flags |= TcpState::kRemoteFinAcked | TcpState::kRemoteSequenceVerified;
   }
 }
 
@@ -63,22 +65,22 @@ void TrackReceivedSegment(Entry& entry, const packet::IpPacket& segment) {
   const uint32_t fin_end = GetDataEnd(segment) + 1;
   if ((segment.tcp_flags & packet::kTcpFin) == 0) {
     TrackReceivedData(entry, segment);
-  } else if (!entry.HasAny(Entry::kRemoteFin) || fin_end != entry.sequence_or_id) {
-    if (segment.tcp_sequence != entry.sequence_or_id) entry.flags &= ~Entry::kRemoteSequenceVerified;
-    entry.flags = (entry.flags & ~Entry::kRemoteFinAcked) | Entry::kRemoteFin;
+  } else if (!entry.tcp.HasAny(TcpState::kRemoteFin) || fin_end != entry.tcp.remote_sequence) {
+    if (segment.tcp_sequence != entry.tcp.remote_sequence) entry.tcp.flags &= ~TcpState::kRemoteSequenceVerified;
+    entry.tcp.flags = (entry.tcp.flags & ~TcpState::kRemoteFinAcked) | TcpState::kRemoteFin;
     OrderStores();
-    entry.sequence_or_id = fin_end;
-    entry.SetMark(Entry::kFragmentedRemoteFin, segment.fragment == packet::FragmentKind::kFirst);
+    entry.tcp.remote_sequence = fin_end;
+    entry.tcp.SetFlags(TcpState::kFragmentedRemoteFin, segment.fragment == packet::FragmentKind::kFirst);
   }
-  if (entry.HasAny(Entry::kLocalFin) && (segment.tcp_flags & packet::kTcpAck) != 0 &&
-      segment.tcp_acknowledgement == entry.local_sequence) {
-    entry.flags |= Entry::kLocalFinAcked;
+  if (entry.tcp.HasAny(TcpState::kLocalFin) && (segment.tcp_flags & packet::kTcpAck) != 0 &&
+      segment.tcp_acknowledgement == entry.tcp.local_sequence) {
+    entry.tcp.flags |= TcpState::kLocalFinAcked;
   }
 }
 
 }  // namespace
 
-bool IsClosed(const Entry& entry) { return entry.HasAny(Entry::kResetInSequence) || entry.HasAll(kBothFinsAcked); }
+bool IsClosed(const Entry& entry) { return HasTcpState(entry) && (entry.tcp.HasAny(TcpState::kResetInSequence) || entry.tcp.HasAll(kBothFinsAcked)); }
 
 bool IsLongLived(const Entry& entry) { return entry.IsTcp() && entry.HasAny(Entry::kEstablished) && !IsClosed(entry); }
 
@@ -90,30 +92,31 @@ uint32_t GetTimeoutSeconds(const Entry& entry) {
   if (protocol != IPPROTO_TCP) return is_established ? kRepliedTimeoutSeconds : kUnrepliedTimeoutSeconds;
   if (IsClosed(entry)) return kTcpClosedTimeoutSeconds;
   if (!is_established) return kTcpHandshakeTimeoutSeconds;
-  const bool may_be_closed = entry.HasAny(kResetFlags) || entry.HasAll(kBothFins);
+  const bool may_be_closed = entry.tcp.HasAny(kResetFlags) || entry.tcp.HasAll(kBothFins);
   return may_be_closed ? kTcpUnconfirmedCloseTimeoutSeconds : kTcpEstablishedTimeoutSeconds;
 }
 
 std::string_view GetStateName(const Entry& entry) {
   if (IsClosed(entry)) return "closed";
-  if (entry.HasAny(kBothFins | kResetFlags)) return "closing";
+  if (HasTcpState(entry) && entry.tcp.HasAny(kBothFins | kResetFlags)) return "closing";
   return entry.HasAny(Entry::kEstablished) ? "established" : "opening";
 }
 
 void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack) {
-  entry.flags &= ~(IsClosed(entry) ? kCloseFlags | Entry::kEstablished : kCloseFlags);
+  if (IsClosed(entry)) entry.flags &= ~Entry::kEstablished;
+  entry.tcp.flags &= ~kCloseFlags;
   if (sender == Sender::kLocal) {
-    entry.local_sequence = syn_ack.tcp_sequence + 1;
+    entry.tcp.local_sequence = syn_ack.tcp_sequence + 1;
     SetExpectedSequence(entry, syn_ack.tcp_acknowledgement);
   } else {
-    entry.local_sequence = syn_ack.tcp_acknowledgement;
-    entry.sequence_or_id = syn_ack.tcp_sequence + 1;
-    entry.flags &= ~Entry::kRemoteSequenceVerified;
+    entry.tcp.local_sequence = syn_ack.tcp_acknowledgement;
+    entry.tcp.remote_sequence = syn_ack.tcp_sequence + 1;
+    entry.tcp.flags &= ~TcpState::kRemoteSequenceVerified;
   }
 }
 
 bool RepeatsOpeningSyn(const Entry& entry, const packet::IpPacket& syn_ack) {
-  return entry.IsInitiator() && !entry.HasAny(Entry::kEstablished) && entry.local_sequence == syn_ack.tcp_sequence + 1;
+  return entry.IsInitiator() && !entry.HasAny(Entry::kEstablished) && entry.tcp.local_sequence == syn_ack.tcp_sequence + 1;
 }
 
 void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& segment) {
@@ -121,7 +124,7 @@ void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& seg
   if (segment.IsSynAck()) return TrackSynAck(entry, sender, segment);
   if ((segment.tcp_flags & packet::kTcpSyn) != 0) return;
   // Only its own sender can show that a RST was stray: the other VM's segment may have crossed it.
-  if (entry.HasAny(GetResetFlag(sender))) entry.flags &= ~(GetResetFlag(sender) | Entry::kResetInSequence);
+  if (entry.tcp.HasAny(GetResetFlag(sender))) entry.tcp.flags &= ~(GetResetFlag(sender) | TcpState::kResetInSequence);
   entry.flags |= Entry::kEstablished;
   sender == Sender::kLocal ? TrackSentSegment(entry, segment) : TrackReceivedSegment(entry, segment);
 }

@@ -32,9 +32,9 @@ inline constexpr uint32_t kMinTimeoutSeconds = 30;
 
 enum class Sender : uint8_t { kLocal, kRemote };
 
-inline constexpr unsigned kResetFlags = Entry::kLocalReset | Entry::kRemoteReset | Entry::kResetInSequence;
+inline constexpr unsigned kResetFlags = TcpState::kLocalReset | TcpState::kRemoteReset | TcpState::kResetInSequence;
 inline constexpr unsigned kCloseFlags =
-    kResetFlags | Entry::kLocalFin | Entry::kRemoteFin | Entry::kLocalFinAcked | Entry::kRemoteFinAcked;
+    kResetFlags | TcpState::kLocalFin | TcpState::kRemoteFin | TcpState::kLocalFinAcked | TcpState::kRemoteFinAcked;
 
 bool IsClosed(const Entry& entry);
 // An established TCP connection, which may be idle for days.
@@ -54,29 +54,29 @@ inline bool IsAfter(uint32_t sequence, uint32_t other) { return static_cast<int3
 inline uint32_t GetDataEnd(const packet::IpPacket& segment) { return segment.tcp_sequence + segment.GetPayloadSize(); }
 
 inline void SetExpectedSequence(Entry& entry, uint32_t sequence) {
-  entry.sequence_or_id = sequence;
-  entry.flags |= Entry::kRemoteSequenceVerified;
+  entry.tcp.remote_sequence = sequence;
+  entry.tcp.flags |= TcpState::kRemoteSequenceVerified;
 }
 
 // A keepalive or window probe has no data, and the number before the next.
 inline bool IsProbe(const Entry& entry, const packet::IpPacket& segment) {
-  return segment.tcp_sequence + 1 == entry.local_sequence && segment.GetPayloadSize() == 0;
+  return segment.tcp_sequence + 1 == entry.tcp.local_sequence && segment.GetPayloadSize() == 0;
 }
 
 // The local VM's acknowledgement may lag behind data that was delivered in sequence.
 inline void TrackAcknowledgement(Entry& entry, uint32_t acknowledgement) {
   constexpr uint32_t kMaxLagBytes = 16 << 20;
-  if (!entry.HasAny(Entry::kRemoteSequenceVerified) || entry.sequence_or_id - acknowledgement > kMaxLagBytes) {
+  if (!entry.tcp.HasAny(TcpState::kRemoteSequenceVerified) || entry.tcp.remote_sequence - acknowledgement > kMaxLagBytes) {
     SetExpectedSequence(entry, acknowledgement);
   }
 }
 
 // After data beyond a gap, only the local VM's next acknowledgement shows what it expects.
 inline void TrackReceivedData(Entry& entry, const packet::IpPacket& segment) {
-  if (segment.tcp_sequence == entry.sequence_or_id && !entry.HasAny(Entry::kRemoteFin)) {
-    entry.sequence_or_id = GetDataEnd(segment);
-  } else if (segment.GetPayloadSize() > 0 && IsAfter(GetDataEnd(segment), entry.sequence_or_id)) {
-    entry.flags &= ~Entry::kRemoteSequenceVerified;
+  if (segment.tcp_sequence == entry.tcp.remote_sequence && !entry.tcp.HasAny(TcpState::kRemoteFin)) {
+    entry.tcp.remote_sequence = GetDataEnd(segment);
+  } else if (segment.GetPayloadSize() > 0 && IsAfter(GetDataEnd(segment), entry.tcp.remote_sequence)) {
+    entry.tcp.flags &= ~TcpState::kRemoteSequenceVerified;
   }
 }
 
@@ -93,10 +93,10 @@ inline bool TrackPacket(Entry& entry, Sender sender, const packet::IpPacket& pac
   }
   if (packet.fragment == packet::FragmentKind::kLater) return false;
   constexpr unsigned kControlFlags = packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst | packet::kTcpAck;
-  if ((entry.flags & (Entry::kEstablished | kCloseFlags)) == Entry::kEstablished &&
+  if (entry.HasAny(Entry::kEstablished) && !entry.tcp.HasAny(kCloseFlags) &&
       (packet.tcp_flags & kControlFlags) == packet::kTcpAck) [[likely]] {
     if (sender == Sender::kLocal) {
-      if (!IsProbe(entry, packet)) entry.local_sequence = GetDataEnd(packet);
+      if (!IsProbe(entry, packet)) entry.tcp.local_sequence = GetDataEnd(packet);
       TrackAcknowledgement(entry, packet.tcp_acknowledgement);
     } else {
       TrackReceivedData(entry, packet);

@@ -10,8 +10,8 @@ namespace epochwall::conntrack {
 namespace {
 
 constexpr std::array<char, 8> kMagic = {'E', 'W', 'S', 'T', 'A', 'T', 'E', '\n'};
-constexpr uint32_t kFormatVersion = 3;  // See docs/formats.md, "Versions".
-constexpr uint32_t kMinFormatVersion = 2;
+constexpr uint32_t kFormatVersion = 4;  // See docs/formats.md, "Versions".
+constexpr uint32_t kMinFormatVersion = 3;
 constexpr PageNumber kInitialPageCount = 2;
 
 }  // namespace
@@ -38,7 +38,12 @@ PageStore::PageStore(Storage& storage, std::string_view identity) : storage_(sto
   }
 }
 
-void PageStore::RaiseFormatVersion() {
+void PageStore::UpgradeFormat(absl::FunctionRef<void()> convert_entries) {
+  if (header_->version == kFormatVersion) return;
+  header_->version = 0;
+  OrderStores();
+  convert_entries();
+  OrderStores();
   header_->version = kFormatVersion;
   OrderStores();
 }

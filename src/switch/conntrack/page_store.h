@@ -10,6 +10,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "common/adaptive_mutex.h"
 #include "common/ids.h"
 #include "common/relaxed.h"
@@ -35,23 +36,23 @@ class PageStore {
     Relaxed<uint32_t> clock;    // Seconds during which entries aged.
     Epoch start_epoch = 0;      // Bounds every epoch that was committed before this table existed. 0 until known.
     Epoch placement_epoch = 0;  // The partitions' roles may be as new as this, so an older policy must not change them.
-    Epoch committed_epoch = 0;
+    Relaxed<Epoch> committed_epoch;
     Relaxed<Epoch> max_applied_epoch;        // Of any process. A successor may start from an older policy.
     std::array<uint32_t, 2> moving_slots{};  // The source and the destination of an entry that is being moved.
     // For readers of the peer counters.
     int64_t creation_unix_ns = 0;
     uint64_t start_count = 0;
     uint64_t tunnel_overflow_count = 0;
-    Epoch last_update_epoch = 0;  // Of any process's last update that was not a watermark. 0 in a table of 0.2.0.
-    Relaxed<uint32_t> entry_loss_expiry;  // Until this `clock`, a port may lack a flow that its other end retains.
+    Epoch last_update_epoch = 0;  // Of any process's last update that was not a watermark.
+    uint32_t reserved = 0;  // Any value in a table of release 0.3.0.
   };
 
   // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if
   // `storage` has no room for the header.
   PageStore(Storage& storage, std::string_view identity);
 
-  // Keeps earlier releases from reading the table. Call it before the first change.
-  void RaiseFormatVersion();
+  // Runs `convert_entries` if the content has the previous format. A kill meanwhile discards the content, as a wipe does.
+  void UpgradeFormat(absl::FunctionRef<void()> convert_entries);
 
   // These two are thread-safe.
   // Returns a zeroed page, or 0 if the storage has no room.
@@ -60,6 +61,9 @@ class PageStore {
 
   uint8_t* GetPage(PageNumber page) const { return base_ + page * kPageSize; }
   uint32_t GetTag(PageNumber page) const { return IsReserved(page) ? kFreeTag : *LocateTag(page); }
+  uint32_t* LocateTag(PageNumber page) const {
+    return reinterpret_cast<uint32_t*>(GetPage(page - page % kGroupSize)) + page % kGroupSize;
+  }
   bool IsAllocated(PageNumber page) const {
     return page < page_count() && (IsReserved(page) || GetTag(page) != kFreeTag);
   }
@@ -81,9 +85,6 @@ class PageStore {
   };
 
   static bool IsReserved(PageNumber page) { return page == 1 || page % kGroupSize == 0; }
-  uint32_t* LocateTag(PageNumber page) const {
-    return reinterpret_cast<uint32_t*>(GetPage(page - page % kGroupSize)) + page % kGroupSize;
-  }
   bool AllocateZeroed(PageNumber page) { return storage_.Allocate(page * kPageSize, kPageSize); }
 
   Storage& storage_;

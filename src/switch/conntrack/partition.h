@@ -41,8 +41,10 @@ struct PartitionHeader {
 static_assert(sizeof(PartitionHeader) == 80);
 
 struct Usage {
+  size_t CountRows() const { return entry_count + tombstone_count; }
+
   size_t entry_count = 0;  // Connections and notes.
-  size_t tombstone_count = 0;
+  size_t tombstone_count = 0;  // With or without a pin.
 };
 
 // The sum over partitions of several shards.

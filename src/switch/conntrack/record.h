@@ -1,4 +1,5 @@
-// A connection or its deletion, as one switch sends it to another. It has no verdict: the receiver computes its own.
+// A connection, its pin or their deletion, as one switch sends it to another. It has no verdict: the receiver computes
+// its own. docs/formats.md has the layouts.
 #pragma once
 
 #include "switch/conntrack/table.h"
@@ -10,24 +11,43 @@ namespace epochwall::conntrack {
 Key ReadKey(packet::Reader& reader);
 void WriteKey(packet::Writer& writer, const Key& key);
 
+// A switch reads both, and writes kPrevious while a switch of release 0.3.0 may run. That has no handshake, and no pin
+// without a connection or on a datagram flow that the local port opened.
+enum class RecordFormat : uint8_t { kPrevious, kCurrent };
+
 struct Record {
-  static constexpr size_t kMaxSize = 35 + sizeof(Ipv6Words);
-  enum Flag : uint8_t { kInitiator = 1, kConfirmed = 2, kClosed = 4, kDeleted = 8, kPreviousOwner = 16 };
+  static constexpr size_t kMaxSize = 42 + sizeof(Ipv6Words);
+  enum Flag : uint8_t {
+    kInitiator = 0x01,
+    kConfirmed = 0x02,
+    kClosed = 0x04,
+    kTombstone = 0x08,
+    kPinned = 0x20,
+    kWasConnection = 0x40,
+  };
 
   static uint8_t MakeFlags(bool is_initiator, bool is_confirmed, bool is_closed);
   // `slot` holds a connection or a tombstone.
   static Record FromTable(const Table& table, Slot slot);
   static Record Read(packet::Reader& reader);
-  void Write(packet::Writer& writer) const;
+  void Write(packet::Writer& writer, RecordFormat format) const;
   bool Has(Flag flag) const { return (flags & flag) != 0; }
   bool operator==(const Record&) const = default;
 
   Key key;
   PortId remote_port{};
   Epoch admission_epoch = 0;
-  uint32_t id = 0;  // Entry::sequence_or_id.
+  uint32_t flow_id = 0;  // DatagramState's.
   uint8_t flags = 0;
+  uint32_t remote_sequence = 0;  // TcpState's.
+  std::optional<Handshake> handshake;
 };
+
+// Writes the record of the connection or tombstone in `slot`. If another entry has the key's pin, its record comes
+// first, so that no replica is left between two pins. That takes at most kMaxEntryRecordsSize bytes.
+void WriteEntryRecords(const Table& table, const Partition& partition, Slot slot, RecordFormat format,
+                       packet::Writer& writer);
+inline constexpr size_t kMaxEntryRecordsSize = 2 * Record::kMaxSize;
 
 // As many as one message holds.
 using RecordList = absl::InlinedVector<Record, 40>;
@@ -36,13 +56,14 @@ RecordList ReadRecords(const Table& table, const Partition& partition, packet::R
 
 // These three return false if the storage is full.
 
-// Makes a replica's entry equal to `record`.
+// Makes a replica's entry equal to `record`. Its pin replaces the key's.
 bool StoreRecord(Table& table, Partition& replica, const Record& record);
-// Adds what a holder returned to a table. Copies agree on the orientation, so merging only keeps the stronger state.
+// Adds what a holder returned. Copies agree on the orientation, so merging only keeps the stronger state. They agree on
+// every pin that was used, so the first one stays.
 bool MergeRecord(Table& table, Partition& partition, const Record& record, uint32_t clock);
 // MergeRecord for each record to the end of `reader`. Merges none, and returns false, if one is truncated.
 bool MergeRecords(Table& table, Partition& partition, packet::Reader& reader, uint32_t clock);
-// Gives a copy's protocol state to an entry that may have missed a handshake, such as one from an earlier binding.
+// Gives a copy's protocol state to a connection that may have missed a handshake, such as one from an earlier binding.
 void ResetProtocolState(Entry& entry);
 
 }  // namespace epochwall::conntrack

@@ -2,9 +2,23 @@
 #include "switch/conntrack/table.h"
 
 namespace epochwall::conntrack {
+namespace {
+
+void InheritPin(const Entry& tombstone, Entry& connection) {
+  connection.flags |= tombstone.flags & (Entry::kPinned | Entry::kPinReplicated | Entry::kReplacedPin);
+  if (!tombstone.HasAny(Entry::kPinned)) return;
+  if (tombstone.IsTcp()) {
+    // The connection has a handshake of its own.
+    connection.flags = (connection.flags & ~Entry::kPinReplicated) | Entry::kReplacedPin;
+  } else {
+    connection.datagram.highest_stamp = tombstone.datagram.highest_stamp;
+  }
+}
+
+}  // namespace
 
 Slot Table::FindConnectionInIndex(const Partition& partition, const HashedKey& key) const {
-  return partition.index->Find(key.hash, [&](Slot slot) { return HasKey(slot, partition, key.key, UINT16_MAX); });
+  return partition.index->Find(key.hash, [&](Slot slot) { return HasKey(slot, partition, key.key, Entry::kKeyAndTypeMask); });
 }
 
 SlotList Table::FindAll(const Partition& partition, const HashedKey& key) const {
@@ -74,7 +88,6 @@ void Table::WriteRow(Slot slot, Entry entry, const Key& key, const Provenance& p
 Slot Table::Insert(Partition& partition, const HashedKey& key, Entry entry, const Provenance& provenance) {
   const EntryType type = entry.GetType();
   const bool is_connection = type == EntryType::kConnection;
-  const uint16_t kind = key.key.kind | (entry.kind & ~Key::kKindMask);
   const bool is_change = is_connection && entry.version != kInitialVersion;
   Slot slot = kNoSlot;
   for (const Slot other_slot : FindAll(partition, key)) {
@@ -88,7 +101,6 @@ Slot Table::Insert(Partition& partition, const HashedKey& key, Entry entry, cons
   }
   entry.addresses = key.key.addresses;
   entry.l4_ports = key.key.l4_ports;
-  entry.partition_id = partition.id;
   entry.kind = key.key.kind;
   entry.flags |= Entry::kLive;
   // A connection is a tombstone until it is whole.
@@ -97,6 +109,7 @@ Slot Table::Insert(Partition& partition, const HashedKey& key, Entry entry, cons
     CountEntry(partition, EntryType::kTombstone, -1);
     MarkPageChanged(slot);
     entry.version = GetEntry(slot).version;
+    InheritPin(GetEntry(slot), entry);
     GetEntry(slot) = entry;
     GetProvenance(slot) = provenance;
     MarkChanged(partition, slot);
@@ -108,19 +121,25 @@ Slot Table::Insert(Partition& partition, const HashedKey& key, Entry entry, cons
     if (is_change) MarkChanged(partition, slot);
   }
   OrderStores();
-  GetEntry(slot).kind = kind;
+  GetEntry(slot).SetType(type);
   CountEntry(partition, type, 1);
   return slot;
 }
 
 void Table::ReplaceNoteWithTombstone(Partition& partition, Slot slot) {
+  ChangeType(partition, slot, EntryType::kTombstone);
+  GetEntry(slot).tcp = {};
+}
+
+void Table::ChangeType(Partition& partition, Slot slot, EntryType type) {
   Entry& entry = GetEntry(slot);
+  if (entry.GetType() == type) return;
+  MarkPageChanged(slot);
   CountEntry(partition, entry.GetType(), -1);
-  entry.version = 0;  // No holder has anything to delete.
   OrderStores();
-  entry.SetType(EntryType::kTombstone);
+  entry.SetType(type);
   OrderStores();
-  CountEntry(partition, EntryType::kTombstone, 1);
+  CountEntry(partition, type, 1);
 }
 
 void Table::MarkChanged(Partition& partition, Slot slot) {
@@ -140,6 +159,8 @@ void Table::Delete(Partition& partition, Slot slot) {
   CountEntry(partition, entry.GetType(), -1);
   if (entry.GetType() != EntryType::kConnection || !partition.IsTable()) return FreeSlot(partition, slot);
   MarkChanged(partition, slot);
+  entry.flags |= Entry::kWasConnection;
+  OrderStores();
   entry.SetType(EntryType::kTombstone);
   CountEntry(partition, EntryType::kTombstone, 1);
 }

@@ -37,6 +37,10 @@ struct HashedKey {
 struct FlowSlots {
   Slot& operator[](EntryType type) { return slots[static_cast<size_t>(type)]; }
   Slot operator[](EntryType type) const { return slots[static_cast<size_t>(type)]; }
+  // The entry that can carry a pin.
+  Slot FindConnectionOrTombstone() const {
+    return std::max((*this)[EntryType::kConnection], (*this)[EntryType::kTombstone]);
+  }
 
   std::array<Slot, 4> slots{};
 };
@@ -84,11 +88,13 @@ class Table {
   }
   void PrefetchEntry(const Partition& partition, HashedKey& key) const {
     key.candidate = partition.index->FindCandidate(key.hash);
-    if (key.candidate != kNoSlot) PrefetchLineForWrite(&GetEntry(key.candidate));
+    if (key.candidate == kNoSlot) return;
+    PrefetchLineForWrite(&GetEntry(key.candidate));
+    PrefetchLine(pages_.LocateTag(key.candidate >> kSlotBits));
   }
-  // One of the key's entries of type kConnection without an Entry::Mark, or kNoSlot.
+  // One of the key's entries of type kConnection, or kNoSlot.
   [[gnu::always_inline]] Slot FindConnection(const Partition& partition, const HashedKey& key) const {
-    if (key.candidate != kNoSlot && HasKey(key.candidate, partition, key.key, UINT16_MAX) &&
+    if (key.candidate != kNoSlot && HasKey(key.candidate, partition, key.key, Entry::kKeyAndTypeMask) &&
         GetEntry(key.candidate).HasAny(Entry::kLive)) [[likely]] {
       return key.candidate;
     }
@@ -97,25 +103,31 @@ class Table {
   // The slot after `previous` if it holds the connection of `key` and `remote_port`, or else kNoSlot.
   Slot MatchNextSlot(const Partition& partition, Slot previous, const Key& key, PortId remote_port) const {
     const Slot slot = previous + 1;
-    const bool matches = HasEntry(partition, slot) && HasKey(slot, partition, key, UINT16_MAX) &&
+    const bool matches = HasEntry(partition, slot) && HasKey(slot, partition, key, Entry::kKeyAndTypeMask) &&
                          GetEntry(slot).remote_port == remote_port;
     return matches ? slot : kNoSlot;
   }
   // The key's entries of every type and remote port.
   SlotList FindAll(const Partition& partition, const HashedKey& key) const;
+  // `slot`, a connection or a tombstone, and every other one with its key. The list may also have the key's notes.
+  SlotList ListKeyEntries(const Partition& partition, Slot slot) const {
+    return GetEntry(slot).HasAny(Entry::kSharesKey) ? FindAll(partition, Hash(partition, GetKey(slot))) : SlotList{slot};
+  }
   FlowSlots SelectFlow(const SlotList& slots, PortId remote_port) const;
   FlowSlots FindFlow(const Partition& partition, const HashedKey& key, PortId remote_port) const {
     return SelectFlow(FindAll(partition, key), remote_port);
   }
 
-  // `key` replaces the key fields of `entry`. An entry of type kConnection takes the slot of the flow's tombstone, and
+  // `key` replaces the key fields of `entry`. An entry of type kConnection takes the slot and the pin of the flow's tombstone, and
   // counts as a change unless it has kInitialVersion. Returns kNoSlot if the storage is full.
   Slot Insert(Partition& partition, const HashedKey& key, Entry entry, const Provenance& provenance);
   // Lets the flow's next connection take the note's slot, which saves two changes of the index.
   void ReplaceNoteWithTombstone(Partition& partition, Slot slot);
+  // Takes effect after all earlier stores, and before all later ones.
+  void ChangeType(Partition& partition, Slot slot, EntryType type);
   // Gives a table's entry the next version, and logs it. Call it before the change.
   void MarkChanged(Partition& partition, Slot slot);
-  // Leaves a tombstone for a table's connection, and nothing for any other entry.
+  // Leaves a tombstone, which keeps the pin, for a table's connection, and nothing for any other entry.
   void Delete(Partition& partition, Slot slot);
   // The ports that MarkChanged has seen since the last call.
   void TakeChangedPorts(size_t shard_index, absl::FunctionRef<void(PortId)> visit);
@@ -209,7 +221,7 @@ class Table {
   }
   bool HasKey(Slot slot, const Partition& partition, const Key& key, uint16_t kind_mask) const {
     const Entry& entry = GetEntry(slot);
-    return entry.addresses == key.addresses && entry.l4_ports == key.l4_ports && entry.partition_id == partition.id &&
+    return entry.addresses == key.addresses && entry.l4_ports == key.l4_ports && *pages_.LocateTag(slot >> kSlotBits) >> 1 == partition.id &&
            (entry.kind & kind_mask) == key.kind && (!key.IsIpv6() || GetUpperAddresses(slot) == key.upper);
   }
   uint64_t HashSlot(const Partition& partition, Slot slot) const { return hasher_.HashKey(partition.id, GetKey(slot)); }
@@ -219,6 +231,7 @@ class Table {
   void WriteRow(Slot slot, Entry entry, const Key& key, const Provenance& provenance);
 
   Partition& AddPartition(PartitionHeader& header, bool is_table);
+  void ConvertPreviousFormat();
   void ExtendPageStates(size_t page_count);
   void AttachDirectory(PageNumber page);
   void AttachPages(Partition& partition, size_t max_page_count);

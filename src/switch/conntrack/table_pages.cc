@@ -4,6 +4,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "switch/conntrack/prepared_index.h"
+#include "switch/conntrack/previous_format.h"
 
 namespace epochwall::conntrack {
 namespace {
@@ -15,7 +16,6 @@ constexpr size_t kPagesPerSlice = 32;
 
 Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared, size_t shard_count)
     : pages_(pages), hasher_(prepared != nullptr ? prepared->hasher_ : Hasher(seed)), shards_(shard_count) {
-  pages.RaiseFormatVersion();
   page_state_storage_.reserve(std::max<size_t>(pages.GetMaxPageCount(), pages.page_count()));
   page_states_ = page_state_storage_.data();
   ExtendPageStates(pages.page_count());
@@ -37,6 +37,7 @@ Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared, size_t sh
     owner->pages.push_back(page);
     if (owner->IsTable()) table_slot_counts[owner->shard_index] += kCapacities[tag & 1];
   }
+  pages.UpgradeFormat([this] { ConvertPreviousFormat(); });
   // A predecessor that was killed in MoveEntry may have left the entry in both slots.
   const auto [source, destination] = pages.progress().moving_slots;
   const Partition* owner = source < GetSlotLimit() ? FindPageOwner(source) : nullptr;
@@ -52,6 +53,17 @@ Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared, size_t sh
   for (auto& [port, partition] : partitions_) {
     if (partition.IsTable()) AttachPages(partition, SIZE_MAX);
     if (!partition.IsAttached()) shards_[partition.shard_index].unattached_ports.push_back(port);
+  }
+}
+
+void Table::ConvertPreviousFormat() {
+  for (const auto& [port, partition] : partitions_) {
+    for (const PageNumber page : partition.pages) {
+      const bool is_ipv6 = page_states_[page].is_ipv6;
+      for (Slot slot = page << kSlotBits; (slot & kIndexMask) < kCapacities[is_ipv6]; ++slot) {
+        if (IsUsed(GetEntry(slot), is_ipv6)) ConvertPreviousRow(GetEntry(slot), GetProvenance(slot));
+      }
+    }
   }
 }
 

@@ -272,25 +272,13 @@ TEST(TableTest, SurvivesAKillAtAnyInstruction) {
   }
 }
 
-TEST(RecordTest, RoundTrips) {
-  for (const uint32_t number : {2, 3}) {
-    const Record record{MakeKey(number), PortId{2}, 3, 4, Record::kConfirmed};
-    std::array<uint8_t, Record::kMaxSize> buffer;
-    packet::Writer writer(buffer.data());
-    record.Write(writer);
-    packet::Reader reader(writer.GetWritten());
-    EXPECT_EQ(Record::Read(reader), record);
-    EXPECT_TRUE(reader.is_valid() && reader.rest().empty());
-  }
-}
-
 TEST(RecordTest, MergesReplicasThatDiffer) {
   MemoryStorage storage(Table::GetStorageSize(10'000));
   Process process(storage);
   const auto merge_records = [&](std::span<const Record> records) {
     packet::Bytes bytes(records.size() * Record::kMaxSize);
     packet::Writer writer(bytes.data());
-    for (const Record& record : records) record.Write(writer);
+    for (const Record& record : records) record.Write(writer, RecordFormat::kCurrent);
     packet::Reader reader(writer.GetWritten());
     EXPECT_TRUE(MergeRecords(process.table, process.partition, reader, 0));
   };

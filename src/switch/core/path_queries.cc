@@ -7,7 +7,6 @@ using datapath::PathView;
 
 constexpr int kProbesPerTrace = 5;
 constexpr Duration kProbeInterval = 100ms;
-constexpr Duration kOwnerTimeout = 500ms;  // Twice the wait for a silent owner.
 constexpr Duration kPollInterval = 2ms;
 constexpr int kMaxFailureCount = 20;  // Of each kind, in one answer.
 
@@ -85,26 +84,13 @@ void PathQueries::AddFailures(Instant now, TenantId tenant, proto::DropAnswer& a
   }
 }
 
-void PathQueries::CompleteTrace(Instant now, TenantId tenant, TraceFunction run_trace, TraceHandler finish) {
-  PendingTrace trace{std::move(run_trace), std::move(finish), tenant, now};
+void PathQueries::CompleteTrace(Instant now, TenantId tenant, proto::TraceAnswer answer, TraceHandler finish) {
+  const policy::Port* destination = store_.FindPort(PortId{answer.destination_port()});
+  const bool enters_tunnel = answer.is_source_local() && !answer.is_destination_local() && answer.drop_reason().empty() && destination != nullptr;
+  PendingTrace trace{std::move(finish), tenant, now, std::move(answer), enters_tunnel ? destination->host->tunnel : Endpoint{}};
   if (AdvanceTrace(now, trace)) return;
   traces_.push_back(std::move(trace));
   poll_time_ = now;
-}
-
-bool PathQueries::TryAnswerTrace(Instant now, PendingTrace& trace) const {
-  if (!trace.run_trace) return true;
-  std::optional<proto::TraceAnswer> answer = trace.run_trace(now, now >= trace.start_time + kOwnerTimeout);
-  if (!answer) return false;
-  const policy::Port* destination = store_.FindPort(PortId{answer->destination_port()});
-  if (answer->is_source_local() && !answer->is_destination_local() && answer->drop_reason().empty() &&
-      destination != nullptr) {
-    trace.peer = destination->host->tunnel;
-  }
-  trace.answer = std::move(*answer);
-  trace.run_trace = nullptr;
-  trace.start_time = now;
-  return true;
 }
 
 void PathQueries::Poll(Instant now) {
@@ -114,7 +100,6 @@ void PathQueries::Poll(Instant now) {
 }
 
 bool PathQueries::AdvanceTrace(Instant now, PendingTrace& trace) {
-  if (!TryAnswerTrace(now, trace)) return false;
   if (trace.peer == Endpoint{}) {
     trace.finish(std::move(trace.answer));
     return true;

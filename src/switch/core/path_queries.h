@@ -12,8 +12,6 @@ namespace epochwall::vswitch {
 
 class PathQueries {
  public:
-  // Returns nothing if its result awaits other switches' answers, unless `is_last_attempt`.
-  using TraceFunction = std::function<std::optional<proto::TraceAnswer>(Instant now, bool is_last_attempt)>;
   using TraceHandler = std::function<void(proto::TraceAnswer)>;
 
   PathQueries(const policy::Store& store, datapath::Datapath& datapath, Environment& environment)
@@ -23,27 +21,23 @@ class PathQueries {
   void AddFailures(Instant now, proto::StatusAnswer& answer) const;
   // Also replaces the address in each sample's `peer_host_id` with the host's ID.
   void AddFailures(Instant now, TenantId tenant, proto::DropAnswer& answer) const;
-  // Repeats `run_trace` until it has an answer, and then probes the path if the packet would enter the tunnel. Calls
-  // `finish` once, here or from Poll.
-  void CompleteTrace(Instant now, TenantId tenant, TraceFunction run_trace, TraceHandler finish);
+  // Probes the path if the packet would enter the tunnel. Calls `finish` once, here or from Poll.
+  void CompleteTrace(Instant now, TenantId tenant, proto::TraceAnswer answer, TraceHandler finish);
 
   void Poll(Instant now);
   Instant GetNextDeadline() const { return traces_.empty() ? Instant::max() : poll_time_; }
 
  private:
   struct PendingTrace {
-    TraceFunction run_trace;  // Null once `answer` is set.
     TraceHandler finish;
     TenantId tenant{};
-    Instant start_time;  // Of the attempts, and then of the probes.
+    Instant start_time;
     proto::TraceAnswer answer;
     Endpoint peer;  // 0 if the path needs no probe.
     int probe_count = 0;
     Instant next_probe_time{};
   };
 
-  // Returns true once `trace` has its answer.
-  bool TryAnswerTrace(Instant now, PendingTrace& trace) const;
   // Returns true if the trace is finished.
   bool AdvanceTrace(Instant now, PendingTrace& trace);
 

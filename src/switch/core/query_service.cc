@@ -131,7 +131,7 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
   RunningScan running{.query_id = query_id, .tenant = tenant, .was_restoring = is_restoring};
   switch (query.kind_case()) {
     case proto::SwitchQuery::kTrace:
-      dependencies_.paths.CompleteTrace(now, tenant, PrepareTrace(tenant, query.trace()),
+      dependencies_.paths.CompleteTrace(now, tenant, AnswerTrace(now, tenant, query.trace()),
                                         [this, query_id, answer](proto::TraceAnswer trace) mutable {
                                           *answer.mutable_trace() = std::move(trace);
                                           SendAnswer(query_id, answer);
@@ -181,7 +181,7 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
   throw std::invalid_argument("the query is of a kind that this switch does not know");
 }
 
-PathQueries::TraceFunction QueryService::PrepareTrace(TenantId tenant, const proto::TraceQuery& query) const {
+proto::TraceAnswer QueryService::AnswerTrace(Instant now, TenantId tenant, const proto::TraceQuery& query) const {
   const policy::Port* port = dependencies_.store.FindPort(PortId{query.source_port()});
   if (port == nullptr || (tenant != TenantId{} && port->tenant->id() != tenant)) {
     throw std::invalid_argument(fmt::format("source_port {} is unknown to this switch", query.source_port()));
@@ -193,13 +193,7 @@ PathQueries::TraceFunction QueryService::PrepareTrace(TenantId tenant, const pro
   if (query.has_header())
     header = {PortId{query.header().destination_port()}, static_cast<uint8_t>(query.header().flags()),
               query.header().is_syn()};
-  return [this, port_id = port->id, tuple = *tuple, header, icmp_type_and_code = queried_tuple.ports.dst_port](
-             Instant now, bool is_last_attempt) -> std::optional<proto::TraceAnswer> {
-    const datapath::TraceResult result =
-        dependencies_.datapath.TracePacket(now, port_id, tuple, header, icmp_type_and_code);
-    if (result.awaits_owners && !is_last_attempt) return std::nullopt;
-    return EncodeTrace(result, dependencies_.store.applied_epoch());
-  };
+  return EncodeTrace(dependencies_.datapath.TracePacket(now, port->id, *tuple, header, queried_tuple.ports.dst_port), dependencies_.store.applied_epoch());
 }
 
 proto::DropAnswer QueryService::AnswerDrops(TenantId tenant, const proto::DropQuery& query) const {

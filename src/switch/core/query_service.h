@@ -76,7 +76,7 @@ class QueryService {
   // Returns nothing if the answer follows later. Throws std::invalid_argument.
   std::optional<proto::SwitchAnswer> Dispatch(Instant now, uint64_t query_id, proto::SwitchQuery query,
                                               bool is_restoring);
-  PathQueries::TraceFunction PrepareTrace(TenantId tenant, const proto::TraceQuery& query) const;
+  proto::TraceAnswer AnswerTrace(Instant now, TenantId tenant, const proto::TraceQuery& query) const;
   proto::DropAnswer AnswerDrops(TenantId tenant, const proto::DropQuery& query) const;
   // Scans, dry runs and rule hits hold much memory, so a tenant has few at a time. Throws std::invalid_argument.
   void AdmitLargeQuery(TenantId tenant);

@@ -5,6 +5,7 @@
 #include "switch/pipeline/entry_queries.h"
 #include "switch/pipeline/packet_kinds.h"
 #include "switch/pipeline/peer_exchange.h"
+#include "switch/pipeline/pin_tracker.h"
 #include "switch/pipeline/shared_state.h"
 
 namespace epochwall::datapath {
@@ -27,12 +28,13 @@ struct Core {
   const PeerOutages& outages;
   replica::Replicator& replicator;
   Tracker tracker;
+  PinTracker pins{context, tracker};
   DeletionLog deletions;
   DropLog drops;
   PendingDrops pending_drops{context, ports, drops};
   HoldQueue held{context, ports};
   PeerExchange exchange{context, ports, tracker, held};
-  EntryQueries entry_queries{context, ports, routes, tracker, held, pending_drops};
+  EntryQueries entry_queries{context, ports, routes, tracker, pending_drops};
 };
 
 // The index buckets of `packets` are on their way. Each pass is a short loop, so its cache misses overlap.

@@ -42,15 +42,15 @@ std::string_view GetDropReasonName(DropReason reason) {
   return kNames.at(static_cast<size_t>(reason));
 }
 
-void DropLog::Record(Refusal refusal, const DroppedPacket& packet) {
+void DropLog::Record(const PacketDisposition& drop, const DroppedPacket& packet) {
   // Without a local port, only a packet from the tunnel has a `destination_port`.
   const PortId id = packet.destination_port != PortId{} ? packet.destination_port : packet.source_port;
   AddSample(packet.port != nullptr ? *packet.port->tenant : ports_.GetTenant(former_ports_.FindTenant(ports_, id)),
-            {.reason = refusal.reason,
+            {.reason = drop.reason,
              .source_port = packet.source_port,
              .destination_port = packet.destination_port,
              .tuple = packet.tuple != nullptr ? std::optional(*packet.tuple) : std::nullopt,
-             .rule = refusal.rule});
+             .rule = drop.rule});
 }
 
 void DropLog::AddSample(Tenant& tenant, const DropSample& sample) {

@@ -60,15 +60,15 @@ void Egress::Process(const OutboundPacket& packet) {
   const Slot slot = core_.tracker.FindCurrent(port, packet.key);
   if (slot == kNoSlot) return slow_path_.ProcessSlowPath(packet);
   const Entry& entry = table_.GetEntry(slot);
-  if (!entry.IsAllowed() || entry.HasAny(Entry::kSharesKey) || entry.peer_address == 0 || entry.IsUnusedCopy() ||
-      MayConcernNote(packet.ip)) [[unlikely]] {
+  if (!entry.IsAllowed() || !entry.HasAny(Entry::kResolved) || entry.peer_address == 0 ||
+      MayConcernNote(packet.ip) || packet.ip.is_icmp_error) [[unlikely]] {
     return slow_path_.ProcessSlowPath(packet);
   }
   core_.tracker.RecordPacket(port, slot, Sender::kLocal, packet.ip);
   PacketHeader header{.stamp = core_.tracker.GetEffectiveEpoch(entry),
                       .destination_port = entry.remote_port,
                       .destination_binding = entry.GetRemoteBinding(),
-                      .entry_id = entry.sequence_or_id,
+                      .entry_id = entry.GetFlowId(),
                       .flags = static_cast<uint16_t>(DescribeEntry(entry) | GetEgressOrientation(entry))};
   Send(packet, header, entry.GetPeer());
 }

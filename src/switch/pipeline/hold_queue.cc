@@ -28,53 +28,53 @@ bool IsWithinLimits(TenantId tenant, size_t port_byte_count, size_t tenant_byte_
 }  // namespace
 
 bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, packet::ByteSpan bytes,
-                        Refusal& refusal) {
+                        PacketDisposition& disposition) {
   const Instant arrival_time = replayed_ != nullptr ? replayed_->arrival_time : context_.now;
-  if (arrival_time + refusal.timeout <= context_.now) return false;
+  if (arrival_time + disposition.timeout <= context_.now) return false;
   // A replayed packet stays where it is, unless it has reached a later stage or waits with another flow.
   const bool is_new = replayed_ == nullptr || replayed_->packet.stage != packet.stage ||
                       replayed_->packet.flow_hash != packet.flow_hash;
   const size_t byte_count = bytes.size() + kOverheadPerPacket;
   Queue& queue = queues_[port];
-  queue.retry_interval = std::min(queue.retry_interval, refusal.retry_interval);
+  queue.retry_interval = std::min(queue.retry_interval, disposition.retry_interval);
   if (is_new) {
-    Schedule(port, queue, context_.now + refusal.retry_interval);
-    size_t& port_byte_count = queue.byte_counts[refusal.may_be_denied];
-    size_t& tenant_byte_count = tenant_byte_counts_[tenant][refusal.may_be_denied];
+    Schedule(port, queue, context_.now + disposition.retry_interval);
+    size_t& port_byte_count = queue.byte_counts[disposition.may_be_denied];
+    size_t& tenant_byte_count = tenant_byte_counts_[tenant][disposition.may_be_denied];
     if (!IsWithinLimits(tenant, port_byte_count + byte_count, tenant_byte_count + byte_count)) {
       if (tenant == TenantId{}) ++queue.unattributed_drop_count;
-      refusal.reason = DropReason::kQueueFull;
+      disposition.reason = DropReason::kQueueFull;
       return false;
     }
     context_.worker->output.RequestOrderedSend();
     port_byte_count += byte_count;
     tenant_byte_count += byte_count;
-    queue.items.push_back({packet, {bytes.begin(), bytes.end()}, arrival_time, tenant, refusal.may_be_denied});
+    queue.items.push_back({packet, {bytes.begin(), bytes.end()}, arrival_time, tenant, disposition.may_be_denied});
   } else {
     is_held_again_ = true;
-    queue.awaits_budget |= refusal.awaits_budget;
+    queue.awaits_budget |= disposition.awaits_budget;
   }
   Flow& flow = queue.flows[{packet.stage, packet.flow_hash}];
   // The pass in progress may release the packets before this one, and would then leave it to the retry interval.
   queue.needs_pass |=
       replayed_ == nullptr && queue.remaining_count > 0 && flow.packet_count > 0 && flow.last_held_pass != queue.pass;
-  flow = {flow.packet_count + (is_new ? 1 : 0), is_new ? flow.last_held_pass : queue.pass, refusal,
+  flow = {flow.packet_count + (is_new ? 1 : 0), is_new ? flow.last_held_pass : queue.pass, disposition,
           flow.overtaking_pass};
   return true;
 }
 
-std::optional<Refusal> HoldQueue::FindEarlierWait(PortId port, Stage stage, uint64_t flow_hash) const {
+std::optional<PacketDisposition> HoldQueue::FindEarlierWait(PortId port, Stage stage, uint64_t flow_hash) const {
   const auto queue = queues_.find(port);
   if (queue == queues_.end()) return std::nullopt;
   const auto flow = queue->second.flows.find({stage, flow_hash});
   if (flow == queue->second.flows.end()) return std::nullopt;
   const bool is_first =
       replayed_ != nullptr && replayed_->packet.stage == stage && flow->second.last_held_pass != queue->second.pass;
-  return is_first ? std::nullopt : std::optional(flow->second.refusal);
+  return is_first ? std::nullopt : std::optional(flow->second.disposition);
 }
 
-std::optional<Refusal> HoldQueue::AwaitEarlierInbound(PortId port, uint64_t flow_hash) {
-  const std::optional<Refusal> earlier = FindEarlierWait(port, Stage::kInbound, flow_hash);
+std::optional<PacketDisposition> HoldQueue::AwaitEarlierInbound(PortId port, uint64_t flow_hash) {
+  const std::optional<PacketDisposition> earlier = FindEarlierWait(port, Stage::kInbound, flow_hash);
   if (!earlier) return std::nullopt;
   Queue& queue = queues_.at(port);
   Flow& flow = queue.flows.at({Stage::kInbound, flow_hash});
@@ -85,7 +85,7 @@ std::optional<Refusal> HoldQueue::AwaitEarlierInbound(PortId port, uint64_t flow
   } else {
     RequestReplay(port);
   }
-  return Refusal{.reason = earlier->reason, .timeout = kMaxWait};
+  return PacketDisposition{.reason = earlier->reason, .timeout = kMaxWait};
 }
 
 bool HoldQueue::HasInboundFlow(PortId port, uint64_t flow_hash) const {
@@ -164,7 +164,7 @@ void HoldQueue::ReplayIfDue(Visitor process) {
       queue.cursor = queue.items.begin();
       queue.remaining_count = queue.items.size();
       queue.needs_pass = false;
-      queue.retry_interval = Refusal().retry_interval;
+      queue.retry_interval = PacketDisposition().retry_interval;
       ++queue.pass;
     }
     for (; budget > 0 && queue.remaining_count > 0 && !is_slice_exhausted(); --budget, --queue.remaining_count) {

@@ -33,13 +33,13 @@ class HoldQueue {
 
   HoldQueue(const Context& context, const PortTable& ports) : context_(context), ports_(ports) {}
 
-  // Returns false if the packet must be dropped instead, for the reason that `refusal` then has. `tenant` may be 0.
-  bool TryHold(PortId port, TenantId tenant, const HeldPacket& packet, packet::ByteSpan bytes, Refusal& refusal);
-  // If an earlier packet from the VM waits with this hash, the refusal that makes another wait behind it.
-  std::optional<Refusal> FindEarlierWait(PortId port, HeldPacket::Stage stage, uint64_t flow_hash) const;
+  // Returns false if the packet must be dropped instead, for the reason that `disposition` then has. `tenant` may be 0.
+  bool TryHold(PortId port, TenantId tenant, const HeldPacket& packet, packet::ByteSpan bytes, PacketDisposition& disposition);
+  // If an earlier packet from the VM waits with this hash, the disposition that makes another wait behind it.
+  std::optional<PacketDisposition> FindEarlierWait(PortId port, HeldPacket::Stage stage, uint64_t flow_hash) const;
   // The same for an inbound packet that could pass now. What lets it pass nearly always releases the earlier ones too.
   // It overtakes one that a whole later replay has not released, such as a late duplicate from another connection.
-  std::optional<Refusal> AwaitEarlierInbound(PortId port, uint64_t flow_hash);
+  std::optional<PacketDisposition> AwaitEarlierInbound(PortId port, uint64_t flow_hash);
   bool HasInboundFlow(PortId port, uint64_t flow_hash) const;
   bool empty() const { return queues_.empty(); }
 
@@ -53,7 +53,7 @@ class HoldQueue {
   Instant GetNextDeadline() const { return due_ports_.empty() ? Instant::max() : due_ports_.begin()->first; }
 
  private:
-  // Indexed by Refusal::may_be_denied.
+  // Indexed by PacketDisposition::may_be_denied.
   using ByteCounts = std::array<size_t, 2>;
   struct Item {
     HeldPacket packet;
@@ -65,7 +65,7 @@ class HoldQueue {
   struct Flow {
     size_t packet_count = 0;
     uint64_t last_held_pass = 0;
-    Refusal refusal;
+    PacketDisposition disposition;
     uint64_t overtaking_pass = 0;  // From this pass on, the first packet may be overtaken. 0 if none has tried.
   };
   struct Queue {
@@ -79,7 +79,7 @@ class HoldQueue {
     uint64_t unattributed_drop_count = 0;  // Packets that found no room while the port's tenant was unknown.
     Instant due_time = Instant::max();
     Instant earliest_pass = Instant::min();
-    Duration retry_interval = Refusal().retry_interval;  // The shortest since the last pass began.
+    Duration retry_interval = PacketDisposition().retry_interval;  // The shortest since the last pass began.
     bool needs_pass = false;
     bool awaits_budget = false;  // Since the last pause.
   };

@@ -18,18 +18,18 @@ KeyList ListQueryKeys(const conntrack::Table& table, const LocalPort& port, pack
 
 }  // namespace
 
-std::optional<Refusal> AwaitQueryEntries(Core& core, LocalPort& port, const packet::Tuple& tuple) {
+PacketDisposition RefreshQueryEntries(Core& core, LocalPort& port, const packet::Tuple& tuple) {
   const KeyList keys = ListQueryKeys(core.context.table, port, tuple);
   for (const HashedKey& key : keys) {
     conntrack::SlotList slots;
-    if (auto wait = core.tracker.FindAll(port, key, slots)) return wait;
+    if (const PacketDisposition result = core.tracker.FindAll(port, key, slots); !result.is_forward) return result;
   }
-  if (port.replicas->IsRestored() || FindQueryEntry(core, port, tuple)) return std::nullopt;
+  if (port.replicas->IsRestored() || FindQueryEntry(core, port, tuple)) return kForward;
   bool is_restored = true;
   for (const HashedKey& key : keys) is_restored &= port.replicas->AwaitRestore(key.key);
-  Refusal wait = kRestoreWait;
+  PacketDisposition wait = kRestoreWait;
   wait.may_be_denied = true;
-  return is_restored ? std::nullopt : std::optional(wait);
+  return is_restored ? kForward : wait;
 }
 
 std::optional<QueryEntry> FindQueryEntry(const Core& core, const LocalPort& port, const packet::Tuple& tuple,

@@ -1,7 +1,7 @@
 // Finds the flow of an ICMP reply whose type a rule may allow without a query, and of an error that quotes one.
 //
 // Such a packet belongs to its query's flow while the port has that entry, also a blocked one. Only otherwise is the
-// reply a flow of its own, and towards release 0.2.0 unless the query is blocked. Every `tuple` is as the VM of `port`
+// reply a flow of its own. Every `tuple` is as the VM of `port`
 // sends it, and has the ports that were parsed.
 #pragma once
 
@@ -10,7 +10,7 @@
 namespace epochwall::datapath {
 
 // Brings the query's entries up to date, or returns the wait for their revalidation or restore.
-std::optional<Refusal> AwaitQueryEntries(Core& core, LocalPort& port, const packet::Tuple& tuple);
+PacketDisposition RefreshQueryEntries(Core& core, LocalPort& port, const packet::Tuple& tuple);
 
 struct QueryEntry {
   Slot slot = kNoSlot;

@@ -5,7 +5,6 @@
 namespace epochwall::datapath {
 namespace {
 
-using conntrack::Sender;
 using Kind = packet::TunnelDatagram::Kind;
 
 [[gnu::noinline]] void RecordSender(Core& core, const InboundPacket& packet) {
@@ -38,7 +37,7 @@ DropReason GetDropReason(Kind kind) {
       packet.port = core_.ports.Find(packet.header.destination_port);
       const bool is_foreign =
           packet.port != nullptr && !packet.header.MatchesTenant(packet.port->tenant->id, packet.port->network);
-      slow_path_.Refuse(packet, {is_foreign ? DropReason::kNetworkMismatch : DropReason::kCongestionMark});
+      slow_path_.HoldOrDropPacket(packet, {is_foreign ? DropReason::kNetworkMismatch : DropReason::kCongestionMark});
     } else {
       core_.drops.Record({GetDropReason(datagram->kind)});
     }
@@ -66,7 +65,7 @@ bool Ingress::Locate(InboundPacket& packet) {
     return false;
   }
   if (!header.MatchesTenant(port->tenant->id, port->network)) [[unlikely]] {
-    slow_path_.Refuse(packet, {DropReason::kNetworkMismatch});
+    slow_path_.HoldOrDropPacket(packet, {DropReason::kNetworkMismatch});
     return false;
   }
   table_.PrefetchIndex(*port->partition, packet.ip.tuple.Reverse(), packet.key);
@@ -84,18 +83,18 @@ bool Ingress::TryFastPath(const InboundPacket& packet) {
   const unsigned expected_flags =
       PacketHeader::kHasEntry | PacketHeader::kConfirmed |
       (entry.IsInitiator() ? kDestinationOpened : PacketHeader::kFromInitiator | kSourceOpened);
-  const unsigned required_flags = Entry::kConfirmed | (header.sender == context.address ? Entry::kReplicated : 0);
+  const unsigned required_flags = Entry::kConfirmed | Entry::kResolved | (header.sender == context.address ? Entry::kReplicated : 0);
   const Instant expiry = context.leases.GetDeliveryExpiry(epoch);
   if ((header.flags & (PacketHeader::kConnectionFlags | PacketHeader::kRedirected)) != expected_flags ||
       entry.remote_port != header.source_port ||
-      (entry.flags & (required_flags | Entry::kSharesKey)) != required_flags || !entry.IsAllowed() ||
+      !entry.HasAll(required_flags) || !entry.IsAllowed() ||
       entry.GetRemoteBinding() > header.stamp || header.source_binding > epoch || MayConcernNote(packet.ip) ||
       MayHaveUnsolicitedPorts(packet.ip) || expiry <= context.now) [[unlikely]] {
     return false;
   }
   if (!core_.held.empty() && core_.held.HasInboundFlow(packet.port->id, HashFlow(packet))) [[unlikely]]
     return false;
-  core_.tracker.RecordPacket(*packet.port, slot, Sender::kRemote, packet.ip);
+  core_.tracker.RecordReceivedPacket(*packet.port, slot, packet.ip, header.stamp);
   // A newer stamp allows this packet too. On a cut-off host, the lease for `epoch` may expire before the frame is sent.
   Deliver(packet, GetIngressOrientation(entry), /*has_entry=*/true,
           header.stamp > epoch ? lease::Lease{header.stamp, context.leases.GetDeliveryExpiry(header.stamp)}

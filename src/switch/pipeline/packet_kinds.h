@@ -63,24 +63,6 @@ inline std::optional<packet::Tuple> FindQueryTuple(const IpPacket& ip) {
 // Even with a connection, such a segment may create, answer or refuse a noted SYN.
 inline bool MayConcernNote(const IpPacket& ip) { return (ip.tcp_flags & (packet::kTcpSyn | packet::kTcpRst)) != 0; }
 
-inline bool IsEmptySegment(const IpPacket& ip) {
-  return ip.GetPayloadSize() == 0 && ip.fragment == packet::FragmentKind::kNone &&
-         (ip.tcp_flags & (packet::kTcpSyn | packet::kTcpFin)) == 0;
-}
-inline bool IsEmptyReset(const IpPacket& ip) { return (ip.tcp_flags & packet::kTcpRst) != 0 && IsEmptySegment(ip); }
-inline bool IsEmptyAck(const IpPacket& ip) {
-  return (ip.tcp_flags & (packet::kTcpRst | packet::kTcpAck)) == packet::kTcpAck && IsEmptySegment(ip);
-}
-
-// Whether `segment` acknowledges the SYN in the slot `note`, if there is one, with or without its data.
-inline bool AcknowledgesSyn(const conntrack::Table& table, Slot note, const IpPacket& segment) {
-  if (note == kNoSlot || (segment.tcp_flags & packet::kTcpAck) == 0) return false;
-  const Entry& syn = table.GetEntry(note);
-  // A Fast Open SYN is repeated without its data, which the SYN-ACK still acknowledges. The first note may be lost.
-  const uint32_t max_data_size = segment.IsSynAck() ? UINT16_MAX : syn.GetSynPayloadSize();
-  return segment.tcp_acknowledgement - syn.sequence_or_id - 1 <= max_data_size;
-}
-
 // The header carries the L4 fields that the sender has inferred, so a receiver keeps no fragment state.
 inline void CopyFlowToHeader(const IpPacket& ip, PacketHeader& header) {
   if (!ip.HasInferredPorts()) [[likely]]

@@ -99,7 +99,7 @@ void PeerExchange::Process(Endpoint peer, MessageType type, const Message& messa
   if (type == MessageType::kConfirmation && message.stamp != 0) {
     const Slot slot = flow[EntryType::kConnection];
     if (slot != kNoSlot && !table.GetEntry(slot).IsInitiator())
-      table.GetEntry(slot).SetMark(Entry::kInvertsListing, true);
+      table.GetEntry(slot).flags |= Entry::kInvertsListing;
     return;
   }
   if (type == MessageType::kConfirmation) return tracker_.ConfirmEntry(*port, flow[EntryType::kConnection], message.id);

@@ -53,8 +53,9 @@ TEST_P(TcpTest, ResetInSequenceFreesBothEntries) {
 
 TEST_P(TcpTest, ResetReachesTheOwnerThatSentTheChallengeAck) {
   Handshake();
-  server = {9, 2, server.address};
-  fleet.Commit(1, {server.PutPort(), server.PutRule(kIngress)});
+  proto::Change disabled_owner = std::exchange(server, {9, 2, server.address}).PutPort();
+  disabled_owner.mutable_put_port()->set_disabled(true);
+  fleet.Commit(1, {disabled_owner, server.PutPort(), server.PutRule(kIngress)});
   ASSERT_TRUE(SendToServer(kTcpSyn, 9000, 0) && SendToClient(kTcpAck, 7, 8));
   EXPECT_TRUE(SendToServer(kTcpRst, 8, 0));
 }
@@ -63,7 +64,8 @@ TEST_P(TcpTest, ResetOfAConnectionIgnoresAnotherOwnersChallengeAck) {
   Handshake();
   const Vm first_owner = std::exchange(server, {9, 2, server.address});
   fleet.Commit(1, {server.PutPort(), server.PutRule(kIngress)});
-  ASSERT_TRUE(SendToServer(kTcpSyn, 9000, 0) && SendToClient(kTcpAck, 7, 8));
+  ASSERT_TRUE(SendToServer(kTcpSyn, 9000, 0));
+  EXPECT_FALSE(SendToClient(kTcpAck, 7, 8));
   server = first_owner;
   EXPECT_TRUE(SendToServer(kTcpRst, 101, 0));
 }
@@ -72,13 +74,14 @@ TEST_P(TcpTest, ResetReachesTheLastOwnerThatSentItsNumber) {
   Handshake();
   const Vm first_owner = std::exchange(server, {9, 2, server.address});
   fleet.Commit(1, {server.PutPort(), server.PutRule(kIngress)});
-  ASSERT_TRUE(SendToServer(kTcpSyn, 9000, 0) && SendToClient(kTcpAck, 7, 101));
+  ASSERT_TRUE(SendToServer(kTcpSyn, 9000, 0));
+  EXPECT_FALSE(SendToClient(kTcpAck, 7, 101));
   server = first_owner;
   ASSERT_TRUE(SendToClient(kTcpAck, 501, 101));
   EXPECT_TRUE(SendToServer(kTcpRst, 101, 0));
 }
 
-TEST_P(TcpTest, SynFromAnotherOwnerTakesOnlyItsAnswer) {
+TEST_P(TcpTest, SynFromAnotherOwnerTakesNoSegmentOfThePinnedOne) {
   const Vm standby = std::exchange(server, {9, 2, server.address});
   const Vm owner = server;
   fleet.Commit(1, {server.PutPort(), server.PutRule(kIngress)});
@@ -89,8 +92,9 @@ TEST_P(TcpTest, SynFromAnotherOwnerTakesOnlyItsAnswer) {
                          [](const ConnectionView& view) { return view.is_initiator_local; });
   server = standby;
   AllowReverse();
-  ASSERT_TRUE(SendToClient(kTcpSyn, 9000, 0) && SendToServer(kTcpAck, 101, 501));
+  ASSERT_TRUE(SendToClient(kTcpSyn, 9000, 0));
   server = owner;
+  EXPECT_TRUE(SendToServer(kTcpAck, 101, 501));
   EXPECT_TRUE(SendToServer(kTcpFin | kTcpAck, 101, 501));
   ASSERT_TRUE(SendToClient(kTcpFin | kTcpAck, 501, 102));
   EXPECT_TRUE(SendToServer(kTcpAck, 102, 502));

@@ -214,7 +214,6 @@ struct TraceResult {
   bool source_lacks_device = false;
   bool is_source_device_unknown = false;
   bool is_destination_device_unknown = false;
-  bool awaits_owners = false;  // Their answers may change the result, so the trace should be repeated.
 };
 
 }  // namespace epochwall::datapath

@@ -20,22 +20,41 @@ class SharedAddressTest : public FleetTest {
     std::swap(server, preferred);
     return is_connected;
   }
+  // Only the pin is restored.
   void ConnectAndLoseClientEntry() {
     fleet.Run(200ms);
-    LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kPush; });
     ASSERT_TRUE(ConnectInReverse());
-    WipeAndStart({0});
-    CutTunnels({});
+    DeleteConnections({client.host_index});
     fleet.Run(200ms);
+    WipeAndStart({0});
+    fleet.Run(200ms);
+  }
+  void LosePushesTo(const std::set<size_t>& holders) {
+    LoseMessages([holders](MessageType type, const TunnelSend& send) {
+      return type == MessageType::kPush && send.source == 0 && holders.contains(send.destination);
+    });
+  }
+  // Whether `destination` receives the packet as soon as `lagging_holders` get pushes again, and not before.
+  bool PassesAfterPushes(const Vm& source, const Vm& destination, const Bytes& ip_packet,
+                         const std::set<size_t>& lagging_holders) {
+    LosePushesTo(lagging_holders);
+    EXPECT_FALSE(Passes(source, destination, ip_packet, 100ms));
+    CutTunnels({});
+    fleet.Run(150ms);
+    const std::vector<Delivery> deliveries = fleet.TakeDeliveries();
+    return deliveries.size() == 1 && deliveries[0].frame == packet::BuildVmFrame(PortId{destination.port}, ip_packet);
+  }
+  // Whether `owner` opens a connection only once `lagging_holders` have its pin.
+  bool OpensAfterPushes(const Vm& owner, uint32_t initial_sequence, const std::set<size_t>& lagging_holders) {
+    const Bytes first = Build(owner, client, {kServerPort, kClientPort, packet::kTcpSyn, initial_sequence});
+    if (!GetParam().is_tcp) return PassesAfterPushes(owner, client, first, lagging_holders);
+    const Bytes syn_ack = Build(client, owner, {kClientPort, kServerPort, kTcpSynAck, 0, initial_sequence + 1});
+    return Passes(owner, client, first) && PassesAfterPushes(client, owner, syn_ack, lagging_holders);
   }
   // The port to which `trace` sends the client's next packet.
   uint64_t TraceOwner() {
     const packet::Tuple tuple = packet::ParseIpPacket(Build(client, server, {kClientPort, kServerPort}))->tuple;
-    for (fleet.Run(20ms);; fleet.Run(2ms)) {
-      const TraceResult result =
-          fleet.GetDatapath(client.host_index).TracePacket(fleet.now(), PortId{client.port}, tuple);
-      if (!result.awaits_owners) return ToNumber(result.destination_port);
-    }
+    return ToNumber(fleet.GetDatapath(client.host_index).TracePacket(fleet.now(), PortId{client.port}, tuple).destination_port);
   }
   void SetPreferredEnabled(bool is_enabled) {
     proto::Change change = preferred.PutPort();
@@ -67,14 +86,64 @@ TEST_P(SharedAddressTest, CurrentOwnerSurvivesAWipeAndAMigration) {
   EXPECT_TRUE(PassesToServer());
 }
 
-TEST_P(SharedAddressTest, ConnectionToTheStandbySurvivesAFailback) {
+TEST_P(SharedAddressTest, OnlyATcpConnectionStaysWithTheStandbyAfterAFailback) {
   std::swap(server, preferred);
   ASSERT_TRUE(Connect());
   std::swap(server, preferred);
   SetPreferredEnabled(false);
+  sequence = 1000;
   ASSERT_TRUE(Connect());
   SetPreferredEnabled(true);
+  if (!GetParam().is_tcp) server = preferred;
+  EXPECT_TRUE(PassesToServer() && PassesToClient() && PassesToServer());
+}
+
+TEST_P(SharedAddressTest, OpenWaitsForAllHoldersButOne) {
+  fleet.Run(200ms);
+  const std::vector<size_t> holders = ListHolders(0);
+  EXPECT_TRUE(OpensAfterPushes(server, 1000, {holders[0], holders[1]}));
+}
+
+TEST_P(SharedAddressTest, OwnerSurvivesAnImmediateWipeBesideALaggingHolder) {
+  fleet.Run(200ms);
+  LosePushesTo({ListHolders(0).front()});
+  ASSERT_TRUE(ConnectInReverse());
+  WipeAndStart({0});
   EXPECT_TRUE(PassesToServer());
+}
+
+TEST_P(SharedAddressTest, ChangeOfOwnerWaitsForEveryHolder) {
+  for (uint32_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(ConnectFromPreferred());
+    fleet.Run(200ms);
+    ASSERT_TRUE(OpensAfterPushes(server, 1000 + index, {ListHolders(0).at(index)}));
+    WipeAndStart({0});
+    EXPECT_TRUE(PassesToServer());
+    fleet.Run(1s);
+    EXPECT_TRUE(PassesToServer());
+  }
+}
+
+// Each holder has one of the two pins. Whichever the first restore takes, the second must return the later one.
+TEST_P(SharedAddressTest, RestoreOverwritesThePinOfAnInterruptedChange) {
+  for (uint32_t index = 0; index < 3; ++index) {
+    ASSERT_TRUE(ConnectInReverse());
+    fleet.Run(200ms);
+    LosePushesTo({ListHolders(0).at(index)});
+    ASSERT_FALSE(ConnectFromPreferred());
+    WipeAndStart({0});
+    CutTunnels({});
+    ASSERT_TRUE(ConnectInReverse());
+    WipeAndStart({0});
+    EXPECT_TRUE(PassesToServer());
+  }
+}
+
+TEST_P(SharedAddressTest, PinOutlivesADeletion) {
+  ASSERT_TRUE(ConnectInReverse());
+  DeleteConnections({client.host_index});
+  fleet.Run(20s);
+  EXPECT_EQ(TraceOwner(), server.port);
 }
 
 class SharedTcpAddressTest : public SharedAddressTest {};
@@ -134,7 +203,7 @@ TEST_P(LostOwnerTest, SegmentThatOneOwnerReceivesIsNoDrop) {
   WipeAndStart({server.host_index});
   fleet.Run(200ms);
   DeleteConnections({client.host_index});
-  // With a silent owner and distant numbers, the answers select no owner.
+  // Neither a silent owner nor distant numbers matter.
   fleet.Kill(3);
   const uint32_t distant = sequence + (1U << 29);
   EXPECT_TRUE(
@@ -152,7 +221,7 @@ TEST_P(LostOwnerTest, TraceNamesTheOwnerThatRetainsTheConnection) {
   ASSERT_TRUE(PassesToServer());
   EXPECT_EQ(TraceOwner(), server.port);
   DeleteConnections({client.host_index, server.host_index});
-  EXPECT_EQ(TraceOwner(), preferred.port);
+  EXPECT_EQ(TraceOwner(), server.port);
 }
 
 TEST_P(LostOwnerTest, RestoredEntryOfThePreviousOwnerDoesNotTakeTheReplies) {
@@ -162,7 +231,7 @@ TEST_P(LostOwnerTest, RestoredEntryOfThePreviousOwnerDoesNotTakeTheReplies) {
   EXPECT_TRUE(PassesToClient() && PassesToServer() && PassesToServer());
 }
 
-TEST_P(LostOwnerTest, FirstReplyReachesTheOwnerWhoseEntryWasNotReplicated) {
+TEST_P(LostOwnerTest, FirstReplyReachesTheOwnerWhoseEntryIsLost) {
   ASSERT_TRUE(Passes(preferred, client, Build(preferred, client, {kServerPort, kClientPort, packet::kTcpSyn, 0})));
   ASSERT_TRUE(Passes(client, preferred, Build(client, preferred, {kClientPort, kServerPort, kTcpSynAck, 0, 1})));
   ConnectAndLoseClientEntry();
@@ -185,12 +254,12 @@ TEST_P(LostOwnerTest, NewConnectionWithAnotherOwnerTakesTheReplies) {
   ASSERT_TRUE(PassesToClient());
   ASSERT_TRUE(ConnectFromPreferred());
   if (!GetParam().is_tcp) return;
-  ASSERT_TRUE(Passes(server, client, Build(server, client, {kServerPort, kClientPort, kTcpAck, 7, 8})));
+  EXPECT_FALSE(Passes(server, client, Build(server, client, {kServerPort, kClientPort, kTcpAck, 7, 8})));
   EXPECT_TRUE(
       Passes(client, preferred, Build(client, server, {kClientPort, kServerPort, kTcpAck, sequence, sequence})));
 }
 
-TEST_P(LostOwnerTest, PreviousOwnerDoesNotRegainAFlowWhoseHintIsLost) {
+TEST_P(LostOwnerTest, PreviousOwnerDoesNotRegainAFlowAfterARestart) {
   if (GetParam().is_tcp) return;
   ConnectAndLoseClientEntry();
   fleet.Commit(1, {client.DeleteRule(kEgress)});  // No reply creates an entry.
@@ -209,7 +278,7 @@ TEST_P(LostOwnerTest, RepliesReachTheLastOfManyOwners) {
   EXPECT_TRUE(PassesToServer());
 }
 
-TEST_P(LostOwnerTest, RepliesReachAnOwnerInAnyBatchOfAQuery) {
+TEST_P(LostOwnerTest, RepliesReachAnyOfThousandsOfOwners) {
   constexpr uint32_t kOwnerCount = 2100;
   std::vector<proto::Change> changes;
   changes.reserve(kOwnerCount);
@@ -240,7 +309,7 @@ TEST_P(EntryLossTest, PortThatHasLostNothingWaitsForNoOwner) {
   EXPECT_TRUE(Passes(client, preferred, Build(client, server, {2, kServerPort}), 10ms));
 }
 
-TEST_P(EntryLossTest, OwnersAreAskedIfARestartLosesAHint) {
+TEST_P(EntryLossTest, PinLastsWhileItsOwnerSends) {
   ConnectAndLoseClientEntry();
   for (int count = 0; count < 8; ++count) {
     fleet.Run(100s);
@@ -250,20 +319,20 @@ TEST_P(EntryLossTest, OwnersAreAskedIfARestartLosesAHint) {
   EXPECT_TRUE(PassesToServer());
 }
 
-TEST_P(EntryLossTest, OwnersAreAskedIfARestartFollowsAWipe) {
+TEST_P(EntryLossTest, PinSurvivesARestartAfterAWipe) {
   ConnectAndLoseClientEntry();
   Restart(client.host_index);
   EXPECT_TRUE(PassesToServer());
 }
 
-TEST_P(EntryLossTest, OwnersAreAskedIfARestartFollowsADeletion) {
+TEST_P(EntryLossTest, PinSurvivesARestartAfterADeletion) {
   ASSERT_TRUE(ConnectInReverse());
   DeleteConnections({client.host_index});
   Restart(client.host_index);
   EXPECT_TRUE(PassesToServer());
 }
 
-TEST_P(EntryLossTest, OwnersAreAskedAfterAMigration) {
+TEST_P(EntryLossTest, PinSurvivesAMigration) {
   ASSERT_TRUE(ConnectInReverse());
   DeleteConnections({client.host_index});
   fleet.Run(200ms);
@@ -273,7 +342,6 @@ TEST_P(EntryLossTest, OwnersAreAskedAfterAMigration) {
 
 class SharedUdpAddressTest : public SharedAddressTest {
  protected:
-  // After a wipe, the client's switch asks the owners about each new flow.
   SharedUdpAddressTest() {
     WipeAndStart({client.host_index});
     fleet.Run(200ms);
@@ -282,62 +350,54 @@ class SharedUdpAddressTest : public SharedAddressTest {
 
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(SharedUdpAddressTest, !scenario.is_tcp && !scenario.is_ipv6);
 
-TEST_P(SharedUdpAddressTest, EnablingTheStandbyDoesNotMoveAOneWayFlow) {
+TEST_P(SharedUdpAddressTest, OpenedFlowFollowsTheActiveOwnerDespiteResponses) {
+  const Bytes request = Build(client, server, {kClientPort, kServerPort});
+  for (const bool is_enabled : {true, false, true, false, true}) {
+    SetPreferredEnabled(is_enabled);
+    const Vm& active = is_enabled ? preferred : server;
+    EXPECT_TRUE(Passes(client, active, request));
+    EXPECT_TRUE(Passes(active, client, Build(active, client, {kServerPort, kClientPort})));
+    EXPECT_TRUE(Passes(client, active, request));
+  }
+  EXPECT_TRUE(PassesToClient() && Passes(client, preferred, request));
+}
+
+TEST_P(SharedUdpAddressTest, EnablingAYoungerStandbyDoesNotMoveAFlow) {
   const Bytes datagram = Build(client, server, {kClientPort, kServerPort});
-  ASSERT_TRUE(Passes(client, preferred, datagram));
-  for (int round = 0; round < 2; ++round) {
-    for (const bool is_enabled : {false, true}) {
-      SetPreferredEnabled(is_enabled);
-      EXPECT_TRUE(Passes(client, server, datagram));
-    }
-    std::swap(server, preferred);
+  std::swap(server, preferred);
+  for (const bool is_enabled : {true, false, true}) {
+    SetPreferredEnabled(is_enabled);
+    EXPECT_TRUE(Passes(client, server, datagram));
   }
 }
 
-TEST_P(SharedUdpAddressTest, LaggingHolderDoesNotMoveAFlow) {
-  for (size_t index = 0; index < 3; ++index) {
-    ASSERT_TRUE(ConnectInReverse() && ConnectFromPreferred());
-    fleet.Run(200ms);
-    LoseMessages([lagging_holder = ListHolders(0).at(index)](MessageType type, const TunnelSend& send) {
-      return type == MessageType::kPush && send.destination == lagging_holder;
-    });
-    ASSERT_TRUE(ConnectInReverse());
-    fleet.Run(200ms);
-    WipeAndStart({0});
-    CutTunnels({});
-    fleet.Run(1s);
-    EXPECT_TRUE(PassesToServer() && PassesToServer());
-  }
+TEST_P(SharedUdpAddressTest, RepliesLeaveADisabledOwnerOnceNoHolderHasItsPin) {
+  ASSERT_TRUE(ConnectInReverse());
+  fleet.Run(200ms);
+  std::swap(server, preferred);
+  SetPreferredEnabled(false);
+  EXPECT_TRUE(PassesAfterPushes(client, server, Build(client, server, {kClientPort, kServerPort}), {ListHolders(0).front()}));
+  SetPreferredEnabled(true);
+  WipeAndStart({0});
+  EXPECT_TRUE(PassesToServer());
 }
 
-TEST_P(SharedUdpAddressTest, DeadStandbyDelaysNewFlowsBrieflyAndOnlyAfterALoss) {
-  const auto opens_within = [&](uint16_t client_port, Duration timeout) {
-    return Passes(client, server, Build(client, server, {client_port, kServerPort}), timeout);
-  };
+TEST_P(SharedUdpAddressTest, TwoOwnersOnOneTupleBothMakeProgress) {
+  constexpr size_t kDatagramCount = 20;
+  for (size_t index = 0; index < kDatagramCount; ++index) {
+    const Vm& owner = index % 2 == 0 ? server : preferred;
+    Send(owner, Build(owner, client, {kServerPort, kClientPort}));
+  }
+  fleet.Run(200ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), kDatagramCount);
+}
+
+TEST_P(SharedUdpAddressTest, DeadStandbyDelaysNoNewFlow) {
   const Vm standby{20, 3, server.address};
   SetPreferredEnabled(false);
   fleet.Commit(1, {standby.PutPort()});
   fleet.Kill(standby.host_index);
-  EXPECT_TRUE(opens_within(1, 300ms));
-  EXPECT_TRUE(opens_within(2, 50ms));
-  fleet.Run(400s);
-  EXPECT_TRUE(opens_within(3, 10ms));
-}
-
-TEST_P(SharedUdpAddressTest, BurstOfNewFlowsLeavesFewQueriesUnanswered) {
-  constexpr uint16_t kFlowCount = 1000;
-  for (uint32_t port = 100; port < 115; ++port) fleet.Commit(1, {Vm{port, 3, server.address}.PutPort()});
-  size_t message_bytes = 0;
-  fleet.filter = [&](const TunnelSend& send) {
-    if (send.source == client.host_index && !packet::HasInnerPacket(send.bytes)) message_bytes += send.bytes.size();
-    return send.source == client.host_index;
-  };
-  for (uint16_t port = 0; port < kFlowCount; ++port) Send(client, Build(client, server, {port, kServerPort}));
-  fleet.Run(10ms);
-  EXPECT_LT(message_bytes, 500'000);
-  CutTunnels({});
-  fleet.Run(200ms);
-  EXPECT_EQ(fleet.TakeDeliveries().size(), kFlowCount);
+  EXPECT_TRUE(Passes(client, server, Build(client, server, {kClientPort, kServerPort}), 10ms));
 }
 
 TEST_P(SharedUdpAddressTest, ManySilentOwnersDropNoNewFlow) {
@@ -350,21 +410,6 @@ TEST_P(SharedUdpAddressTest, ManySilentOwnersDropNoNewFlow) {
   for (uint16_t port = 0; port < kFlowCount; ++port) Send(client, Build(client, server, {port, kServerPort}));
   fleet.Run(2500ms);
   EXPECT_EQ(fleet.TakeDeliveries().size(), kFlowCount);
-}
-
-TEST_P(SharedUdpAddressTest, HintDoesNotOutliveTheOwnersEntry) {
-  SetPreferredEnabled(false);
-  ASSERT_TRUE(Connect());
-  SetPreferredEnabled(true);
-  Revoke();
-  fleet.Run(200ms);
-  const Bytes datagram = Build(client, server, {kClientPort, kServerPort});
-  DeleteConnections({client.host_index});
-  fleet.Run(9s);  // The server's switch has missed the deletion.
-  ASSERT_EQ(Passes(client, preferred, datagram), GetParam().is_same_host);
-  DeleteConnections({server.host_index});
-  fleet.Run(250ms);
-  EXPECT_TRUE(Passes(client, preferred, datagram));
 }
 
 TEST_P(SharedUdpAddressTest, FlowThatSendsDuringItsDeletionMovesToThePreferredOwner) {
@@ -416,38 +461,25 @@ class ReusedTupleTest : public SharedAddressTest {
     change.set_delete_port(preferred.port);
     fleet.Commit(1, {change});
   }
-  void ReconnectAndWipe(const std::set<size_t>& lagging_holders) {
+  void ReconnectAndWipe() {
     ConnectFrom(server, 100'000'000);
     ConnectFrom(preferred, 200'000'000);
-    LoseMessages([&](MessageType type, const TunnelSend& send) {
-      return type == MessageType::kPush && lagging_holders.contains(send.destination);
-    });
-    ConnectFrom(server, 300'000'000);
+    ASSERT_TRUE(OpensAfterPushes(server, 300'000'000, {1, 2, 3, 4}));
     WipeAndStart({0});
-    CutTunnels({});
   }
 };
 
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(ReusedTupleTest, scenario.is_tcp && !scenario.is_same_host);
 
-TEST_P(ReusedTupleTest, LaggingHolderDoesNotRestoreThePreviousOwner) {
-  for (size_t index = 0; index < 3; ++index) {
-    ReconnectAndWipe({ListHolders(0).at(index)});
-    EXPECT_TRUE(PassesTo(server, 300'000'001));
-    fleet.Run(1s);
-    EXPECT_TRUE(PassesTo(server, 300'000'001));
-  }
-}
-
 TEST_P(ReusedTupleTest, CurrentOwnerRegainsTheRepliesIfEveryHolderLagged) {
-  ReconnectAndWipe({1, 2, 3, 4});
+  ReconnectAndWipe();
   fleet.Run(1s);
   EXPECT_TRUE(PassesFrom(server, 300'000'001) && PassesTo(server, 300'000'001));
   EXPECT_TRUE(PassesFrom(server, 400'000'000) && PassesTo(server, 400'000'000));
 }
 
 TEST_P(ReusedTupleTest, IcmpErrorReachesTheCurrentOwnerIfEveryHolderLagged) {
-  ReconnectAndWipe({1, 2, 3, 4});
+  ReconnectAndWipe();
   fleet.Run(1s);
   const Bytes segment = Build(server, client, {kServerPort, kClientPort, kTcpAck, 300'000'001, 300'000'001});
   const Bytes error = client.BuildTo(server).BuildTooBig(1300, segment);
@@ -457,12 +489,11 @@ TEST_P(ReusedTupleTest, IcmpErrorReachesTheCurrentOwnerIfEveryHolderLagged) {
 }
 
 TEST_P(ReusedTupleTest, SegmentWithoutAnEntryDoesNotReachThePreviousOwner) {
-  fleet.Run(200ms);
-  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kPush; });
   ConnectFrom(server, 100'000'000);
   ConnectFrom(preferred, 200'000'000);
+  DeleteConnections({client.host_index});
+  fleet.Run(200ms);
   WipeAndStart({0});
-  CutTunnels({});
   fleet.Run(1s);
   ASSERT_TRUE(ListConnections(0).empty());
   EXPECT_TRUE(PassesTo(preferred, 200'000'001));
@@ -486,7 +517,7 @@ TEST_P(ReusedTupleTest, SegmentWithoutAnEntryReachesItsOwnerDespiteLargeWindows)
 }
 
 TEST_P(ReusedTupleTest, FirstSegmentReachesTheCurrentOwnerIfEveryHolderLagged) {
-  ReconnectAndWipe({1, 2, 3, 4});
+  ReconnectAndWipe();
   fleet.Run(1s);
   EXPECT_TRUE(PassesTo(server, 300'000'001) && PassesTo(server, 300'000'001));
 }
@@ -527,12 +558,11 @@ TEST_P(ReusedTupleTest, NoSegmentForADeletedOwnerReachesThePreviousOwner) {
     if (is_wiped) WipeAndStart({client.host_index});
     fleet.Run(1s);
     EXPECT_FALSE(PassesTo(server, 100'001'001));
-    // The client answers the previous owner's FIN with the numbers of the deleted one's connection.
-    EXPECT_TRUE(PassesFrom(server, 100'000'001, kTcpAck | packet::kTcpFin));
+    EXPECT_FALSE(PassesFrom(server, 100'000'001, kTcpAck | packet::kTcpFin));
     EXPECT_FALSE(PassesTo(server, 100'001'001));
     EXPECT_FALSE(PassesTo(server, 100'001'001, kTcpAck | packet::kTcpRst));
   }
-  EXPECT_TRUE(PassesTo(server, 100'000'001, packet::kTcpRst));
+  EXPECT_FALSE(PassesTo(server, 100'000'001, packet::kTcpRst));
 }
 
 TEST_P(ReusedTupleTest, TraceDoesNotMisrouteASegment) {
@@ -548,7 +578,7 @@ TEST_P(ReusedTupleTest, TraceNamesTheOwnerWithTheLatestHandshake) {
     ConnectFrom(preferred, initial_sequence - 50'000'000);
     ConnectFrom(server, initial_sequence);
     fleet.Run(2s);
-    ASSERT_TRUE(PassesFrom(preferred, initial_sequence - 50'000'000 + 1));
+    EXPECT_FALSE(PassesFrom(preferred, initial_sequence - 50'000'000 + 1));
     DeleteConnections({client.host_index});
     Restart(preferred.host_index);
     EXPECT_EQ(TraceOwner(), server.port);
@@ -567,10 +597,10 @@ TEST_P(ReusedTupleTest, ChallengeAckDoesNotReturnTheTupleToThePreviousOwner) {
   EXPECT_FALSE(PassesTo(server, 200'000'001));
 }
 
-TEST_P(ReusedTupleTest, OutdatedMarkDoesNotStallTheOnlyOwnerThatCanReceive) {
+TEST_P(ReusedTupleTest, PreviousPinDoesNotStallTheOnlyOwnerThatCanReceive) {
   for (const bool is_deleted : {false, true}) {
     SetPreferredEnabled(true);
-    ReconnectAndWipe({1, 2, 3, 4});
+    ReconnectAndWipe();
     is_deleted ? DeletePreferred() : SetPreferredEnabled(false);
     fleet.Run(1s);
     CutTunnels({server.host_index});
@@ -581,8 +611,8 @@ TEST_P(ReusedTupleTest, OutdatedMarkDoesNotStallTheOnlyOwnerThatCanReceive) {
   }
 }
 
-TEST_P(ReusedTupleTest, DisputedMarkNeedsNoAnswerFromTheOwner) {
-  ReconnectAndWipe({ListHolders(0).front()});
+TEST_P(ReusedTupleTest, RestoredPinNeedsNoAnswerFromTheOwner) {
+  ReconnectAndWipe();
   DeletePreferred();
   LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kVerdict; });
   fleet.Run(1s);
@@ -676,7 +706,7 @@ TEST_P(ReusedTupleTest, ResetsAndFragmentsWithoutAnEntryReachTheLastOfManyOwners
 }
 
 TEST_P(ReusedTupleTest, ResetReachesTheCurrentOwnerIfEveryHolderLagged) {
-  ReconnectAndWipe({1, 2, 3, 4});
+  ReconnectAndWipe();
   fleet.Run(1s);
   EXPECT_TRUE(
       Passes(client, server, Build(client, server, {kClientPort, kServerPort, packet::kTcpRst, 300'000'001, 0})));

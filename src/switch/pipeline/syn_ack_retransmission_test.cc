@@ -42,34 +42,11 @@ class SynAckRetransmissionTest : public FleetTest {
     fleet.Run(3s);
   }
   void WipeServerAfterSynAck() {
-    LosePushes();
     ASSERT_TRUE(PassesSyn(client) && PassesSynAck(client));
     WipeAndRestore(server);
   }
-  // The client's switch has an entry in use with `server`, and none with the returned owner, whose SYN-ACK for
-  // `client_isn` it has just delivered. If `moves_address`, `server` has lost the address before that delivery.
-  Vm AddHalfOpenOwner(uint32_t client_isn, bool moves_address = false) {
-    EXPECT_TRUE(PassesSyn(client) && PassesSynAck(client));
-    Vm owner = AddOwner(5, server);
-    std::swap(server, owner);
-    EXPECT_TRUE(PassesSyn(client, client_isn));
-    WipeAndRestore(client);
-    EXPECT_FALSE(PassesSynAck(client, client_isn, kReversedSequence));
-    ExpectEstablished(owner);
-    if (moves_address) {
-      fleet.Commit(1, {Vm{owner.port, owner.host_index, MakeAddress(9)}.PutPort()});
-      fleet.Run(200ms);
-    }
-    EXPECT_TRUE(PassesSynAck(client, client_isn, kReversedSequence));
-    std::swap(server, owner);
-    return owner;
-  }
-  bool PassesReset(const Vm& receiver, uint32_t sequence, Duration timeout = 30ms) {
-    return Passes(client, receiver, Build(client, receiver, {kClientPort, kServerPort, packet::kTcpRst, sequence}),
-                  timeout);
-  }
   void ExpectOnlyAllowedRetransmissionPasses() {
-    EXPECT_FALSE(PassesSynAck(client, kClientIsn, kReversedSequence));
+    EXPECT_FALSE(PassesSynAck(client, kClientIsn + 1));
     AllowReverse();
     Revoke();
     EXPECT_FALSE(PassesSynAck(client));
@@ -106,35 +83,35 @@ TEST_P(SynAckRetransmissionTest, AttractsItsAckAlthoughAnotherOwnerHasALaterSyn)
   ExpectEstablished(server);
 }
 
-TEST_P(SynAckRetransmissionTest, AttractsItsResetAlthoughAnotherOwnerHasAnEntry) {
-  const Vm owner = AddHalfOpenOwner(kClientIsn + 1);
-  EXPECT_TRUE(PassesReset(owner, kClientIsn + 2));
-  EXPECT_TRUE(PassesReset(server, kClientIsn + 1));
+TEST_P(SynAckRetransmissionTest, IsDroppedWhileAnotherOwnerIsPinned) {
+  ASSERT_TRUE(PassesSyn(client) && PassesSynAck(client));
+  const Vm pinned = std::exchange(server, AddOwner(5, server));
+  ASSERT_TRUE(PassesSyn(client, kClientIsn + 1));
+  WipeAndRestore(client);
+  for (int count = 0; count < 2; ++count) {
+    EXPECT_FALSE(PassesSynAck(client, kClientIsn + 1, kReversedSequence));
+    ExpectEstablished(pinned);
+  }
+  EXPECT_TRUE(Passes(client, pinned, Build(client, pinned, {kClientPort, kServerPort, packet::kTcpRst, kClientIsn + 1})));
 }
 
-TEST_P(SynAckRetransmissionTest, AttractsItsResetAlthoughAFormerOwnerHasAnEntry) {
-  const Vm owner = AddHalfOpenOwner(kClientIsn + 1, /*moves_address=*/true);
-  EXPECT_TRUE(PassesReset(owner, kClientIsn + 2));
-  EXPECT_FALSE(PassesReset(server, kClientIsn + 1, /*timeout=*/1s));
+TEST_P(SynAckRetransmissionTest, RepeatedSynStaysWithTheOwnerThatAnsweredIt) {
+  ASSERT_TRUE(PassesSyn(client) && PassesSynAck(client));
+  AddOwner(5, server);
+  EXPECT_TRUE(PassesSyn(client) && PassesSynAck(client));
+  ExpectEstablished(server);
 }
 
-TEST_P(SynAckRetransmissionTest, AttractsItsResetAlthoughABlockedEntryHasThatNumber) {
-  const Vm owner = AddHalfOpenOwner(kClientIsn + 1);
-  Revoke();
-  ASSERT_FALSE(Passes(
-      client, server,
-      Build(client, server, {kClientPort, kServerPort, kTcpAck | packet::kTcpFin, kClientIsn + 1, kServerIsn + 1})));
-  EXPECT_TRUE(PassesReset(owner, kClientIsn + 2));
-}
-
-TEST_P(SynAckRetransmissionTest, DoesNotDivertAnotherOwnersReset) {
-  AddHalfOpenOwner(kClientIsn);
-  // As release 0.2.0, the server's switch answers no owner query.
-  LoseMessages([&](MessageType type, const TunnelSend& send) {
-    return type == MessageType::kVerdict && send.source == server.host_index;
-  });
-  EXPECT_TRUE(PassesReset(server, kClientIsn + 1));
-  EXPECT_TRUE(PassesReset(server, kClientIsn + 2, /*timeout=*/1s));
+TEST_P(SynAckRetransmissionTest, LateCopyLeavesAnEstablishedConnectionItsLongTimeout) {
+  ASSERT_TRUE(PassesSyn(client));
+  WipeAndRestore(client);
+  ASSERT_FALSE(PassesSynAck(client));
+  // The client repeats its SYN just before the second SYN-ACK arrives, and the third then creates its entry.
+  ASSERT_TRUE(PassesSynAck(client) && PassesSyn(client));
+  ExpectEstablished(server);
+  ASSERT_TRUE(PassesSynAck(client));
+  fleet.Run(150s);
+  EXPECT_EQ(ListConnections(client.host_index).size(), 1);
 }
 
 TEST_P(SynAckRetransmissionTest, NeedsAReplicatedEntryWithinOneHost) {
@@ -168,7 +145,7 @@ TEST_P(SynAckRetransmissionTest, DoesNotAnswerAnotherOwnersLowerSyn) {
       Build(client, server, {kClientPort, kServerPort, kTcpAck | packet::kTcpFin, kClientIsn + 1, kServerIsn + 1})));
   EXPECT_TRUE(PassesSynAck(client));
   ExpectEstablished(server);
-  EXPECT_TRUE(PassesSynAck(other, kClientIsn - 900, kReversedSequence));  // With Fast Open data.
+  EXPECT_FALSE(PassesSynAck(other, kClientIsn - 1000, kReversedSequence));  // The handshake has cleared that note.
 }
 
 TEST_P(SynAckRetransmissionTest, PassesIfAWipeRestoresAnEarlierConnection) {
@@ -197,6 +174,7 @@ TEST_P(SynAckRetransmissionTest, PassesAfterAWipeIfARetransmittedSynCrossedTheFi
   LosePushes();
   ASSERT_TRUE(PassesSyn(client) && PassesSynAck(client) && PassesSyn(client));
   WipeAndRestore(server);
+  EXPECT_FALSE(PassesSynAck(client, kClientIsn, kReversedSequence));
   ExpectOnlyAllowedRetransmissionPasses();
 }
 

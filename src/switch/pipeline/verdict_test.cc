@@ -144,6 +144,7 @@ TEST_P(VerdictTest, AddressThatMovesToAnotherPortServesNewConnections) {
   Vm previous = server;
   previous.address = MakeAddress(9);
   server.port = 14;
+  sequence = 1000;
   fleet.Commit(1, {previous.PutPort(), server.PutPort(), server.PutRule(kIngress)});
   EXPECT_TRUE(Connect());
 }

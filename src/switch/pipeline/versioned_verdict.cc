@@ -4,7 +4,7 @@ namespace epochwall::datapath {
 
 using policy::VerdictReason;
 
-Refusal VersionedVerdict::GetRefusal() const {
+PacketDisposition VersionedVerdict::GetDenial() const {
   switch (verdict.reason) {
     case VerdictReason::kPortMissing:
       return {DropReason::kUnknownPort};

@@ -7,8 +7,8 @@ namespace epochwall::datapath {
 
 struct VersionedVerdict {
   bool IsAllowed() const { return verdict.IsAllowed(); }
-  // For a denial.
-  Refusal GetRefusal() const;
+  // Unless IsAllowed.
+  PacketDisposition GetDenial() const;
 
   policy::Verdict verdict;
   Epoch epoch = 0;

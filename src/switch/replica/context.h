@@ -47,6 +47,10 @@ struct Context : Resources {
   Epoch GetAppliedEpoch() const { return store.applied_epoch(); }
   bool IsCommitted(Epoch epoch) const { return epoch <= pages.progress().committed_epoch; }
   bool CanAdmit(Instant time) const { return leases.CanAdmit(time, GetAppliedEpoch()); }
+  conntrack::RecordFormat GetRecordFormat() const {
+    return store.GetClusterVersion() > policy::kPreviousClusterVersion ? conntrack::RecordFormat::kCurrent
+                                                                       : conntrack::RecordFormat::kPrevious;
+  }
   // Zero if the host is unknown.
   Endpoint FindTunnel(HostNumber number) const {
     const policy::Host* found = store.FindHost(number);

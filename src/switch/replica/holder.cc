@@ -222,7 +222,7 @@ bool Holder::HandleCopyRequest(Endpoint peer, MessageType type, Replica& replica
     if (replica.copy_token == 0) replica.copy_token = context_.GenerateNonzero();
     context_.outbox.Add(
         peer, MessageWriter(MessageType::kOpened, {ToNumber(header.port), token, replica.copy_token, 0,
-                                                   header.is_complete, partition.usage.entry_count, known_listing}));
+                                                   header.is_complete, partition.usage.CountRows(), known_listing}));
     return true;
   }
   if (type != MessageType::kRead) return true;
@@ -240,7 +240,7 @@ bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t n
   if (!body.is_valid() || nonce == 0) return false;
   if (reader_listing != 0) return true;
   // The host has yet to learn that this switch is listed anew.
-  if (binding == replica.binding && listing < replica.listing && replica.partition->usage.entry_count == 0) {
+  if (binding == replica.binding && listing < replica.listing && replica.partition->usage.CountRows() == 0) {
     refills_.erase(port);
     SendAbsence(peer, port, nonce);
   }
@@ -257,7 +257,7 @@ bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t n
   const conntrack::PartitionHeader& header = *partition.header;
   const uint64_t version = header.source_writer == writer ? header.source_version : 0;
   context_.outbox.Add(peer, MessageWriter(MessageType::kOpened, {ToNumber(port), nonce, replica.token, version,
-                                                                 header.is_complete, partition.usage.entry_count}));
+                                                                 header.is_complete, partition.usage.CountRows()}));
   return true;
 }
 
@@ -306,10 +306,10 @@ bool Holder::ApplyPush(Replica& replica, const Push& push) {
   return true;
 }
 
-bool Holder::WriteConnection(MessageWriter& message, Slot slot) const {
-  if (context_.table.GetEntry(slot).GetType() != EntryType::kConnection) return true;
+bool Holder::WriteRecord(MessageWriter& message, Slot slot) const {
+  if (!context_.table.GetEntry(slot).IsConnectionOrPin()) return true;
   if (!message.HasRoom(Record::kMaxSize)) return false;
-  Record::FromTable(context_.table, slot).Write(message);
+  Record::FromTable(context_.table, slot).Write(message, context_.GetRecordFormat());
   return true;
 }
 
@@ -319,7 +319,7 @@ bool Holder::HandleRead(Endpoint peer, const Partition& partition, uint64_t toke
   for (size_t count = 1; count <= kMaxMessagesPerRound && cursor < Table::kScanEnd; ++count) {
     MessageWriter answer(MessageType::kReadAnswer, {ToNumber(partition.header->port), token, round, cursor, 0, 0});
     cursor = context_.table.Scan(partition, cursor, kMaxPagesPerMessage,
-                                 [&](Slot slot) { return WriteConnection(answer, slot); });
+                                 [&](Slot slot) { return WriteRecord(answer, slot); });
     answer.SetField(4, cursor);
     answer.SetField(5, count == kMaxMessagesPerRound || cursor == Table::kScanEnd);
     context_.outbox.Add(peer, answer);
@@ -333,7 +333,7 @@ bool Holder::HandleLookup(Endpoint peer, PortId port, const Replica& replica, pa
   if (!body.is_valid()) return false;
   MessageWriter answer(MessageType::kLookupAnswer, {ToNumber(port), replica.token, round, index, 0});
   answer.SetField(4, std::ranges::all_of(context_.table.FindAll(*replica.partition, key),
-                                         [&](Slot slot) { return WriteConnection(answer, slot); }));
+                                         [&](Slot slot) { return WriteRecord(answer, slot); }));
   context_.outbox.Add(peer, answer);
   return true;
 }

@@ -74,8 +74,8 @@ class Holder {
   bool ApplyPush(Replica& replica, const Push& push);
   bool HandleRead(Endpoint peer, const Partition& partition, uint64_t token, packet::Reader body);
   bool HandleLookup(Endpoint peer, PortId port, const Replica& replica, packet::Reader body);
-  // Skips notes and tombstones. Returns false if `message` has no room.
-  bool WriteConnection(MessageWriter& message, Slot slot) const;
+  // Skips notes, and tombstones without a pin. Returns false if `message` has no room.
+  bool WriteRecord(MessageWriter& message, Slot slot) const;
 
   Context& context_;
   absl::flat_hash_map<PortId, Replica> replicas_;

@@ -72,6 +72,21 @@ size_t ReplicatedPort::GetRequiredAckCount() const {
   return std::min(streams_.size(), std::clamp<size_t>(count, 1, 2));
 }
 
+bool ReplicatedPort::AwaitRestoreQuorum(Slot slot) {
+  const Entry& entry = context_.table.GetEntry(slot);
+  const size_t holder_count = streams_.size() - CountStreams(&Stream::is_suspended);
+  const size_t required_count = std::max(GetRequiredAckCount() + 1, holder_count) - 1;
+  const auto has_entry = [&](const Stream& stream) { return stream.HasVersion(entry.version); };
+  if (has_placement_ && CountStreams(has_entry) >= required_count) return true;
+  ExpediteEntry(slot);
+  if (CountStreams([](const Stream& stream) { return !stream.IsSilent() && !stream.is_suspended; }) >= required_count)
+    return false;
+  for (auto& [host, stream] : streams_) {
+    if (!has_entry(stream) && !stream.is_suspended) MarkAwaited(stream);
+  }
+  return false;
+}
+
 bool ReplicatedPort::AwaitDeletion(Slot slot) {
   const Holders holders = context_.table.GetEntry(slot).IsTcp() ? Holders::kUndeferred : Holders::kAll;
   if (IsDeletedAt(holders, context_.table.GetEntry(slot))) return true;

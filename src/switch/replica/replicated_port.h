@@ -35,7 +35,9 @@ class ReplicatedPort {
   bool AwaitRestoreForHandshake(const conntrack::Key& key);
   // For two other switches to store the connection in `slot`.
   bool AwaitReplication(Slot slot);
-  // For every holder to delete the connection whose tombstone is in `slot`.
+  // For so many holders to store the entry in `slot` that every restore reads it: all but one, and at least two.
+  bool AwaitRestoreQuorum(Slot slot);
+  // For every holder to overwrite or delete its earlier copy of the entry in `slot`.
   bool AwaitDeletion(Slot slot);
   // For every holder to delete each connection that the table had deleted by `version`.
   bool AwaitDeletions(uint64_t version);

@@ -144,20 +144,20 @@ void Stream::StartPush(bool scans) {
 
 void Stream::WriteChanges(MessageWriter& message, bool scans) {
   const Table& table = context_.table;
-  while (sent_version_ < partition_.header->version && message.HasRoom(Record::kMaxSize)) {
+  while (sent_version_ < partition_.header->version && message.HasRoom(conntrack::kMaxEntryRecordsSize)) {
     const Slot slot = partition_.log[sent_version_++ - partition_.GetLogStart()];
     // An entry that has changed again is sent under its later version.
     if (table.HasEntry(partition_, slot) && table.GetEntry(slot).version == sent_version_ &&
         table.GetEntry(slot).GetType() <= EntryType::kTombstone) {
-      Record::FromTable(table, slot).Write(message);
+      WriteEntryRecords(table, partition_, slot, context_.GetRecordFormat(), message);
     }
   }
   if (!scans || scan_cursor_ == Table::kScanEnd) return;
   scan_cursor_ = table.Scan(partition_, scan_cursor_, kMaxScannedPagesPerMessage, [&](Slot slot) {
     const Entry& entry = table.GetEntry(slot);
     if (entry.GetType() > EntryType::kTombstone || !IsLeftToScan(entry.version)) return true;
-    if (!message.HasRoom(Record::kMaxSize)) return false;
-    Record::FromTable(table, slot).Write(message);
+    if (!message.HasRoom(conntrack::kMaxEntryRecordsSize)) return false;
+    WriteEntryRecords(table, partition_, slot, context_.GetRecordFormat(), message);
     return true;
   });
 }

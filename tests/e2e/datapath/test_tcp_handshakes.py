@@ -156,3 +156,17 @@ def test_a_repeated_syn_ack_passes_after_one_wipe(start_cluster: Callable[..., C
         cluster.wait_until_switches_recovered()
         assert_delivered(server, client, syn_ack)
         connection.wait_until_flowing()
+
+
+@pytest.mark.parametrize("excess_size", [1, 30_000, 70_000])
+def test_a_syn_ack_with_a_wrong_number_reverses_no_connection(tenant: Tenant, excess_size: int) -> None:
+    server_group_id = tenant.create_security_group()
+    rule_id = tenant.create_rule(server_group_id)
+    client, server = tenant.create_vm(0, [tenant.create_open_security_group()]), tenant.create_vm(1, [server_group_id])
+    connection = Connection(client, server).open()
+    src_port, dst_port = connection.src_port, connection.dst_port
+    assert_delivered(server, client, build_tcp(server.address, client.address, dst_port, src_port, SYN, 900_000_000))
+    assert_dropped(client, server, build_tcp(client.address, server.address, src_port, dst_port, SYN | ACK,
+                                             700_000_000, 900_000_001 + excess_size))
+    tenant.delete_rule(rule_id)
+    assert_all_blocked([connection])

@@ -3,7 +3,6 @@
 from collections.abc import Callable
 
 from support.cluster import Cluster
-from support.known_issues import check_promise, known_issue
 from support.packets import ACK, SYN, build_icmp, build_tcp
 from support.vm import Tenant, Vm, assert_delivered, assert_dropped
 
@@ -34,7 +33,6 @@ def test_an_unanswered_syn_admits_no_icmp_error_for_another_owner(start_cluster:
     assert_delivered(server, preferred, build_icmp(server.address, VIRTUAL_ADDRESS, 3, 3, 0, syn))
 
 
-@known_issue
 def test_an_earlier_connection_carries_no_repeated_syn_ack(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(4)
     tenant = Tenant(cluster)
@@ -50,10 +48,9 @@ def test_an_earlier_connection_carries_no_repeated_syn_ack(start_cluster: Callab
     syn_ack = build_tcp(server.address, client.address, 22, 40000, SYN | ACK, 300_000_000, 2001)
     for _ in range(60):  # Until the client's tombstone is freed.
         server.send(syn_ack)
-        check_promise(not client.is_received(syn_ack, 0.5), "a SYN-ACK without a SYN was delivered")
+        assert not client.is_received(syn_ack, 0.5), "a SYN-ACK without a SYN was delivered"
 
 
-@known_issue
 def test_a_previous_owners_syn_ack_answers_no_new_owners_syn(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(3)
     tenant = Tenant(cluster)
@@ -69,4 +66,4 @@ def test_a_previous_owners_syn_ack_answers_no_new_owners_syn(start_cluster: Call
     assert_dropped(server, client, syn_ack)
     assert_delivered(client, server, build_tcp(client.address, server.address, 40000, 22, SYN, 985_000))
     server.send(syn_ack)
-    check_promise(not client.is_received(syn_ack, 2), "the SYN-ACK for a deleted port reached the new owner")
+    assert not client.is_received(syn_ack, 2), "the SYN-ACK for a deleted port reached the new owner"

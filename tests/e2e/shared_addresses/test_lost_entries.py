@@ -1,4 +1,4 @@
-"""Known issues of a shared address whose peer has no entry for the connection."""
+"""A shared address whose peer has no entry for the connection."""
 
 import json
 import time
@@ -9,9 +9,8 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, intermittent_known_issue
 from support.network import PrivateNetwork
-from support.packets import ACK, SYN, build_tcp
+from support.packets import ACK, SYN, build_tcp, build_udp
 from support.vm import SILENCE_TIMEOUT, Tenant, Vm, send_until_delivered
 from support.waiting import wait_until
 
@@ -44,7 +43,7 @@ def delete_entries_on_host_0(tenant: Tenant) -> None:
     tenant.cluster.wait_until_switches_recovered()
 
 
-@pytest.mark.parametrize("is_lost_between_handshakes", [False, pytest.param(True, marks=intermittent_known_issue)])
+@pytest.mark.parametrize("is_lost_between_handshakes", [False, True])
 def test_trace_names_the_receiver_among_owners_that_retain_a_tuple(
         start_cluster: Callable[..., Cluster], is_lost_between_handshakes: bool) -> None:
     cluster = start_cluster(4)
@@ -55,7 +54,6 @@ def test_trace_names_the_receiver_among_owners_that_retain_a_tuple(
         send_until_delivered(owner, server, build_tcp(*to_server, SYN, sequence))
         send_until_delivered(server, owner, build_tcp(*to_owner, SYN | ACK, sequence, sequence + 1))
         send_until_delivered(owner, server, build_tcp(*to_server, ACK, sequence + 1, sequence + 1))
-        time.sleep(2)  # An entry's time of last use is coarse.
         if is_lost_between_handshakes and owner is previous_owner:
             delete_entries_on_host_0(tenant)
     previous_owner.send(build_tcp(*to_server, ACK, 100_000_001, 100_000_001))  # Its entry is now the last one used.
@@ -64,10 +62,10 @@ def test_trace_names_the_receiver_among_owners_that_retain_a_tuple(
                                  "--dst-port", 700, "--json").stdout
     segment = build_tcp(*to_owner, ACK, sequence + 1, sequence + 1, b"for current_owner")
     receiver = find_receiver(server, [current_owner, previous_owner], segment)
-    check_promise(json.loads(output)["destination"]["port_id"] == receiver.id, "trace does not name the receiver")
+    assert receiver is current_owner
+    assert json.loads(output)["destination"]["port_id"] == receiver.id, "trace does not name the receiver"
 
 
-@intermittent_known_issue
 def test_a_deleted_flow_leaves_the_standby_despite_a_restart(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(4)
@@ -87,8 +85,34 @@ def test_a_deleted_flow_leaves_the_standby_despite_a_restart(
             time.sleep(0.2)
             cluster.restart_nodes("switch-0")
             flow.try_send(from_client=True, timeout=0.7)
-    if any(host["host_id"] == "host-2" for host in deletion.result().get("unanswered_hosts", [])):
-        pytest.skip("switch-2 missed the deletion, which keeps the flow there even without a restart")
+    deletion.result()
     cluster.wait_until_switches_recovered()
     receiver = find_receiver(client, [preferred_owner, standby], flow.build_packet(from_client=True, payload=b"last"))
-    check_promise(receiver is preferred_owner, "the flow has stayed at the standby")
+    assert receiver is preferred_owner, "the flow has stayed at the standby"
+
+
+@pytest.mark.parametrize("trigger", [None, "owner_paused", "confirmation_lost"])
+def test_replies_return_to_the_owner_that_opened_the_flow(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], trigger: str | None) -> None:
+    cluster = start_cluster(4)
+    server, preferred, standby = create_peer_and_owners(Tenant(cluster))
+    if trigger == "confirmation_lost":  # A kill before switch-0 has sent the confirmation has the same effect.
+        private_network.cut_links(cluster, ["switch-0"], ["switch-2"], one_way=True)
+    send_until_delivered(standby, server, build_udp(VIRTUAL_ADDRESS, server.address, 4000, 5000, b"request"))
+    time.sleep(0.02)  # After the confirmation, and before any push for which no packet waits.
+    cluster.kill_nodes("switch-0")
+    private_network.heal()
+    cluster.wipe_nodes("switch-0")
+    cluster.start_nodes("switch-0")
+    cluster.wait_until_switches_recovered()
+    with cluster.keep_paused("switch-2") if trigger == "owner_paused" else contextlib.nullcontext():
+        server.send(build_udp(server.address, VIRTUAL_ADDRESS, 5000, 4000, b"first reply"))
+        time.sleep(0.5)
+    time.sleep(1)
+    preferred.receive_all()
+    standby.receive_all()
+    for index in range(20):
+        server.send(build_udp(server.address, VIRTUAL_ADDRESS, 5000, 4000, b"reply %d" % index))
+        time.sleep(0.05)
+    counts = {"preferred": len(preferred.receive_all()), "standby": len(standby.receive_all())}
+    assert counts == {"preferred": 0, "standby": 20}

@@ -1,4 +1,4 @@
-"""Known issues of addresses with several owners."""
+"""Delays and drop counts at an address with several owners."""
 
 from collections.abc import Callable
 
@@ -6,7 +6,6 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, intermittent_known_issue, known_issue
 from support.packets import ACK, build_fragments, build_tcp, build_udp
 from support.vm import Tenant, assert_delivered
 from support.waiting import wait_until
@@ -14,7 +13,7 @@ from support.waiting import wait_until
 VIRTUAL_ADDRESS = "10.0.200.1"
 
 
-@pytest.mark.parametrize("client_switch_fault", [None, "restart", pytest.param("wipe", marks=intermittent_known_issue)])
+@pytest.mark.parametrize("client_switch_fault", [None, "restart", "wipe"])
 def test_a_new_flow_does_not_wait_for_a_standby_that_is_down(
         start_cluster: Callable[..., Cluster], client_switch_fault: str | None) -> None:
     cluster = start_cluster(4)
@@ -37,7 +36,7 @@ def test_a_new_flow_does_not_wait_for_a_standby_that_is_down(
     with cluster.keep_paused("switch-0"):
         is_received = owner.is_received(datagram, 1)
     assert is_received or owner.is_received(datagram), "the datagram was lost"
-    check_promise(is_received, "switch-0 held the datagram")
+    assert is_received, "switch-0 held the datagram"
 
 
 def count_drops_at_three_owners(cluster: Cluster, is_fragmented: bool) -> float:
@@ -58,7 +57,7 @@ def count_drops_at_three_owners(cluster: Cluster, is_fragmented: bool) -> float:
     for packet in packets:
         client.send(packet)
     wait_until(lambda: fetch_drop_count() >= len(packets), "every packet is dropped")
-    for owner in owners:  # These datagrams follow the copies.
+    for owner in owners:  # These datagrams would follow any copy.
         assert_delivered(client, owner, build_udp(client.address, owner.address, 700, 53))
     return fetch_drop_count()
 
@@ -67,7 +66,6 @@ def test_a_segment_to_several_owners_counts_as_one_drop(start_cluster: Callable[
     assert count_drops_at_three_owners(start_cluster(3), is_fragmented=False) == 1
 
 
-@known_issue
 def test_a_fragment_to_several_owners_counts_as_one_drop(start_cluster: Callable[..., Cluster]) -> None:
     drop_count = count_drops_at_three_owners(start_cluster(3), is_fragmented=True)
-    check_promise(drop_count == 2, f"two fragments count as {drop_count} drops")
+    assert drop_count == 2, f"two fragments count as {drop_count} drops"

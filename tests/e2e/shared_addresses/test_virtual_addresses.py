@@ -151,8 +151,8 @@ def test_a_previous_owner_gets_no_segment_when_its_successor_cannot_receive(
 
 
 def test_a_udp_flow_waits_for_no_owner_after_an_upgrade(start_cluster: Callable[..., Cluster],
-                                                        release_0_2_0_directory: Path) -> None:
-    cluster = start_cluster(4, build_directory=release_0_2_0_directory)
+                                                        previous_build_directory: Path) -> None:
+    cluster = start_cluster(4, build_directory=previous_build_directory)
     tenant = Tenant(cluster)
     group_id = tenant.create_open_security_group()
     client, server, other_server = (tenant.create_vm(index, [group_id]) for index in (0, 1, 1))

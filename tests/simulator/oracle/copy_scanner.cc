@@ -29,7 +29,7 @@ std::vector<CopyChange> CopyScanner::ScanTable(const OracleContext& context, con
       if (entry.GetType() == conntrack::EntryType::kConnection) {
         new_rows_.push_back({table->GetKey(slot),
                              entry.remote_port,
-                             {header.binding, header.listing, entry.IsTcp() ? 0 : entry.sequence_or_id,
+                             {header.binding, header.listing, entry.GetFlowId(),
                               entry.HasAny(conntrack::Entry::kConfirmed), entry.IsInitiator()}});
       }
       return true;

@@ -1,10 +1,9 @@
-"""New UDP flows to an address with many owners, which the sender's switch must ask."""
+"""New UDP flows to an address with many owners."""
 
 import time
 from collections.abc import Callable
 
 from support.cluster import Cluster
-from support.known_issues import check_promise, intermittent_known_issue
 from support.packets import build_udp
 from support.vm import Tenant, Vm, assert_delivered
 
@@ -22,7 +21,7 @@ def create_client_and_server(cluster: Cluster, owner_hosts: list[str]) -> tuple[
                                         for host in owner_hosts[first_index:first_index + 100]))
     client, server = (tenant.create_vm(index, [group_id]) for index in (0, 1))
     cluster.wait_until_switches_recovered()
-    cluster.restart_nodes("switch-0", wipe=True)  # It now cannot tell a new flow from a lost one.
+    cluster.restart_nodes("switch-0", wipe=True)
     cluster.wait_until_switches_recovered()
     assert_delivered(client, server, build_udp(client.address, server.address, 1000, 53))
     return client, server
@@ -35,7 +34,6 @@ def send_new_flows(client: Vm, server: Vm, first_port: int) -> set[bytes]:
 
 
 def test_many_owners_of_an_address_cost_no_new_flow_its_datagram(start_cluster: Callable[..., Cluster]) -> None:
-    """Each burst awaits the previous one. QueryWindowTest sends these flows at a fixed rate, in virtual time."""
     flow_count = 4000
     cluster = start_cluster(3)
     client, server = create_client_and_server(cluster, ["host-2"] * 2000)
@@ -47,11 +45,10 @@ def test_many_owners_of_an_address_cost_no_new_flow_its_datagram(start_cluster: 
             packet = server.receive()
             assert packet, f"{len(pending_packets)} datagrams of the burst at first_port={first_port} were lost"
             pending_packets.remove(packet.data)
-    # A flow's queries fill 4 tunnel datagrams, and are sent about 10 times at most. One per owner would fill 110.
-    assert (cluster.fetch_metrics("switch-2")[metric] - initial_count) / flow_count < 50
+    # switch-2 gets only the replicas.
+    assert (cluster.fetch_metrics("switch-2")[metric] - initial_count) / flow_count < 1
 
 
-@intermittent_known_issue
 def test_owners_on_many_switches_cost_no_new_flow_its_datagram(start_cluster: Callable[..., Cluster]) -> None:
     flow_count, flows_per_second = 50_000, 25_000
     cluster = start_cluster(36)
@@ -61,4 +58,4 @@ def test_owners_on_many_switches_cost_no_new_flow_its_datagram(start_cluster: Ca
         time.sleep(FLOWS_PER_BURST / flows_per_second)
     server.receive_all(2.5)
     drop_count = cluster.fetch_metrics("switch-0")['epochwall_switch_drops_total{reason="restore_timeout"}']
-    check_promise(drop_count == 0, f"{drop_count} datagrams timed out waiting for the owners")
+    assert drop_count == 0, f"{drop_count} datagrams timed out"

@@ -1,0 +1,134 @@
+#include "switch/pipeline/pin_routing.h"
+
+#include "switch/conntrack/lifetime.h"
+#include "switch/conntrack/pins.h"
+
+namespace epochwall::datapath {
+namespace {
+
+using conntrack::SlotList;
+
+bool CanReceive(const Context& context, const Entry& entry, const IpAddress& address) {
+  if (entry.GetVerdictEpoch() > context.GetAppliedEpoch()) return entry.IsAllowed();
+  return policy::CanReceive(context.store.FindPort(entry.remote_port), address);
+}
+
+// Another owner's stale socket may then be cleared, by a challenge ACK and the RST that answers it.
+bool IsTcpPinInactive(const Context& context, const Entry& pin, const IpAddress& address) {
+  return conntrack::IsClosed(pin) || !CanReceive(context, pin, address);
+}
+
+// Without an active owner, an entry may have adopted a newer stamp. If not, it still records that the VM is sending.
+PortId ResolveUnpinned(const Context& context, const OutboundPacket& packet, const SlotList& slots) {
+  const policy::Port* const owner = FindActiveOwner(*packet.port, packet.ip.tuple.destination);
+  const PortId owner_id = owner != nullptr ? owner->id : PortId{};
+  if (packet.ip.IsSyn() || (owner != nullptr && policy::IsActive(*owner))) return owner_id;
+  const Entry* newest = nullptr;
+  for (const Slot slot : slots) {
+    const Entry& entry = context.table.GetEntry(slot);
+    if (entry.IsConnection() && (newest == nullptr || entry.GetVerdictEpoch() > newest->GetVerdictEpoch()))
+      newest = &entry;
+  }
+  return newest != nullptr ? newest->remote_port : owner_id;
+}
+
+PortId ResolveDatagram(const Context& context, const OutboundPacket& packet, const SlotList& slots, const Entry& pin) {
+  const IpAddress& address = packet.ip.tuple.destination;
+  // A sender's stamp may show that this switch's policy is too old to judge the pinned port.
+  const auto has_newer_stamp = [&](Slot slot) {
+    return context.table.GetEntry(slot).datagram.highest_stamp > context.GetAppliedEpoch();
+  };
+  if (packet.ip.is_icmp_error || CanReceive(context, pin, address) || std::ranges::any_of(slots, has_newer_stamp))
+    return pin.remote_port;
+  const policy::Port* const owner = FindActiveOwner(*packet.port, address);
+  return policy::CanReceive(owner, address) ? owner->id : pin.remote_port;
+}
+
+// Of the notes that `matches` selects: one whose port can receive, and then the latest.
+template <typename Predicate>
+const Entry* FindNote(const Context& context, const IpPacket& ip, const SlotList& slots, Predicate matches) {
+  const auto get_rank = [&](const Entry& note) {
+    return std::pair(CanReceive(context, note, ip.tuple.destination), note.last_seen);
+  };
+  const Entry* found = nullptr;
+  for (const Slot slot : slots) {
+    const Entry& entry = context.table.GetEntry(slot);
+    if (entry.IsNote() && matches(entry) && (found == nullptr || get_rank(entry) > get_rank(*found))) found = &entry;
+  }
+  return found;
+}
+
+const Entry* FindAnsweredNote(const Context& context, const IpPacket& ip, const SlotList& slots, Slot pin) {
+  const auto answers_syn = [&](const Entry& note) {
+    return note.GetType() == EntryType::kReceivedSyn && conntrack::AnswersSyn(note.syn, ip);
+  };
+  const auto has_exact_number = [&](const Entry& note) {
+    if (note.GetType() == EntryType::kSentSyn)
+      return ip.tcp_flags == packet::kTcpRst && note.syn.HasChallenge(ip.tcp_sequence);
+    return answers_syn(note) && (ip.is_icmp_error || ip.tcp_acknowledgement == note.syn.sequence + 1);
+  };
+  if (const Entry* const note = FindNote(context, ip, slots, has_exact_number)) return note;
+  // A retransmitted SYN-ACK's number may also lie within the data of another owner's SYN.
+  if (pin != kNoSlot && ip.IsSynAck() && conntrack::BelongsToHandshake(FindHandshake(context.table, pin), ip))
+    return nullptr;
+  return FindNote(context, ip, slots, answers_syn);
+}
+
+PortId ResolveSegment(const Context& context, const OutboundPacket& packet, const SlotList& slots, Slot pin_slot) {
+  const IpPacket& ip = packet.ip;
+  const Entry* const pin = pin_slot != kNoSlot ? &context.table.GetEntry(pin_slot) : nullptr;
+  if (ip.IsSyn()) {
+    const auto handshake = pin != nullptr ? FindHandshake(context.table, pin_slot) : std::nullopt;
+    const bool is_repeated = handshake && handshake->syn_sequence == ip.tcp_sequence &&
+                             context.store.FindPort(pin->remote_port) != nullptr;
+    return is_repeated ? pin->remote_port : ResolveUnpinned(context, packet, slots);
+  }
+  if (const Entry* const note = FindAnsweredNote(context, ip, slots, pin_slot)) return note->remote_port;
+  if (conntrack::IsEmptyAck(ip) && (pin == nullptr || IsTcpPinInactive(context, *pin, ip.tuple.destination))) {
+    const Entry* const challenged = FindNote(context, ip, slots, [&](const Entry& note) {
+      return note.GetType() == EntryType::kReceivedSyn && CanReceive(context, note, ip.tuple.destination);
+    });
+    if (challenged != nullptr) return challenged->remote_port;
+  }
+  return pin != nullptr ? pin->remote_port : ResolveUnpinned(context, packet, slots);
+}
+
+}  // namespace
+
+PortId ResolveDestination(const Context& context, const OutboundPacket& packet, const SlotList& slots) {
+  const Slot pin = FindPin(context.table, slots);
+  if (packet.key.key.IsTcp()) return ResolveSegment(context, packet, slots, pin);
+  return pin != kNoSlot ? ResolveDatagram(context, packet, slots, context.table.GetEntry(pin))
+                        : ResolveUnpinned(context, packet, slots);
+}
+
+bool MayRepeatSynAck(const Context& context, const LocalPort& port, const HashedKey& key, const SlotList& slots,
+                     PortId remote_port, const IpPacket& syn_ack) {
+  if (const Slot pin = FindPin(context.table, slots); pin != kNoSlot) {
+    const Entry& entry = context.table.GetEntry(pin);
+    if (entry.remote_port != remote_port) return false;
+    const std::optional<conntrack::Handshake> handshake = FindHandshake(context.table, pin);
+    // RecordFormat::kPrevious has no handshake, but a responder's has the number that its SYN-ACK acknowledged.
+    if (handshake ? BelongsToHandshake(handshake, syn_ack)
+                  : entry.IsConnection() && !entry.IsInitiator() && entry.tcp.remote_sequence == syn_ack.tcp_acknowledgement)
+      return true;
+  }
+  return IsSoleOwner(context, port, key.key.ToTuple().destination, remote_port);
+}
+
+bool MayReceiveFromSource(const Context& context, const InboundPacket& packet, const SlotList& slots,
+                          const FlowSlots& flow) {
+  const conntrack::Table& table = context.table;
+  const IpPacket& ip = packet.ip;
+  const Slot pin = FindPin(table, slots);
+  if (!packet.key.key.IsTcp() || ip.IsSyn() || pin == kNoSlot) return true;
+  const Slot sent_syn = flow[EntryType::kSentSyn];
+  if (sent_syn != kNoSlot && conntrack::AnswersSyn(table.GetEntry(sent_syn).syn, ip)) return true;
+  if (ip.IsSynAck()) return MayRepeatSynAck(context, *packet.port, packet.key, slots, packet.header.source_port, ip);
+  if (table.GetEntry(pin).remote_port == packet.header.source_port) return true;
+  const bool is_challenge = (conntrack::IsEmptyAck(ip) && sent_syn != kNoSlot) ||
+                            (conntrack::IsEmptyReset(ip) && flow[EntryType::kReceivedSyn] != kNoSlot);
+  return is_challenge && IsTcpPinInactive(context, table.GetEntry(pin), ip.tuple.source);
+}
+
+}  // namespace epochwall::datapath

@@ -165,10 +165,16 @@ void Editor::AppendOperations(size_t tenant, size_t slot, const TenantPolicy::Sl
   attachments_[tenant][slot].is_changing = true;
   const std::string path = "ports/" + MakeId(Kind::kPort, tenant, slot, current.port.generation);
   if (port.generation == current.port.generation) {
-    return operations.push_back(MakeOperation("PUT", path, Wrap("port", GetPortFields(port))));
+    operations.push_back(MakeOperation("PUT", path, Wrap("port", GetPortFields(port))));
+  } else {
+    operations.push_back(MakeOperation("DELETE", path));
+    operations.push_back(CreatePort(tenant, slot, port));
   }
-  operations.push_back(MakeOperation("DELETE", path));
-  operations.push_back(CreatePort(tenant, slot, port));
+  if (port.claim_number <= current.port.claim_number) return;
+  world_.Trace("tenant {}: slot {} claims the virtual address", tenant, slot);
+  operations.push_back(
+      MakeOperation("PUT", fmt::format("ports/{}/claim_addresses", MakeId(Kind::kPort, tenant, slot, port.generation)),
+                    Wrap("addresses", json::array{history_.GetAddress(kVirtualAddress).ToString()})));
 }
 
 void Editor::EditTenant(size_t tenant, Edit edit, Action on_acknowledged) {
@@ -180,7 +186,13 @@ void Editor::SubmitNextEdit(size_t tenant) {
   TenantPolicy policy = history_.tenants[tenant].GetLatest();
   queues_[tenant].front().first(policy);
   json::array operations;
-  for (size_t slot = 0; slot < kSlotCount; ++slot) AppendOperations(tenant, slot, policy.slots[slot], operations);
+  for (size_t slot = 0; slot < kSlotCount; ++slot) {
+    TenantPolicy::Port& port = policy.slots[slot].port;
+    const bool is_new = port.generation != history_.tenants[tenant].GetLatest().slots[slot].port.generation;
+    if (is_new) port.creation_number = ++policy.last_number;
+    if (is_new || !port.owns_virtual_address) port.claim_number = 0;
+    AppendOperations(tenant, slot, policy.slots[slot], operations);
+  }
   const Action finish = [this, tenant] {
     queues_[tenant].front().second();
     queues_[tenant].pop_front();
@@ -242,13 +254,15 @@ void Editor::Migrate(size_t tenant, size_t slot, size_t host) {
 
 const Attachment* Editor::ResolveOwner(size_t tenant, size_t address) const {
   if (address != kVirtualAddress) return &attachments_[tenant][address];
-  const Attachment* owner = nullptr;
-  for (const size_t slot : kVirtualSlots) {
-    const Attachment& candidate = attachments_[tenant][slot];
-    if (!candidate.settings.owns_virtual_address || !candidate.settings.IsActive()) continue;
-    if (owner == nullptr || candidate.port < owner->port) owner = &candidate;
-  }
-  return owner;
+  TenantPolicy acknowledged;
+  for (size_t slot = 0; slot < kSlotCount; ++slot) acknowledged.slots[slot].port = attachments_[tenant][slot].settings;
+  const std::optional<size_t> slot = acknowledged.FindActiveSlot(address);
+  return slot ? &attachments_[tenant][*slot] : nullptr;
+}
+
+PortId Editor::FindPort(const VmId& vm) const {
+  const auto found = std::ranges::find(ports_, vm, &std::pair<const PortId, VmId>::second);
+  return found != ports_.end() ? found->first : PortId{};
 }
 
 // Only the last slot, which never opens one of tenant 0's always-allowed connections.

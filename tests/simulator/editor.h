@@ -47,6 +47,8 @@ class Editor {
   const Attachment& GetAttachment(size_t tenant, size_t slot) const { return attachments_[tenant][slot]; }
   // The port that receives new connections to `address`, or null.
   const Attachment* ResolveOwner(size_t tenant, size_t address) const;
+  // 0 if the port is not registered yet.
+  PortId FindPort(const VmId& vm) const;
   const std::map<PortId, VmId>& ports() const { return ports_; }
   const History& history() const { return history_; }
   const ApiClient& client() const { return client_; }

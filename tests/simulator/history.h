@@ -1,8 +1,10 @@
 // What API clients know of the policy, and the simulator's own evaluator. Shares no code with src/protocol/policy.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bitset>
+#include <optional>
 #include <vector>
 
 #include "common/ip_address.h"
@@ -16,7 +18,10 @@ inline constexpr size_t kSlotCount = 4;
 // One more address, which the ports of kVirtualSlots may own through an allowed address pair.
 inline constexpr size_t kVirtualAddress = kSlotCount;
 inline constexpr size_t kAddressCount = kSlotCount + 1;
-inline constexpr std::array<size_t, 2> kVirtualSlots{1, 2};
+inline constexpr std::array<size_t, 3> kVirtualSlots{1, 2, 3};
+constexpr bool MayOwnAddress(size_t slot, size_t address) {
+  return address == kVirtualAddress ? std::ranges::count(kVirtualSlots, slot) != 0 : address == slot;
+}
 // The promises' own number, so that changing the protocol's timings cannot loosen the checks.
 inline constexpr Duration kDeadline = 2s;
 
@@ -45,6 +50,9 @@ struct TenantPolicy {
     bool is_bound = true;
     bool is_enabled = true;
     bool owns_virtual_address = false;
+    // These two order the tenant's ports by their creation, and by their claims of the virtual address. 0 is no claim.
+    size_t creation_number = 0;
+    size_t claim_number = 0;
   };
   struct Slot {
     Port port;
@@ -63,8 +71,29 @@ struct TenantPolicy {
     return Owns(opener) && Owns(responder) && !slots[opener.vm.slot].denied_egress[responder.address] &&
            !slots[responder.vm.slot].denied_ingress[opener.address];
   }
+  bool CanReceive(const VmAddress& end) const { return Owns(end) && slots[end.vm.slot].port.is_bound; }
+  // The slot of the address's active owner.
+  std::optional<size_t> FindActiveSlot(size_t address) const {
+    std::optional<size_t> active_slot;
+    for (size_t slot = 0; slot < kSlotCount; ++slot) {
+      const Port& port = slots[slot].port;
+      if (!CanReceive({{.slot = slot, .generation = port.generation}, address})) continue;
+      const Port& rival = slots[active_slot.value_or(slot)].port;
+      if (!active_slot ||
+          std::pair(port.claim_number, rival.creation_number) > std::pair(rival.claim_number, port.creation_number)) {
+        active_slot = slot;
+      }
+    }
+    return active_slot;
+  }
+  size_t CountVirtualOwners() const {
+    return std::ranges::count_if(slots, [](const Slot& slot) { return slot.port.owns_virtual_address; });
+  }
+  // The port must be able to receive for the virtual address. An edit has at most one claim.
+  void ClaimVirtualAddress(size_t slot) { slots[slot].port.claim_number = ++last_number; }
 
   std::array<Slot, kSlotCount> slots;
+  size_t last_number = 0;
 };
 
 // The operator's shared address group, whose members no tenant accepts connections from.
@@ -85,9 +114,14 @@ class Timeline {
   // Whether `predicate` holds for any version that a host may enforce between `start` and `end`.
   template <typename Predicate>
   bool HasEnforceableVersion(RealTime start, RealTime end, Predicate predicate) const {
+    return HasVersionSince(start - kDeadline, end, predicate);
+  }
+  // The same for a host that has every version which was acknowledged by `sync_time`.
+  template <typename Predicate>
+  bool HasVersionSince(RealTime sync_time, RealTime end, Predicate predicate) const {
     for (auto version = versions_.rbegin(); version != versions_.rend(); ++version) {
       if (version->submitted_at <= end && predicate(version->policy)) return true;
-      if (version->acknowledged_at <= start - kDeadline) break;
+      if (version->acknowledged_at <= sync_time) break;
     }
     return false;
   }

@@ -23,7 +23,7 @@ void RandomEditor::EditTenant(size_t tenant) {
     if (edits_ports_ && world_.random().DrawChance(world_.profile().port_edit_probability)) {
       EditPort(tenant, policy);
       if (world_.random().DrawChance(0.3)) EditPort(tenant, policy);
-    } else {
+    } else if (!TryClaim(tenant, policy)) {
       while (!EditRules(tenant, policy)) continue;
     }
   };
@@ -36,6 +36,15 @@ void RandomEditor::EditSharedGroup() {
   editor_.ToggleSharedGroup([this, period = editing_period_] {
     ScheduleEdit(world_.profile().max_shared_edit_interval, period, [this] { EditSharedGroup(); });
   });
+}
+
+bool RandomEditor::TryClaim(size_t tenant, TenantPolicy& policy) {
+  if (tenant != 1 || !world_.random().DrawChance(0.1)) return false;
+  const size_t slot = world_.random().DrawElement(kVirtualSlots);
+  const TenantPolicy::Port& port = policy.slots[slot].port;
+  if (!port.IsActive() || !port.owns_virtual_address) return false;
+  policy.ClaimVirtualAddress(slot);
+  return true;
 }
 
 bool RandomEditor::EditRules(size_t tenant, TenantPolicy& policy) {

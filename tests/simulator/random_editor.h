@@ -1,7 +1,7 @@
 // Keeps editing the tenants at random.
 //
 // Tenant 0 always allows connections from a lower to a higher slot, and its VMs only migrate. Those of tenant 1 are
-// also replaced, disabled and unbound, and gain and lose the virtual address.
+// also replaced, disabled and unbound, and gain, claim and lose the virtual address.
 #pragma once
 
 #include "editor.h"
@@ -21,6 +21,7 @@ class RandomEditor {
   void EditSharedGroup();
   // Returns false if it drew no edit.
   bool EditRules(size_t tenant, TenantPolicy& policy);
+  bool TryClaim(size_t tenant, TenantPolicy& policy);
   void EditPort(size_t tenant, TenantPolicy& policy);
 
   World& world_;

@@ -93,9 +93,10 @@ void Traffic::OpenFlowOnNewTuple() {
   const size_t tenant = random.DrawChance(0.6) ? 0 : 1;
   size_t opener = random.DrawIndex(kSlotCount);
   size_t responder = (opener + 1 + random.DrawIndex(kSlotCount - 1)) % kSlotCount;
-  if (tenant == 1 && std::ranges::count(kVirtualSlots, opener) == 0 && random.DrawChance(0.5)) {
+  if (tenant == 1 && random.DrawChance(0.3)) {
+    opener = 0;
     responder = kVirtualAddress;
-    if (random.DrawChance(0.2)) std::swap(opener, responder);
+    if (random.DrawChance(0.4)) std::swap(opener, responder);
   }
   OpenNewFlow(protocol, tenant, opener, responder);
 }
@@ -213,6 +214,8 @@ void Traffic::SendFromRandomSide(size_t flow) {
   const Behavior& behavior = behaviors_[flow];
   const Side opener = behavior.opener;
   if (!behavior.IsLive() || world_.now() < behavior.silent_until) return;
+  const bool is_shared = std::ranges::count(GetFlow(flow).addresses, kVirtualAddress) != 0;
+  if (is_shared && random.DrawChance(0.04)) vms_.SelectOwner(flow, random.DrawElement(kVirtualSlots));
   const bool can_reply = vms_.GetState(flow, 1 - opener) != State::kClosed;
   if (!IsEstablished(flow)) {
     if (can_reply && random.DrawChance(0.5)) return vms_.Send(flow, 1 - opener);

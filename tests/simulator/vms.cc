@@ -255,8 +255,7 @@ std::optional<std::pair<size_t, PortId>> Vms::IdentifyDelivery(const SwitchNode&
   const auto found = editor_.ports().find(port);
   const size_t address = flow.addresses[1 - sent.side];
   if (found == editor_.ports().end() || found->second.tenant != flow.tenant ||
-      (address == kVirtualAddress ? std::ranges::count(kVirtualSlots, found->second.slot) == 0
-                                  : found->second.slot != address)) {
+      !MayOwnAddress(found->second.slot, address)) {
     world_.ReportViolation("P4", world_.now(),
                            fmt::format("flow {} packet {} reached the wrong port", sent.flow, *index));
     return std::nullopt;

@@ -40,6 +40,8 @@ class Vms final : public Wire {
   // Chooses unused L4 ports. Returns the flow's index.
   size_t AddFlow(size_t tenant, Protocol protocol, std::array<size_t, 2> addresses, const Options& options);
   void SetOptions(size_t flow, const Options& options) { states_[flow].options = options; }
+  // The VM of `slot` sends the flow's next packets from the virtual address.
+  void SelectOwner(size_t flow, size_t slot) { states_[flow].virtual_slot = slot; }
   // Sends a datagram, or drops the side's TCP connection and sends a SYN.
   void Open(size_t flow, Side side);
   // Sends a datagram, data or a retransmission, `copy_count` times.

@@ -8,6 +8,7 @@ namespace epochwall::simulator {
 
 // A timer lasts at least this fraction of its duration in real time.
 inline constexpr double kSlowestClockRate = 0.999;
+inline constexpr Duration kMaxHoldTime = 2s;
 
 // One switch's copy of an end's entry.
 struct Copy {
@@ -46,13 +47,6 @@ struct End {
            (syn_ack_seen_at[1] > syn_ack_passed_at[0] ? GetOpener(1) : 0);
   }
 
-  // Of several owners of an address, a VM's packets go to the one with the latest open, handshake or datagram in either
-  // direction. This is the last of those that surely happened.
-  RealTime GetSelectionTime() const {
-    return std::max({was_restored ? RealTime::min() : retained_since, datagram_passed_at, syn_ack_passed_at[0],
-                     syn_ack_passed_at[1]});
-  }
-
   bool HasTableEntry(size_t host) const { return copies[host] && copies[host]->IsTable(); }
   // Whether the table had its present entry when it queued the packet that `node` is delivering.
   bool HadEntryAtDelivery(const SwitchNode& node) const {
@@ -81,13 +75,9 @@ struct End {
   std::array<RealTime, 2> syn_ack_passed_at{RealTime::min(), RealTime::min()};
   RealTime syn_ack_sent_at = RealTime::min();  // By this end's VM.
 
-  // Each time that a switch got a SYN-ACK or a datagram that may select this connection, with that packet.
-  std::vector<std::pair<RealTime, size_t>> selecting_inputs;
+  std::vector<size_t> syn_ack_inputs;  // The VM's SYN-ACKs that its switches got.
   // The VM's challenge ACKs that a switch got while its table had this end's entry, as the responder's.
   std::vector<size_t> tracked_challenge_acks;
-  // Other protocols: when the last delivered datagram was sent, and when the last arrived while this end had no entry.
-  RealTime datagram_passed_at = RealTime::min();
-  RealTime passed_without_entry_at = RealTime::min();
 
   // Since `retained_since`.
   SwitchSet confirmed_copy_history;

@@ -7,14 +7,9 @@ using enum PacketKind;
 
 // Longer than a packet takes if it waits for nothing.
 constexpr Duration kTransitTime = 50ms;
-constexpr Duration kMaxHoldTime = 2s;
 // The longest that a switch waits to repeat an announcement, and its request for a sender's lease and verdict.
 constexpr Duration kAnnouncementInterval = 640ms;
 constexpr Duration kLeaseRetryInterval = 100ms;
-// For the uncertainty of the times that owners report, and for a duplicate that follows a delivered packet.
-constexpr Duration kSelectionMargin = 20ms;
-// How long a switch may route by a delivered datagram for which it has no entry.
-constexpr Duration kRoutingHintLifetime = 181s;
 // Just under a handshake's idle timeout.
 constexpr Duration kNoteLifetime = 119s;
 
@@ -51,112 +46,50 @@ std::optional<LivenessChecker::Conditions> LivenessChecker::FindConditions(const
   for (const Side side : kSides) {
     const EndCondition& end = conditions->ends[side] = GetEndCondition(sent, *conditions, side);
     conditions->may_wait |= end.is_restoring || end.needs_all_holders || end.needs_two_holders ||
+                            routes_.MayAwaitPin(sent, side, connection.ports[side]) ||
                             !context_.fleet.IsConnected({sent.time, sent.time}, GetHost(connection, side));
   }
-  // An end that has lost or restored its entry first asks the address's owners, of which one may be silent.
-  const End& sender = connection.ends[sent.side];
-  conditions->may_wait |= connection.vms[1 - sent.side].address == kVirtualAddress && sent.segment.kind != kSyn &&
-                          (!sender.HasTableEntry(sent.host) || sender.was_restored);
+  // It may be the packet that pins one of several owners.
+  conditions->may_wait |= conditions->needs_admission && sent.segment.kind != kSyn &&
+                          std::ranges::count(connection.vms, kVirtualAddress, &VmAddress::address) != 0;
   return conditions;
 }
 
-bool LivenessChecker::MayHaveTuple(const Connection& connection, Side side) const {
-  const End& end = connection.ends[side];
-  // A routing hint is only in the memory of the switch's process.
-  const RealTime earliest_hint_time =
-      std::max({context_.world.now() - kRoutingHintLifetime, GetHost(connection, side).started_at(),
-                replicas_.GetState(connection.ports[side]).restore_started_at});
-  return end.is_retained ||
-         (connection.protocol != Protocol::kTcp &&
-          (connection.ends[1 - side].confirmed_copies.any() || end.passed_without_entry_at >= earliest_hint_time));
-}
-
-// A packet selects an owner before it is delivered. One that was not delivered may have been held.
-bool LivenessChecker::MayBeSelectedAfter(const Connection& connection, Side side, RealTime time) const {
-  const End& end = connection.ends[side];
-  if (!end.was_restored && end.retained_since >= time) return true;
-  for (const auto& [input_time, packet] : end.selecting_inputs | std::views::reverse) {
-    if (input_time + kMaxHoldTime < time) break;
-    const SentPacket& sent = context_.vms.record().sent[packet];
-    if (sent.delivered_at == RealTime::max() || sent.delivered_at < input_time) return true;
-    if (sent.receiver == connection.ports[1 - sent.side] && sent.delivered_at + kSelectionMargin >= time) return true;
+// Whether the pins of both ends must let the packet use one of the connections of `alternatives`.
+bool LivenessChecker::IsRouteCertain(const SentPacket& sent, const std::vector<Conditions>& alternatives) const {
+  const PacketKind kind = sent.segment.kind;
+  if (kind == kSynAck || kind == kRefusal) return true;  // The note of its SYN routes it.
+  RouteChecker::Ports destinations = routes_.ListDestinations(sent);
+  for (const Conditions& conditions : alternatives) {
+    const PortId receiver = conditions.connection->ports[1 - sent.side];
+    destinations.erase(receiver);
+    if (kind > kSyn && routes_.MayExpectOtherSender(sent, receiver)) return false;
   }
-  return false;
+  return destinations.empty();
 }
 
-bool LivenessChecker::IsRecordedAsNewer(const SentPacket& sent, const Connection& connection, RealTime selection_time,
-                                        const Connection& other) const {
-  // A replica may lack the selection, and nothing records it without an entry.
-  const End& end = connection.ends[sent.side];
-  return end.is_retained && selection_time >= end.retained_since &&
-         selection_time > replicas_.GetState(sent.port).restored_at &&
-         !MayBeSelectedAfter(other, sent.side, selection_time);
-}
-
-// Both owners' switches have seen their last datagrams, and had to answer the sender's at once.
-bool LivenessChecker::IsReportedAsNewer(const SentPacket& sent, const Connection& connection, RealTime selection_time,
-                                        const Connection& other) const {
-  const Side receiver = 1 - sent.side;
-  const Interval interval = Interval{sent.time, context_.world.now()}.ExtendStart(kExchangeTime);
-  const SwitchNode& sender = context_.fleet.switches[sent.host];
-  const auto must_answer = [&](const Connection& each) {
-    const SwitchNode& host = GetHost(each, receiver);
-    return context_.fleet.CanCommunicate(interval, sender, host) &&
-           context_.fleet.HasTimeForRetries(interval, /*retry_interval=*/1h, sender, host) &&
-           replicas_.GetState(each.ports[receiver]).restored_at < selection_time;
-  };
-  const End& owner = connection.ends[receiver];
-  return connection.protocol != Protocol::kTcp && must_answer(connection) && must_answer(other) &&
-         owner.confirmed_copies[GetHost(connection, receiver).index()] && owner.changed_at < interval.start &&
-         !MayBeSelectedAfter(other, sent.side, selection_time);
-}
-
-// A handshake replaces the connection with the same 5-tuple, also if that owner of the address has left since.
-bool LivenessChecker::IsReplacedByInactiveOwner(const SentPacket& sent, const Connection& connection,
-                                                const Connection* other) const {
-  const End& end = connection.ends[sent.side];
-  const RealTime selection_time = std::max(end.GetSelectionTime(), end.retained_since);
-  const auto is_active_owner = [&](PortId port) {
-    return std::ranges::any_of(kVirtualSlots, [&](size_t slot) {
-      const Attachment& owner = context_.editor.GetAttachment(connection.vms[1 - sent.side].vm.tenant, slot);
-      return owner.port == port && owner.settings.IsActive() && owner.settings.owns_virtual_address;
-    });
-  };
-  return std::ranges::any_of(
-      context_.ledger.ListConnections(sent.flow, sent.side, sent.port), [&](const Connection* each) {
-        return each != &connection && each != other && !is_active_owner(each->ports[1 - sent.side]) &&
-               std::ranges::max(each->ends[sent.side].syn_ack_passed_at) > selection_time;
+void LivenessChecker::ObserveSend(size_t packet, const std::vector<Connection*>& connections) {
+  std::vector<Conditions> alternatives;
+  for (const Connection* const connection : connections) {
+    const std::optional<Conditions> found = FindConditions(context_.vms.record().sent[packet], *connection);
+    if (!found) return;
+    alternatives.push_back(*found);
+  }
+  if (alternatives.empty()) return;
+  const bool may_wait = std::ranges::any_of(alternatives, &Conditions::may_wait);
+  context_.world.ScheduleAfter(
+      may_wait ? kMaxDeliveryTime : kTransitTime, [this, packet, alternatives = std::move(alternatives)] {
+        const SentPacket& sent = context_.vms.record().sent[packet];
+        const auto are_met = [&](const Conditions& conditions) { return AreConditionsMet(sent, conditions); };
+        if (!std::ranges::all_of(alternatives, are_met) || !IsRouteCertain(sent, alternatives)) return;
+        const Conditions& conditions = alternatives.front();
+        required_packets_.push_back({packet, conditions.needs_admission ? "live" : "P2"});
+        restored_count_ += std::ranges::any_of(kSides, [&](Side side) {
+          const End& end = conditions.connection->ends[side];
+          return end.is_retained &&
+                 end.retained_since < replicas_.GetState(conditions.connection->ports[side]).restore_started_at;
+        });
       });
-}
-
-void LivenessChecker::ObserveSend(size_t packet, const Connection& connection, const Connection* other) {
-  const SentPacket& sent = context_.vms.record().sent[packet];
-  const std::optional<Conditions> found = FindConditions(sent, connection);
-  if (!found || (!found->needs_admission && IsReplacedByInactiveOwner(sent, connection, other))) return;
-  // The SYN that it answers routes such a segment.
-  if (sent.segment.kind == kSynAck || sent.segment.kind == kRefusal) other = nullptr;
-  const std::optional<Conditions> other_conditions = other != nullptr ? FindConditions(sent, *other) : std::nullopt;
-  const RealTime selection_time = connection.ends[sent.side].GetSelectionTime();
-  const bool may_wait = found->may_wait || (other_conditions && other_conditions->may_wait);
-  context_.world.ScheduleAfter(may_wait ? kMaxDeliveryTime : kTransitTime, [=, this, conditions = *found] {
-    const SentPacket& sent = context_.vms.record().sent[packet];
-    if (!AreConditionsMet(sent, conditions)) return;
-    PortId wrong_receiver{};
-    if (other != nullptr) {
-      if (IsRecordedAsNewer(sent, *conditions.connection, selection_time, *other) ||
-          IsReportedAsNewer(sent, *conditions.connection, selection_time, *other)) {
-        wrong_receiver = other->ports[1 - sent.side];
-      } else if (!other_conditions || !AreConditionsMet(sent, *other_conditions)) {
-        return;  // The VMs' packets do not show which owner has the tuple, and the other need not get the packet.
-      }
-    }
-    required_packets_.push_back({packet, conditions.needs_admission ? "live" : "P2", wrong_receiver});
-    restored_count_ += std::ranges::any_of(kSides, [&](Side side) {
-      const End& end = conditions.connection->ends[side];
-      return end.is_retained &&
-             end.retained_since < replicas_.GetState(conditions.connection->ports[side]).restore_started_at;
-    });
-  });
 }
 
 std::optional<LivenessChecker::Conditions> LivenessChecker::FindTcpConditions(const SentPacket& sent,
@@ -218,10 +151,8 @@ LivenessChecker::EndCondition LivenessChecker::GetEndCondition(const SentPacket&
   const bool may_have_entry = end.past_openers != 0 || (is_syn_ack_unread && conditions.openers == kBothOpeners);
   const bool has_final_entry = end.is_retained && (!is_tcp || next_openers != kBothOpeners);
   condition.needs_all_holders = !has_final_entry && may_have_entry && (end.past_openers | next_openers) == kBothOpeners;
-  // They also wait behind its packets on the same tuple for the address's other owners.
-  for (const Connection* const other : context_.ledger.ListConnections(sent.flow, side, connection.ports[side])) {
-    condition.needs_all_holders |= side == sent.side && other != &connection && other->ends[side].past_openers != 0;
-  }
+  // An unread holder may have the pin of another owner.
+  condition.needs_all_holders |= condition.is_restoring && connection.vms[1 - side].address == kVirtualAddress;
   // On a tuple without an entry, a restarted switch holds an open for its first lease, and later packets behind it.
   condition.needs_relay = side == sent.side && !end.HasTableEntry(host) &&
                           sent.time < GetHost(connection, side).started_at() + kMaxHoldTime;
@@ -234,15 +165,6 @@ bool LivenessChecker::IsRouteKnown(const SentPacket& sent, const Connection& con
   const Side receiver = 1 - sent.side;
   const RealTime sync_time = fleet.GetSyncTime(GetHost(connection, sent.side), sent.time);
   const End& sender_end = connection.ends[sent.side];
-  if (connection.vms[receiver].address == kVirtualAddress) {
-    const size_t tenant = connection.vms[receiver].vm.tenant;
-    for (const size_t slot : kVirtualSlots) {
-      const Attachment& owner = context_.editor.GetAttachment(tenant, slot);
-      if (owner.is_changing || owner.acknowledged_at > sync_time) return false;
-    }
-    // Entries choose among the owners.
-    return replicas_.GetState(sent.port).restored_at <= sent.time;
-  }
   if (GetAttachment(connection, receiver).acknowledged_at <= sync_time) return true;
   // Otherwise the receiver's new host must have announced its binding.
   const End& receiver_end = connection.ends[receiver];
@@ -307,13 +229,16 @@ bool LivenessChecker::IsEndReady(const SentPacket& sent, const Conditions& condi
   const EndCondition& condition = conditions.ends[side];
   if (condition.needs_relay && !context_.fleet.IsConnected({sent.time, context_.world.now()}, host)) return false;
   const bool needs_entry = condition.is_restoring && !condition.entry_sources[host.index()];
-  if (!needs_entry && !condition.needs_all_holders && !condition.needs_two_holders) return true;
+  const bool needs_all_holders = condition.needs_all_holders || routes_.MayAwaitPin(sent, side, port);
+  // A wait that began after the packet was sent can outlast the interval that is judged here.
+  if (needs_all_holders && !conditions.may_wait && sent.delivered_at == RealTime::max()) return false;
+  if (!needs_entry && !needs_all_holders && !condition.needs_two_holders) return true;
   if (!needs_entry && replicas_.AreCommittedHoldersAvailable(port, {sent.time, context_.world.now()})) return true;
   const std::optional<SwitchSet> available = replicas_.FindAvailableHolders(port, {sent.time, context_.world.now()});
   if (!available || (needs_entry && (*available & condition.entry_sources).none())) return false;
   const PortPlacement& placement = context_.placements.GetPlacement(port);
   if (*available == placement.holders) return true;
-  return !condition.needs_all_holders &&
+  return !needs_all_holders &&
          (!condition.needs_two_holders || (*available & placement.GetOtherHolders()).count() >= 2);
 }
 
@@ -340,12 +265,8 @@ bool LivenessChecker::MayLackNote(const SentPacket& sent, const Connection& conn
 }
 
 void LivenessChecker::CheckRequiredPackets() const {
-  for (const auto& [packet, check, wrong_receiver] : required_packets_) {
+  for (const auto& [packet, check] : required_packets_) {
     const SentPacket& sent = context_.vms.record().sent[packet];
-    if (wrong_receiver != PortId{} && sent.receiver == wrong_receiver) {
-      context_.world.ReportViolation("route", sent.time,
-                                     fmt::format("flow {} packet {} reached the previous owner", sent.flow, packet));
-    }
     if (sent.is_lost || sent.delivered_at <= sent.time + kMaxDeliveryTime) continue;
     context_.world.ReportViolation(check, sent.time,
                                    fmt::format("flow {} packet {} was {}", sent.flow, packet,

@@ -3,12 +3,11 @@
 //   P2    A connection passes both ways while its orientation is allowed, either end retains a confirmed entry, its
 //         switches reach each other, and one of them is connected to a relay.
 //   live  An allowed connection opens, or is refused by the VM, while both switches are connected.
-//   route Of two owners of an address, such a packet reaches the one with the newer connection.
 //
 // A packet that waits for a restore, a deletion or replication must arrive if the holders that it needs are available.
 #pragma once
 
-#include "replica_monitor.h"
+#include "route_checker.h"
 
 namespace epochwall::simulator {
 
@@ -17,17 +16,12 @@ class LivenessChecker {
   // The longest that a required packet may take.
   static constexpr Duration kMaxDeliveryTime = 400ms;
 
-  LivenessChecker(const OracleContext& context, const ReplicaMonitor& replicas)
-      : context_(context), replicas_(replicas) {}
+  LivenessChecker(const OracleContext& context, const ReplicaMonitor& replicas, RouteChecker& routes)
+      : context_(context), replicas_(replicas), routes_(routes) {}
 
-  // `connection` is the one that the packet is meant for. `other`, unless null, is with another owner of the address.
-  void ObserveSend(size_t packet, const Connection& connection, const Connection* other);
+  // The packet must arrive if each of `connections`, for which it may be meant, would have to carry it.
+  void ObserveSend(size_t packet, const std::vector<Connection*>& connections);
   void ObserveInput(size_t packet);
-  // Whether the packets of the VM at `side` may go to this connection, although another owner is preferred.
-  bool MayHaveTuple(const Connection& connection, Side side) const;
-  // Whether the VMs' packets show that the sender's table has selected `connection`, at `selection_time`, over `other`.
-  bool IsRecordedAsNewer(const SentPacket& sent, const Connection& connection, RealTime selection_time,
-                         const Connection& other) const;
   // Call when every packet has had time to arrive.
   void CheckRequiredPackets() const;
 
@@ -56,17 +50,13 @@ class LivenessChecker {
   struct RequiredPacket {
     size_t packet = 0;
     const char* check = nullptr;
-    PortId wrong_receiver{};
   };
   struct HandshakeInput {
     RealTime time{};
     size_t packet = 0;
   };
 
-  bool MayBeSelectedAfter(const Connection& connection, Side side, RealTime time) const;
-  bool IsReportedAsNewer(const SentPacket& sent, const Connection& connection, RealTime selection_time,
-                         const Connection& other) const;
-  bool IsReplacedByInactiveOwner(const SentPacket& sent, const Connection& connection, const Connection* other) const;
+  bool IsRouteCertain(const SentPacket& sent, const std::vector<Conditions>& alternatives) const;
   std::optional<Conditions> FindConditions(const SentPacket& sent, const Connection& connection) const;
   std::optional<Conditions> FindTcpConditions(const SentPacket& sent, const Connection& connection) const;
   static std::optional<Conditions> FindDatagramConditions(const SentPacket& sent, const Connection& connection);
@@ -80,6 +70,7 @@ class LivenessChecker {
 
   const OracleContext& context_;
   const ReplicaMonitor& replicas_;
+  RouteChecker& routes_;
   size_t restored_count_ = 0;
   std::map<size_t, std::vector<HandshakeInput>> handshake_inputs_;  // By flow: each SYN or answer that a switch got.
   std::vector<RequiredPacket> required_packets_;

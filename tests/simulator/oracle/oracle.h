@@ -34,13 +34,9 @@ class Oracle final : private PacketObserver {
 
   void ObserveStep(const SwitchNode& node);
   void RegisterNewPort(Editor& editor, PortId id) const;
-  // The connection to whose other port the sender's switch must route the packet, or null.
-  Connection* FindDestination(const SentPacket& sent);
-  // The connection with another active owner of the address that may have the tuple, or null.
-  Connection* FindOtherOwner(const SentPacket& sent, const Connection& destination);
+  // The connections to whose other ports the sender's switch may route the packet. Empty if it may drop it instead.
+  std::vector<Connection*> ListDestinations(const SentPacket& sent);
   bool IsBlockedAtReceiver(const SentPacket& sent, const Connection& connection, const SwitchNode& node) const;
-  bool MayHaveStaleOwners(const Connection& connection, Side side, const SwitchNode& node) const;
-  bool MayChooseOtherOwner(const Connection& connection, Side side, const SwitchNode& node) const;
   void RecordActivity(End& end, size_t host, const SentPacket& sent) const;
 
   Ledger ledger_;
@@ -49,7 +45,8 @@ class Oracle final : private PacketObserver {
   RetentionTracker retention_{context_};
   ReplicaMonitor replicas_{context_};
   SafetyChecker safety_{context_};
-  LivenessChecker liveness_{context_, replicas_};
+  RouteChecker routes_{context_, replicas_};
+  LivenessChecker liveness_{context_, replicas_, routes_};
   std::pair<Connection*, size_t> processed_datagram_;  // From a VM, in a switch's current step.
   End* refusing_end_ = nullptr;                        // Of a datagram from the tunnel, in that step.
 };

@@ -32,6 +32,11 @@ class PlacementLog {
   // Empty if the port has never been bound.
   const PortPlacement& GetPlacement(PortId port) const;
   bool OwnsAddress(PortId port, const IpAddress& address) const { return store_.FindPort(port)->OwnsAddress(address); }
+  bool WasBoundTo(PortId port, size_t host) const {
+    const auto found = histories_.find(port);
+    return found != histories_.end() &&
+           std::ranges::count(found->second, std::optional(host), &PortPlacement::host) != 0;
+  }
   // The fewest other holders in the last placement that was committed by `time`, or any later one.
   size_t GetMinHolderCount(PortId port, RealTime time) const;
   // From the last committed placement, if any, to the latest.

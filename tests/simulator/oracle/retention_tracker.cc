@@ -50,10 +50,8 @@ void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& c
   };
   const bool had_entry = receiver.copies[node.index()] || std::ranges::any_of(receiver.deletions, is_after_gate);
   // The sender's entry alone may carry a SYN-ACK that its switch has seen before.
-  const auto is_same_syn_ack = [&](const std::pair<RealTime, size_t>& input) {
-    const SentPacket& other = context_.vms.record().sent[input.second];
-    return other.segment.kind == PacketKind::kSynAck && other.side == sent.side &&
-           other.segment.answered_syn.isn == sent.segment.answered_syn.isn;
+  const auto is_same_syn_ack = [&](size_t packet) {
+    return context_.vms.record().sent[packet].segment.answered_syn.isn == sent.segment.answered_syn.isn;
   };
   // A challenge ACK of the same handshake gives that entry the same two numbers.
   const auto has_same_numbers = [&](size_t packet) {
@@ -61,7 +59,7 @@ void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& c
     return challenge.sequence == sent.segment.sequence + 1 && challenge.acknowledgement == sent.segment.acknowledgement;
   };
   const bool lacks_entry =
-      !had_entry && !(may_lack_note && (std::ranges::count_if(sender.selecting_inputs, is_same_syn_ack) > 1 ||
+      !had_entry && !(may_lack_note && (std::ranges::count_if(sender.syn_ack_inputs, is_same_syn_ack) > 1 ||
                                         std::ranges::any_of(sender.tracked_challenge_acks, has_same_numbers)));
   if (opens && (lacks_entry || (!is_datagram && sender.past_openers == 0))) {
     context_.ledger.ReportViolation("recording", connection, 1 - sent.side, "an open left no entry");

@@ -214,6 +214,22 @@ TEST(RestoredCatalogTest, RelayWithoutFingerprintsGivesTheBindingsOfALaterGenera
   }
 }
 
+TEST(RestoredCatalogTest, KeepsTheLiveClaimsOfRestoredAddresses) {
+  for (const bool loses_store : {false, true}) {
+    TestCluster cluster("own");
+    cluster.Call(R"(PUT /v2.0/ports/$2 {"port": {"allowed_address_pairs": [{"ip_address": "10.0.0.0/24"}]}})");
+    cluster.Call(R"(PUT /v2.0/ports/$2/claim_addresses {"addresses": ["10.0.0.1"]})");
+    const proto::Backup backup = cluster.CreateBackup();
+    cluster.Call(R"(PUT /v2.0/ports/$2 {"port": {"allowed_address_pairs": [{"ip_address": "10.0.0.0/16"}]}})");
+    cluster.Call(R"(PUT /v2.0/ports/$2/claim_addresses {"addresses": ["10.0.0.2", "10.0.1.1"]})");
+    if (loses_store) cluster.LoseStore();
+    cluster.Restore(backup);
+    const proto::PortResource port = cluster.GetPort().port();
+    ASSERT_EQ(port.claims_size(), loses_store ? 1 : 2);
+    EXPECT_EQ(IpAddress::Decode(port.claims().rbegin()->address())->ToString(), loses_store ? "10.0.0.1" : "10.0.0.2");
+  }
+}
+
 TEST(RestoredCatalogTest, EditsAfterARecoverySurviveRepeatedRestores) {
   for (const bool edits_after_recovery : {false, true}) {
     TestCluster cluster("own");

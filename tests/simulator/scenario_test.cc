@@ -106,6 +106,20 @@ class ScenarioTest : public testing::TestWithParam<uint64_t>, protected Simulati
     for (const size_t host : hosts) faults.CrashAndDamage(fleet.switches[host], 50ms, damage);
     world.RunFor(500ms);
   }
+  void EnableOldestOwner(bool is_enabled) {
+    editor.EditTenant(kTenant,
+                      [=](TenantPolicy& policy) { policy.slots[kVirtualSlots[0]].port.is_enabled = is_enabled; });
+    world.RunFor(3s);
+  }
+  void Claim(size_t slot) {
+    editor.EditTenant(kTenant, [slot](TenantPolicy& policy) { policy.ClaimVirtualAddress(slot); });
+    world.RunFor(500ms);
+  }
+  void ExpectReceiver(size_t flow, Side sender, size_t slot) {
+    const size_t index = vms.record().sent.size();
+    SendAndReceive(flow, sender);
+    EXPECT_EQ(vms.record().sent[index].receiver, editor.GetAttachment(kTenant, slot).port);
+  }
   void SaveOldPolicyCaches() {
     for (SwitchNode& node : fleet.switches) node.SaveOldPolicyCache();
   }
@@ -381,14 +395,9 @@ TEST_P(ScenarioTest, UdpFlowReachesStandbyOwnerOfVirtualAddress) {
 }
 
 TEST_P(ScenarioTest, WipedEndRepliesOnlyToTheOwnerThatOpenedTheFlow) {
-  const auto set_enabled = [&](bool is_enabled) {
-    editor.EditTenant(kTenant,
-                      [=](TenantPolicy& policy) { policy.slots[kVirtualSlots[0]].port.is_enabled = is_enabled; });
-    world.RunFor(3s);
-  };
-  set_enabled(false);
+  EnableOldestOwner(false);
   const size_t flow = vms.AddFlow(kTenant, Protocol::kUdp, {kVirtualAddress, 0}, kManualAnswers);
-  set_enabled(true);
+  EnableOldestOwner(true);
   vms.Open(flow, kClient);
   for (int count = 0; count < 1000 && vms.record().sent.back().delivered_at == RealTime::max(); ++count)
     world.RunFor(100us);
@@ -402,19 +411,14 @@ TEST_P(ScenarioTest, WipedEndRepliesOnlyToTheOwnerThatOpenedTheFlow) {
 
 // The oracle must not require the sender's switch to know of that delivery.
 TEST_P(ScenarioTest, DuplicateFromBeforeTheSendersWipeSelectsNoOwner) {
-  const auto set_enabled = [&](bool is_enabled) {
-    editor.EditTenant(kTenant,
-                      [=](TenantPolicy& policy) { policy.slots[kVirtualSlots[0]].port.is_enabled = is_enabled; });
-    world.RunFor(3s);
-  };
-  set_enabled(false);
+  EnableOldestOwner(false);
   const size_t flow = Connect(Protocol::kUdp, 0, kVirtualAddress);
-  editor.SetDenials([](size_t, size_t responder) { return responder == kVirtualSlots[0]; });
-  set_enabled(true);
   RecordingWire wire(vms);
   fleet.switches[0].Attach(wire);
   EXPECT_TRUE(SendAndReceive(flow, kClient));
   fleet.switches[0].Attach(vms);
+  editor.SetDenials([](size_t, size_t responder) { return responder == kVirtualSlots[0]; });
+  EnableOldestOwner(true);
   DamageSwitches({0, 1, 2, 3, 4});
   world.RunFor(3s);
   const size_t delivery_count = vms.record().delivery_count;
@@ -425,18 +429,13 @@ TEST_P(ScenarioTest, DuplicateFromBeforeTheSendersWipeSelectsNoOwner) {
   EXPECT_FALSE(SendAndReceive(flow, kClient));
 }
 
-// Limit 1: neither end retains an entry, so the next datagram opens a flow to the preferred owner.
+// Limit 1: neither end retains an entry, so the next datagram opens a flow to the active owner.
 TEST_P(ScenarioTest, DuplicateFromBeforeTheReceiversRestartSelectsNoOwner) {
-  const auto set_enabled = [&](bool is_enabled) {
-    editor.EditTenant(kTenant,
-                      [=](TenantPolicy& policy) { policy.slots[kVirtualSlots[0]].port.is_enabled = is_enabled; });
-    world.RunFor(3s);
-  };
   editor.SetDenials([](size_t, size_t responder) { return responder == kVirtualSlots[0]; });
   for (const bool is_wipe : {false, true}) {
-    set_enabled(false);
+    EnableOldestOwner(false);
     const size_t flow = Connect(Protocol::kUdp, 0, kVirtualAddress);
-    set_enabled(true);
+    EnableOldestOwner(true);
     SwitchNode& sender = fleet.switches[kVirtualSlots[1]];
     RecordingWire wire(vms);
     sender.Attach(wire);
@@ -456,8 +455,8 @@ TEST_P(ScenarioTest, DuplicateFromBeforeTheReceiversRestartSelectsNoOwner) {
 }
 
 // A late SYN overwrites the responder's note, and a migration loses the opener's. The challenge ACK for that SYN has
-// given the earlier connection's entry the new numbers, so that entry carries the SYN-ACK.
-TEST_P(ScenarioTest, RespondersEntryCarriesASynAckAfterItsChallengeAck) {
+// the new handshake's numbers, but must not make its SYN-ACK look like a retransmission of the earlier one.
+TEST_P(ScenarioTest, EarlierEntryCarriesNoSynAckAfterAChallengeAck) {
   const size_t flow = vms.AddFlow(kTenant, Protocol::kTcp, {0, 1}, kManualAnswers);
   RecordingWire wire(vms);
   fleet.switches[0].Attach(wire);
@@ -476,43 +475,66 @@ TEST_P(ScenarioTest, RespondersEntryCarriesASynAckAfterItsChallengeAck) {
   world.RunFor(1us);
   ASSERT_EQ(vms.record().sent.back().segment.kind, PacketKind::kChallengeAck);
   vms.SetOptions(flow, kManualAnswers);
-  EXPECT_TRUE(SendAndReceive(flow, kServer));
-  EXPECT_TRUE(SendAndReceive(flow, kClient));
+  EXPECT_FALSE(SendAndReceive(flow, kServer));
+  EXPECT_TRUE(SendAndReceive(flow, kClient));  // The SYN again.
+  EXPECT_EQ(ExchangePackets(flow), 2);
   ExpectOpener(flow, kClient);
 }
 
 // The oracle must not require a connection that a later handshake has replaced.
 TEST_P(ScenarioTest, HandshakeWithADeletedOwnerHasReplacedTheConnection) {
-  const auto edit_preferred_owner = [&](const auto& edit) {
+  const auto edit_oldest_owner = [&](const auto& edit) {
     editor.EditTenant(kTenant, [=](TenantPolicy& policy) { edit(policy.slots[kVirtualSlots[0]].port); });
     world.RunFor(3s);
   };
-  edit_preferred_owner([](TenantPolicy::Port& port) { port.is_enabled = false; });
+  edit_oldest_owner([](TenantPolicy::Port& port) { port.is_enabled = false; });
   const size_t flow = Connect(Protocol::kTcp, 0, kVirtualAddress);
-  edit_preferred_owner([](TenantPolicy::Port& port) { port.is_enabled = true; });
+  edit_oldest_owner([](TenantPolicy::Port& port) { port.is_enabled = true; });
   vms.SetOptions(flow, kManualAnswers);
   vms.SendStray(flow, kClient, PacketKind::kSyn);
   world.RunFor(50ms);
   EXPECT_TRUE(SendAndReceive(flow, kServer));  // The SYN-ACK.
-  edit_preferred_owner([](TenantPolicy::Port& port) { ++port.generation; });
+  edit_oldest_owner([](TenantPolicy::Port& port) { ++port.generation; });
   SendAndReceive(flow, kClient);
   EXPECT_NE(vms.record().sent.back().receiver, editor.GetAttachment(kTenant, kVirtualSlots[1]).port);
 }
 
-TEST_P(ScenarioTest, NewConnectionToStandbyOwnerSurvivesFailback) {
-  const auto set_enabled = [&](bool is_enabled) {
-    editor.EditTenant(kTenant,
-                      [=](TenantPolicy& policy) { policy.slots[kVirtualSlots[0]].port.is_enabled = is_enabled; });
-    world.RunFor(3s);
-  };
-  for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
-    const size_t flow = Connect(protocol, 0, kVirtualAddress);
-    set_enabled(false);
-    Reconnect(flow, kClient);
-    set_enabled(true);
-    EXPECT_TRUE(SendAndReceive(flow, kClient));
-    EXPECT_EQ(vms.record().sent.back().receiver, editor.GetAttachment(kTenant, kVirtualSlots[1]).port);
+TEST_P(ScenarioTest, FailbackMovesOnlyAUdpFlowToAStandbyWithoutAClaim) {
+  for (const bool claims : {false, true}) {
+    for (const Protocol protocol : {Protocol::kTcp, Protocol::kUdp}) {
+      const size_t flow = Connect(protocol, 0, kVirtualAddress);
+      EnableOldestOwner(false);
+      if (claims) Claim(kVirtualSlots[1]);
+      Reconnect(flow, kClient);
+      EnableOldestOwner(true);
+      ExpectReceiver(flow, kClient, kVirtualSlots[protocol == Protocol::kUdp && !claims ? 0 : 1]);
+    }
   }
+}
+
+TEST_P(ScenarioTest, PinsAndClaimsSurviveAWipeAndAMigration) {
+  const size_t connection = Connect(Protocol::kTcp, 0, kVirtualAddress);
+  const size_t flow_to_owner = Connect(Protocol::kUdp, 0, kVirtualAddress);
+  const size_t flow_from_owner = Connect(Protocol::kUdp, kVirtualAddress, 0);
+  for (const size_t slot : {kVirtualSlots[1], kVirtualSlots[2]}) {
+    Claim(slot);
+    slot == kVirtualSlots[1] ? DamageSwitches({0}) : Migrate(0, 4);
+    ExpectReceiver(connection, kClient, kVirtualSlots[0]);
+    ExpectReceiver(flow_to_owner, kClient, slot);
+    ExpectReceiver(flow_from_owner, kServer, kVirtualSlots[0]);
+  }
+}
+
+TEST_P(ScenarioTest, SynAfterAResetWithoutAnEntryAwaitsNoSilentOwner) {
+  const size_t flow = Connect(Protocol::kTcp, 0, kVirtualAddress);
+  DamageSwitches({0, 1, 2, 3, 4});
+  world.RunFor(3s);
+  faults.Crash(fleet.switches[kVirtualSlots[1]], 1s);
+  vms.Close(flow, kClient, Vms::CloseMode::kReset);
+  const size_t syn = vms.record().sent.size();
+  vms.Open(flow, kClient);
+  world.RunFor(50ms);
+  EXPECT_EQ(vms.record().sent[syn].receiver, editor.GetAttachment(kTenant, kVirtualSlots[0]).port);
 }
 
 }  // namespace

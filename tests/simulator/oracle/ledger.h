@@ -76,8 +76,6 @@ struct End {
   RealTime syn_ack_sent_at = RealTime::min();  // By this end's VM.
 
   std::vector<size_t> syn_ack_inputs;  // The VM's SYN-ACKs that its switches got.
-  // The VM's challenge ACKs that a switch got while its table had this end's entry, as the responder's.
-  std::vector<size_t> tracked_challenge_acks;
 
   // Since `retained_since`.
   SwitchSet confirmed_copy_history;

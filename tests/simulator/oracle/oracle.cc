@@ -10,7 +10,7 @@ Oracle::Oracle(Fleet& fleet, Editor& editor, Vms& vms)
                     const SwitchSet unread_holders = retention_.HandlePlacementChange(port, previous);
                     if (unread_holders.any()) replicas_.CheckAbandonment(port, previous, unread_holders);
                     replicas_.HandlePlacementChange(port, previous);
-                    if (placements_.GetPlacement(port).binding != previous.binding) routes_.HandleRestore(port);
+                    if (placements_.GetPlacement(port).binding != previous.binding) routes_.HandleBinding(port);
                   }),
       context_{fleet.network.world(), fleet, editor, vms, placements_, ledger_} {
   vms.SetObserver(*this);
@@ -104,11 +104,6 @@ void Oracle::ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm
     for (End& end : connection.ends) {
       if (end.HasTableEntry(node.index())) end.copies[node.index()]->syn_ack_openers |= GetOpener(opener);
     }
-  }
-  if (sent.segment.kind == PacketKind::kChallengeAck && is_from_vm) {
-    End& end = ledger_.GetConnection(sent.flow, sent.side, sent.port, sent.segment.peer).ends[sent.side];
-    if (end.HasTableEntry(node.index()) && !end.copies[node.index()]->is_opener)
-      end.tracked_challenge_acks.push_back(packet);
   }
   if (is_from_vm) safety_.ObserveInputFromVm(packet);
   if (sent.segment.kind != PacketKind::kDatagram) return;

@@ -53,14 +53,8 @@ void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& c
   const auto is_same_syn_ack = [&](size_t packet) {
     return context_.vms.record().sent[packet].segment.answered_syn.isn == sent.segment.answered_syn.isn;
   };
-  // A challenge ACK of the same handshake gives that entry the same two numbers.
-  const auto has_same_numbers = [&](size_t packet) {
-    const Segment& challenge = context_.vms.record().sent[packet].segment;
-    return challenge.sequence == sent.segment.sequence + 1 && challenge.acknowledgement == sent.segment.acknowledgement;
-  };
   const bool lacks_entry =
-      !had_entry && !(may_lack_note && (std::ranges::count_if(sender.syn_ack_inputs, is_same_syn_ack) > 1 ||
-                                        std::ranges::any_of(sender.tracked_challenge_acks, has_same_numbers)));
+      !had_entry && !(may_lack_note && std::ranges::count_if(sender.syn_ack_inputs, is_same_syn_ack) > 1);
   if (opens && (lacks_entry || (!is_datagram && sender.past_openers == 0))) {
     context_.ledger.ReportViolation("recording", connection, 1 - sent.side, "an open left no entry");
   }

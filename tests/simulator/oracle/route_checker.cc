@@ -149,16 +149,33 @@ void RouteChecker::HandleRestore(PortId port) {
   }
 }
 
+void RouteChecker::HandleBinding(PortId port) {
+  HandleRestore(port);
+  // The new host may still hold packets of its own VMs, which can now reach the port without the tunnel.
+  std::vector<Input> held_inputs;
+  for (const auto& [key, tuple] : tuples_) {
+    std::ranges::copy_if(tuple.inputs, std::back_inserter(held_inputs), [&, side = tuple.side](const Input& input) {
+      return input.host == context_.placements.GetPlacement(port).host &&
+             input.time + kMaxHoldTime >= context_.world.now() && context_.vms.record().sent[input.packet].side == side;
+    });
+  }
+  for (const Input& input : held_inputs) AddIncomingInput(port, input);
+}
+
+void RouteChecker::AddIncomingInput(PortId port, const Input& input) {
+  const SentPacket& sent = context_.vms.record().sent[input.packet];
+  const Flow& flow = context_.vms.record().flows[sent.flow];
+  const VmId& vm = context_.editor.ports().at(port);
+  if (vm.tenant != flow.tenant || !MayOwnAddress(vm.slot, flow.addresses[1 - sent.side])) return;
+  GetTuple(sent.flow, 1 - sent.side, port).inputs.push_back(input);
+}
+
 void RouteChecker::ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm) {
   const SentPacket& sent = context_.vms.record().sent[packet];
-  const Flow& flow = context_.vms.record().flows[sent.flow];
   const Input input{packet, node.index(), context_.world.now()};
   if (is_from_vm) GetTuple(sent.flow, sent.side, sent.port).inputs.push_back(input);
-  const size_t address = flow.addresses[1 - sent.side];
   for (const auto& [port, vm] : context_.editor.ports()) {
-    if (vm.tenant != flow.tenant || !MayOwnAddress(vm.slot, address)) continue;
-    if (context_.placements.WasBoundTo(port, node.index()))
-      GetTuple(sent.flow, 1 - sent.side, port).inputs.push_back(input);
+    if (context_.placements.WasBoundTo(port, node.index())) AddIncomingInput(port, input);
   }
 }
 

@@ -21,8 +21,9 @@ class RouteChecker {
 
   void ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm);
   void CheckDelivery(size_t packet, const Connection& connection, const SwitchNode& node);
-  // Call when the table of `port` is wiped or gets a new binding.
+  // Call when the table of `port` is wiped.
   void HandleRestore(PortId port);
+  void HandleBinding(PortId port);
 
   // The rest cover the time from the sending of `sent` until now.
   // The ports to which the sender's switch may send it. Port 0 stands for none, or one that no client knows yet.
@@ -61,6 +62,7 @@ class RouteChecker {
 
   // Brings the tuple up to date.
   Tuple& GetTuple(size_t flow, Side side, PortId port);
+  void AddIncomingInput(PortId port, const Input& input);
   void AddLostPin(Tuple& tuple) const;
   void AddCandidates(Tuple& tuple, const Input& input) const;
   void AddCandidate(Tuple& tuple, PortId pin, RealTime time) const;

@@ -121,6 +121,7 @@ Instant SwitchCore::Poll(Instant now) {
   if (partly_logged_update_) LogAndCommitUpdate(now, std::exchange(partly_logged_update_, nullptr));
   if (datapath_.GetNextDeadline() <= now) datapath_.Tick(MakeTime(now));
   if (const auto request = datapath_.TakePlacementRequest()) subscriber_.RequestPlacement(*request);
+  subscriber_.RequestClaims(datapath_.TakeClaimRequests(now));
   queries_.RunSlice(now);
   paths_.Poll(now);
   cache_writer_.Poll(now);

@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "switch/pipeline/claim_requester.h"
 #include "switch/pipeline/former_ports.h"
 #include "switch/pipeline/peer_outages.h"
 #include "switch/pipeline/port_state_store.h"
@@ -41,6 +42,7 @@ struct SharedState {
   Routes routes;
   PeerOutages outages{contexts.back()};
   replica::Replicator replicator;
+  ClaimRequester claims;
 
  private:
   std::deque<Context> MakeContexts(const Config& config, const Dependencies& dependencies, Time time) {

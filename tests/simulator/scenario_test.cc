@@ -525,6 +525,15 @@ TEST_P(ScenarioTest, PinsAndClaimsSurviveAWipeAndAMigration) {
   }
 }
 
+TEST_P(ScenarioTest, PreviousOwnersSegmentDoesNotEnterTheNewConnection) {
+  const size_t flow = Connect(Protocol::kTcp, 0, kVirtualAddress);
+  Claim(kVirtualSlots[1]);
+  vms.SelectOwner(flow, kVirtualSlots[1]);
+  Reconnect(flow, kClient);
+  vms.SelectOwner(flow, kVirtualSlots[0]);
+  EXPECT_FALSE(SendAndReceive(flow, kServer));
+}
+
 TEST_P(ScenarioTest, SynAfterAResetWithoutAnEntryAwaitsNoSilentOwner) {
   const size_t flow = Connect(Protocol::kTcp, 0, kVirtualAddress);
   DamageSwitches({0, 1, 2, 3, 4});

@@ -8,12 +8,15 @@ constexpr unsigned kBothFinsAcked = TcpState::kLocalFinAcked | TcpState::kRemote
 
 bool HasTcpState(const Entry& entry) { return entry.IsTcp() && !entry.IsNote(); }
 
-unsigned GetResetFlag(Sender sender) { return sender == Sender::kLocal ? TcpState::kLocalReset : TcpState::kRemoteReset; }
+unsigned GetResetFlag(Sender sender) {
+  return sender == Sender::kLocal ? TcpState::kLocalReset : TcpState::kRemoteReset;
+}
 
 void TrackReset(Entry& entry, Sender sender, uint32_t sequence) {
-  const bool is_in_sequence = sender == Sender::kLocal
-                                  ? entry.tcp.local_sequence != 0 && sequence == entry.tcp.local_sequence
-                                  : entry.tcp.HasAny(TcpState::kRemoteSequenceVerified) && sequence == entry.tcp.remote_sequence;
+  const bool is_in_sequence =
+      sender == Sender::kLocal
+          ? entry.tcp.local_sequence != 0 && sequence == entry.tcp.local_sequence
+          : entry.tcp.HasAny(TcpState::kRemoteSequenceVerified) && sequence == entry.tcp.remote_sequence;
   entry.tcp.flags |= GetResetFlag(sender) | (is_in_sequence ? TcpState::kResetInSequence : 0);
 }
 
@@ -44,8 +47,10 @@ void TrackSentSegment(Entry& entry, const packet::IpPacket& segment) {
   const bool is_fin = (segment.tcp_flags & packet::kTcpFin) != 0;
   const uint32_t end = GetDataEnd(segment) + (is_fin ? 1 : 0);
   ExtendFragmentedFin(entry, TcpState::kFragmentedLocalFin, entry.tcp.local_sequence, end);
-  if (!entry.tcp.HasAny(TcpState::kLocalFin) || (is_fin ? end != entry.tcp.local_sequence : IsAfter(end, entry.tcp.local_sequence))) {
-    entry.tcp.flags = (entry.tcp.flags & ~(TcpState::kLocalFin | TcpState::kLocalFinAcked)) | (is_fin ? TcpState::kLocalFin : 0);
+  if (!entry.tcp.HasAny(TcpState::kLocalFin) ||
+      (is_fin ? end != entry.tcp.local_sequence : IsAfter(end, entry.tcp.local_sequence))) {
+    entry.tcp.flags =
+        (entry.tcp.flags & ~(TcpState::kLocalFin | TcpState::kLocalFinAcked)) | (is_fin ? TcpState::kLocalFin : 0);
     entry.tcp.SetFlags(TcpState::kFragmentedLocalFin, is_fin && segment.fragment == packet::FragmentKind::kFirst);
     if (is_fin || !IsProbe(entry, segment)) entry.tcp.local_sequence = end;
   }
@@ -80,7 +85,9 @@ void TrackReceivedSegment(Entry& entry, const packet::IpPacket& segment) {
 
 }  // namespace
 
-bool IsClosed(const Entry& entry) { return HasTcpState(entry) && (entry.tcp.HasAny(TcpState::kResetInSequence) || entry.tcp.HasAll(kBothFinsAcked)); }
+bool IsClosed(const Entry& entry) {
+  return HasTcpState(entry) && (entry.tcp.HasAny(TcpState::kResetInSequence) || entry.tcp.HasAll(kBothFinsAcked));
+}
 
 bool IsLongLived(const Entry& entry) { return entry.IsTcp() && entry.HasAny(Entry::kEstablished) && !IsClosed(entry); }
 
@@ -116,7 +123,8 @@ void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack
 }
 
 bool RepeatsOpeningSyn(const Entry& entry, const packet::IpPacket& syn_ack) {
-  return entry.IsInitiator() && !entry.HasAny(Entry::kEstablished) && entry.tcp.local_sequence == syn_ack.tcp_sequence + 1;
+  return entry.IsInitiator() && !entry.HasAny(Entry::kEstablished) &&
+         entry.tcp.local_sequence == syn_ack.tcp_sequence + 1;
 }
 
 void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& segment) {

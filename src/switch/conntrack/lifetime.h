@@ -66,7 +66,8 @@ inline bool IsProbe(const Entry& entry, const packet::IpPacket& segment) {
 // The local VM's acknowledgement may lag behind data that was delivered in sequence.
 inline void TrackAcknowledgement(Entry& entry, uint32_t acknowledgement) {
   constexpr uint32_t kMaxLagBytes = 16 << 20;
-  if (!entry.tcp.HasAny(TcpState::kRemoteSequenceVerified) || entry.tcp.remote_sequence - acknowledgement > kMaxLagBytes) {
+  if (!entry.tcp.HasAny(TcpState::kRemoteSequenceVerified) ||
+      entry.tcp.remote_sequence - acknowledgement > kMaxLagBytes) {
     SetExpectedSequence(entry, acknowledgement);
   }
 }

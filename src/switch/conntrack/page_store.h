@@ -44,14 +44,15 @@ class PageStore {
     uint64_t start_count = 0;
     uint64_t tunnel_overflow_count = 0;
     Epoch last_update_epoch = 0;  // Of any process's last update that was not a watermark.
-    uint32_t reserved = 0;  // Any value in a table of release 0.3.0.
+    uint32_t reserved = 0;        // Any value in a table of release 0.3.0.
   };
 
   // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if
   // `storage` has no room for the header.
   PageStore(Storage& storage, std::string_view identity);
 
-  // Runs `convert_entries` if the content has the previous format. A kill meanwhile discards the content, as a wipe does.
+  // Runs `convert_entries` if the content has the previous format. A kill meanwhile discards the content, as a wipe
+  // does.
   void UpgradeFormat(absl::FunctionRef<void()> convert_entries);
 
   // These two are thread-safe.

@@ -27,7 +27,8 @@ void MovePin(Table& table, Partition& partition, const SlotList& slots, Slot new
     entry.flags &= ~Entry::kResolved;
     if (!entry.HasAny(Entry::kPinned)) continue;
     // The highest stamp is the tuple's, and must outlive this entry.
-    if (new_pin != kNoSlot && !entry.IsTcp() && entry.datagram.highest_stamp > table.GetEntry(new_pin).datagram.highest_stamp)
+    if (new_pin != kNoSlot && !entry.IsTcp() &&
+        entry.datagram.highest_stamp > table.GetEntry(new_pin).datagram.highest_stamp)
       table.GetEntry(new_pin).datagram.highest_stamp = entry.datagram.highest_stamp;
     MarkChangedOnce(table, partition, slot);
     entry.flags = (entry.flags & ~(Entry::kPinned | Entry::kPinReplicated)) | Entry::kReplacedPin;

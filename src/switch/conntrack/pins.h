@@ -2,15 +2,16 @@
 //
 // Several ports may own one address, and each may have an entry for the same key. The pin is a flag of one of those
 // entries, so an ordinary connection needs no second row or record. Without its connection, a pin stays in a tombstone.
-// A pin only routes: it has no part in a verdict. pipeline/pin_tracker.h has the rules, and journal/pins.md the reasons.
+// A pin only routes: it has no part in a verdict. pipeline/pin_tracker.h has the rules, and journal/pins.md the
+// reasons.
 #pragma once
 
 #include "switch/conntrack/table.h"
 
 namespace epochwall::conntrack {
 
-// The pinned one of `slots`, a key's entries, or kNoSlot. A kill during MovePin may leave two, of which the later change
-// counts.
+// The pinned one of `slots`, a key's entries, or kNoSlot. A kill during MovePin may leave two, of which the later
+// change counts.
 inline Slot FindPin(const Table& table, const SlotList& slots) {
   Slot pin = kNoSlot;
   for (const Slot slot : slots) {

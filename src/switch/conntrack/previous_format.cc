@@ -56,10 +56,11 @@ SynState ConvertNote(const PreviousEntry& note, EntryType type) {
 }
 
 TcpState ConvertTcpState(const PreviousEntry& entry) {
-  TcpState tcp{.remote_sequence = entry.sequence_or_id,
-               .local_sequence = entry.local_sequence,
-               .flags = static_cast<uint16_t>(entry.flags >> PreviousEntry::kTcpFlagShift & PreviousEntry::kTcpFlagMask),
-               .syn_data_size = 0};
+  TcpState tcp{
+      .remote_sequence = entry.sequence_or_id,
+      .local_sequence = entry.local_sequence,
+      .flags = static_cast<uint16_t>(entry.flags >> PreviousEntry::kTcpFlagShift & PreviousEntry::kTcpFlagMask),
+      .syn_data_size = 0};
   tcp.SetFlags(TcpState::kFragmentedLocalFin, entry.HasMark(PreviousEntry::kFragmentedLocalFin));
   tcp.SetFlags(TcpState::kFragmentedRemoteFin, entry.HasMark(PreviousEntry::kFragmentedRemoteFin));
   return tcp;

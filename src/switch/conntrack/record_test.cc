@@ -71,9 +71,10 @@ TEST(RecordTest, PreviousFormatMarksAnUnpinnedConnection) {
 }
 
 TEST(RecordTest, PreviousFormatKeepsThePinsOfConnections) {
-  for (const Record& record : {Record{kTcpKey, PortId{2}, 3, 0, Record::kPinned | Record::kInitiator},
-                               Record{kTcpKey, PortId{2}, 3, 0, Record::kInitiator}, MakeRecord(2, Record::kPinned),
-                               MakeRecord(2, 0), MakeRecord(2, Record::kInitiator), MakeRecord(2, Record::kTombstone)}) {
+  for (const Record& record :
+       {Record{kTcpKey, PortId{2}, 3, 0, Record::kPinned | Record::kInitiator},
+        Record{kTcpKey, PortId{2}, 3, 0, Record::kInitiator}, MakeRecord(2, Record::kPinned), MakeRecord(2, 0),
+        MakeRecord(2, Record::kInitiator), MakeRecord(2, Record::kTombstone)}) {
     EXPECT_EQ(DecodeRecord(EncodeRecord(record, RecordFormat::kPrevious)), record);
   }
 }

@@ -18,7 +18,8 @@ void InheritPin(const Entry& tombstone, Entry& connection) {
 }  // namespace
 
 Slot Table::FindConnectionInIndex(const Partition& partition, const HashedKey& key) const {
-  return partition.index->Find(key.hash, [&](Slot slot) { return HasKey(slot, partition, key.key, Entry::kKeyAndTypeMask); });
+  return partition.index->Find(key.hash,
+                               [&](Slot slot) { return HasKey(slot, partition, key.key, Entry::kKeyAndTypeMask); });
 }
 
 SlotList Table::FindAll(const Partition& partition, const HashedKey& key) const {

@@ -111,15 +111,16 @@ class Table {
   SlotList FindAll(const Partition& partition, const HashedKey& key) const;
   // `slot`, a connection or a tombstone, and every other one with its key. The list may also have the key's notes.
   SlotList ListKeyEntries(const Partition& partition, Slot slot) const {
-    return GetEntry(slot).HasAny(Entry::kSharesKey) ? FindAll(partition, Hash(partition, GetKey(slot))) : SlotList{slot};
+    return GetEntry(slot).HasAny(Entry::kSharesKey) ? FindAll(partition, Hash(partition, GetKey(slot)))
+                                                    : SlotList{slot};
   }
   FlowSlots SelectFlow(const SlotList& slots, PortId remote_port) const;
   FlowSlots FindFlow(const Partition& partition, const HashedKey& key, PortId remote_port) const {
     return SelectFlow(FindAll(partition, key), remote_port);
   }
 
-  // `key` replaces the key fields of `entry`. An entry of type kConnection takes the slot and the pin of the flow's tombstone, and
-  // counts as a change unless it has kInitialVersion. Returns kNoSlot if the storage is full.
+  // `key` replaces the key fields of `entry`. An entry of type kConnection takes the slot and the pin of the flow's
+  // tombstone, and counts as a change unless it has kInitialVersion. Returns kNoSlot if the storage is full.
   Slot Insert(Partition& partition, const HashedKey& key, Entry entry, const Provenance& provenance);
   // Lets the flow's next connection take the note's slot, which saves two changes of the index.
   void ReplaceNoteWithTombstone(Partition& partition, Slot slot);
@@ -221,8 +222,9 @@ class Table {
   }
   bool HasKey(Slot slot, const Partition& partition, const Key& key, uint16_t kind_mask) const {
     const Entry& entry = GetEntry(slot);
-    return entry.addresses == key.addresses && entry.l4_ports == key.l4_ports && *pages_.LocateTag(slot >> kSlotBits) >> 1 == partition.id &&
-           (entry.kind & kind_mask) == key.kind && (!key.IsIpv6() || GetUpperAddresses(slot) == key.upper);
+    return entry.addresses == key.addresses && entry.l4_ports == key.l4_ports &&
+           *pages_.LocateTag(slot >> kSlotBits) >> 1 == partition.id && (entry.kind & kind_mask) == key.kind &&
+           (!key.IsIpv6() || GetUpperAddresses(slot) == key.upper);
   }
   uint64_t HashSlot(const Partition& partition, Slot slot) const { return hasher_.HashKey(partition.id, GetKey(slot)); }
   Slot FindConnectionInIndex(const Partition& partition, const HashedKey& key) const;

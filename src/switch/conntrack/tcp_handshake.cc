@@ -97,7 +97,8 @@ uint32_t GetFlowFacts(const Table& table, const FlowSlots& flow, const IpPacket&
   uint32_t facts = 0;
   if (const Slot slot = flow[EntryType::kConnection]; slot != kNoSlot)
     facts |= table.GetEntry(slot).IsInitiator() ? kLocalInitiator : kLocalResponder;
-  if (const Slot slot = flow[EntryType::kTombstone]; slot != kNoSlot && table.GetEntry(slot).HasAny(Entry::kWasConnection))
+  if (const Slot slot = flow[EntryType::kTombstone];
+      slot != kNoSlot && table.GetEntry(slot).HasAny(Entry::kWasConnection))
     facts |= kDeletedConnection;
   if (flow[EntryType::kSentSyn] != kNoSlot) facts |= kSentSyn;
   if (const Slot slot = flow[EntryType::kReceivedSyn]; slot != kNoSlot) {

@@ -86,8 +86,10 @@ void PathQueries::AddFailures(Instant now, TenantId tenant, proto::DropAnswer& a
 
 void PathQueries::CompleteTrace(Instant now, TenantId tenant, proto::TraceAnswer answer, TraceHandler finish) {
   const policy::Port* destination = store_.FindPort(PortId{answer.destination_port()});
-  const bool enters_tunnel = answer.is_source_local() && !answer.is_destination_local() && answer.drop_reason().empty() && destination != nullptr;
-  PendingTrace trace{std::move(finish), tenant, now, std::move(answer), enters_tunnel ? destination->host->tunnel : Endpoint{}};
+  const bool enters_tunnel = answer.is_source_local() && !answer.is_destination_local() &&
+                             answer.drop_reason().empty() && destination != nullptr;
+  PendingTrace trace{std::move(finish), tenant, now, std::move(answer),
+                     enters_tunnel ? destination->host->tunnel : Endpoint{}};
   if (AdvanceTrace(now, trace)) return;
   traces_.push_back(std::move(trace));
   poll_time_ = now;

@@ -34,7 +34,8 @@ class HoldQueue {
   HoldQueue(const Context& context, const PortTable& ports) : context_(context), ports_(ports) {}
 
   // Returns false if the packet must be dropped instead, for the reason that `disposition` then has. `tenant` may be 0.
-  bool TryHold(PortId port, TenantId tenant, const HeldPacket& packet, packet::ByteSpan bytes, PacketDisposition& disposition);
+  bool TryHold(PortId port, TenantId tenant, const HeldPacket& packet, packet::ByteSpan bytes,
+               PacketDisposition& disposition);
   // If an earlier packet from the VM waits with this hash, the disposition that makes another wait behind it.
   std::optional<PacketDisposition> FindEarlierWait(PortId port, HeldPacket::Stage stage, uint64_t flow_hash) const;
   // The same for an inbound packet that could pass now. What lets it pass nearly always releases the earlier ones too.

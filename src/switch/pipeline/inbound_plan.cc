@@ -19,7 +19,8 @@ Orientations GetEntryOrientations(const conntrack::Table& table, const InboundPa
   return local | remote;
 }
 
-Orientations GetRequiredOrientations(const conntrack::Table& table, const InboundPacket& packet, const InboundPlan& plan) {
+Orientations GetRequiredOrientations(const conntrack::Table& table, const InboundPacket& packet,
+                                     const InboundPlan& plan) {
   switch (plan.step) {
     case HandshakeStep::kNone:
       return GetEntryOrientations(table, packet, plan.flow[EntryType::kConnection]);
@@ -145,7 +146,8 @@ class InboundPlanner {
     }
     if (verdict.IsAllowed()) return {DropReason::kFormerHost};
     const bool is_established = GetConnection() != kNoSlot || header.Has(PacketHeader::kConfirmed);
-    return is_established && !packet_.ip.IsSyn() ? PacketDisposition{DropReason::kConnectionBlocked} : verdict.GetDenial();
+    return is_established && !packet_.ip.IsSyn() ? PacketDisposition{DropReason::kConnectionBlocked}
+                                                 : verdict.GetDenial();
   }
 
   // Without a lease for its own verdict, this switch needs the sender's lease, and its verdict if that is newer.

@@ -20,14 +20,15 @@ struct InboundPlan {
   PacketDisposition disposition = kForward;
   FlowSlots flow;  // The entries for the source port.
   conntrack::HandshakeStep step = conntrack::HandshakeStep::kNone;
-  Orientations orientations = 0;  // All must be allowed. None if the packet belongs to no connection.
-  VersionedVerdict verdict;       // Of the last of them.
+  Orientations orientations = 0;             // All must be allowed. None if the packet belongs to no connection.
+  VersionedVerdict verdict;                  // Of the last of them.
   Epoch gate_epoch = lease::kInfiniteEpoch;  // Delivery needs a lease for it.
 };
 
 // `slots` are the tuple's entries. With VerdictUse::kPacket, entries adopt the packet's stamp, and a missing entry,
 // lease or verdict is requested.
-InboundPlan PlanInboundPacket(Core& core, const InboundPacket& packet, const conntrack::SlotList& slots, VerdictUse use);
+InboundPlan PlanInboundPacket(Core& core, const InboundPacket& packet, const conntrack::SlotList& slots,
+                              VerdictUse use);
 
 // Of the sender's entry. None if it has none.
 inline Orientations GetSenderOrientation(const PacketHeader& header) {

@@ -83,11 +83,11 @@ bool Ingress::TryFastPath(const InboundPacket& packet) {
   const unsigned expected_flags =
       PacketHeader::kHasEntry | PacketHeader::kConfirmed |
       (entry.IsInitiator() ? kDestinationOpened : PacketHeader::kFromInitiator | kSourceOpened);
-  const unsigned required_flags = Entry::kConfirmed | Entry::kResolved | (header.sender == context.address ? Entry::kReplicated : 0);
+  const unsigned required_flags =
+      Entry::kConfirmed | Entry::kResolved | (header.sender == context.address ? Entry::kReplicated : 0);
   const Instant expiry = context.leases.GetDeliveryExpiry(epoch);
   if ((header.flags & (PacketHeader::kConnectionFlags | PacketHeader::kRedirected)) != expected_flags ||
-      entry.remote_port != header.source_port ||
-      !entry.HasAll(required_flags) || !entry.IsAllowed() ||
+      entry.remote_port != header.source_port || !entry.HasAll(required_flags) || !entry.IsAllowed() ||
       entry.GetRemoteBinding() > header.stamp || header.source_binding > epoch || MayConcernNote(packet.ip) ||
       MayHaveUnsolicitedPorts(packet.ip) || expiry <= context.now) [[unlikely]] {
     return false;

@@ -57,9 +57,11 @@ void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
   // An entry vouches for the addresses in its key, but not for an error's source or a packet that never reaches it.
   if ((ip.is_icmp_error || IsTooBig(ip)) && !port.policy->OwnsAddress(packet::GetSourceAddress(ip))) {
     core_.tracker.ExtendTimeouts(*port.partition, ip);
-    PacketDisposition disposition = HoldUntilFirstLease(core_, {.reason = DropReason::kSpoofedSource, .may_be_overtaken = true});
-    const bool is_held = disposition.timeout != Duration() &&
-                         TryHoldFrame(port.id, {port.udp_address, packet::BuildVmFrame(port.id, ip.bytes)}, disposition);
+    PacketDisposition disposition =
+        HoldUntilFirstLease(core_, {.reason = DropReason::kSpoofedSource, .may_be_overtaken = true});
+    const bool is_held =
+        disposition.timeout != Duration() &&
+        TryHoldFrame(port.id, {port.udp_address, packet::BuildVmFrame(port.id, ip.bytes)}, disposition);
     if (!is_held) DropPacket(port, ip, disposition);
     return;
   }
@@ -72,7 +74,8 @@ void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
 bool Outbound::TryResolveIcmpFlow(LocalPort& port, IpPacket& ip) {
   if (!HasAmbiguousIcmpFlow(ip)) return true;
   const uint64_t hash = table_.Hash(*port.partition, conntrack::Key::FromTuple(ip.tuple)).hash;
-  PacketDisposition disposition = core_.held.FindEarlierWait(port.id, HeldPacket::Stage::kFrame, hash).value_or(kForward);
+  PacketDisposition disposition =
+      core_.held.FindEarlierWait(port.id, HeldPacket::Stage::kFrame, hash).value_or(kForward);
   if (disposition.is_forward) disposition = RefreshQueryEntries(core_, port, ip.tuple);
   if (disposition.is_forward) {
     ip.tuple.ports = ResolveIcmpPorts(core_, port, ip.tuple, GetUnsolicitedPorts(ip), VerdictUse::kPacket);

@@ -20,7 +20,8 @@ bool NeedsRestoredEntry(const Core& core, const OutboundPacket& packet, const Ou
   if (slot == kNoSlot && may_pass) return true;
   if (slot != kNoSlot && core.context.table.GetEntry(slot).HasAny(Entry::kPinned)) return false;
   // A segment for a pinned port that cannot receive must not reach a former owner either.
-  return (may_pass && packet.key.key.IsTcp()) || HasOtherOwner(port, packet.ip.tuple.destination, plan.header.destination_port);
+  return (may_pass && packet.key.key.IsTcp()) ||
+         HasOtherOwner(port, packet.ip.tuple.destination, plan.header.destination_port);
 }
 
 void PlanOpen(const Core& core, const OutboundPacket& packet, VerdictUse use, OutboundPlan& plan) {
@@ -95,8 +96,9 @@ void PlanWithoutOpen(const Core& core, const OutboundPacket& packet, VerdictUse 
   bool may_pass = false;
   for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
     if ((possible & orientation) == 0) continue;
-    const VersionedVerdict verdict = core.tracker.FindVerdict(*packet.port, packet.key, plan.flow, header.destination_port,
-                                                              orientation == kSourceOpened, /*needs_rules=*/false, use);
+    const VersionedVerdict verdict =
+        core.tracker.FindVerdict(*packet.port, packet.key, plan.flow, header.destination_port,
+                                 orientation == kSourceOpened, /*needs_rules=*/false, use);
     // Without a lease a denial may be outdated, so the receiver decides.
     may_pass |= verdict.IsAllowed() || !core.context.HasLease(verdict.epoch);
     if (verdict.epoch > newest.epoch) {

@@ -1,5 +1,5 @@
-// Decides what becomes of a packet from a VM, without changing an entry. Outbound executes the plan, and a trace reports
-// it.
+// Decides what becomes of a packet from a VM, without changing an entry. Outbound executes the plan, and a trace
+// reports it.
 #pragma once
 
 #include "switch/conntrack/tcp_handshake.h"

@@ -98,8 +98,7 @@ void PeerExchange::Process(Endpoint peer, MessageType type, const Message& messa
     return tracker_.RecordBlockedDatagram(*port, flow[EntryType::kConnection], message.is_initiator);
   if (type == MessageType::kConfirmation && message.stamp != 0) {
     const Slot slot = flow[EntryType::kConnection];
-    if (slot != kNoSlot && !table.GetEntry(slot).IsInitiator())
-      table.GetEntry(slot).flags |= Entry::kInvertsListing;
+    if (slot != kNoSlot && !table.GetEntry(slot).IsInitiator()) table.GetEntry(slot).flags |= Entry::kInvertsListing;
     return;
   }
   if (type == MessageType::kConfirmation) return tracker_.ConfirmEntry(*port, flow[EntryType::kConnection], message.id);

@@ -79,8 +79,8 @@ PortId ResolveSegment(const Context& context, const OutboundPacket& packet, cons
   const Entry* const pin = pin_slot != kNoSlot ? &context.table.GetEntry(pin_slot) : nullptr;
   if (ip.IsSyn()) {
     const auto handshake = pin != nullptr ? FindHandshake(context.table, pin_slot) : std::nullopt;
-    const bool is_repeated = handshake && handshake->syn_sequence == ip.tcp_sequence &&
-                             context.store.FindPort(pin->remote_port) != nullptr;
+    const bool is_repeated =
+        handshake && handshake->syn_sequence == ip.tcp_sequence && context.store.FindPort(pin->remote_port) != nullptr;
     return is_repeated ? pin->remote_port : ResolveUnpinned(context, packet, slots);
   }
   if (const Entry* const note = FindAnsweredNote(context, ip, slots, pin_slot)) return note->remote_port;
@@ -109,8 +109,9 @@ bool MayRepeatSynAck(const Context& context, const LocalPort& port, const Hashed
     if (entry.remote_port != remote_port) return false;
     const std::optional<conntrack::Handshake> handshake = FindHandshake(context.table, pin);
     // RecordFormat::kPrevious has no handshake, but a responder's has the number that its SYN-ACK acknowledged.
-    if (handshake ? BelongsToHandshake(handshake, syn_ack)
-                  : entry.IsConnection() && !entry.IsInitiator() && entry.tcp.remote_sequence == syn_ack.tcp_acknowledgement)
+    if (handshake
+            ? BelongsToHandshake(handshake, syn_ack)
+            : entry.IsConnection() && !entry.IsInitiator() && entry.tcp.remote_sequence == syn_ack.tcp_acknowledgement)
       return true;
   }
   return IsSoleOwner(context, port, key.key.ToTuple().destination, remote_port);

@@ -23,7 +23,8 @@ void PinTracker::SetPin(LocalPort& port, Slot slot, const std::optional<Handshak
   if (!handshake) return;
   // Another owner's late SYN-ACK must not take the connection.
   for (const Slot other : slots) {
-    if (const Entry& note = table_.GetEntry(other); note.IsNote() && note.remote_port != table_.GetEntry(slot).remote_port)
+    if (const Entry& note = table_.GetEntry(other);
+        note.IsNote() && note.remote_port != table_.GetEntry(slot).remote_port)
       table_.Delete(*port.partition, other);
   }
 }
@@ -34,7 +35,8 @@ PacketDisposition PinTracker::CompleteHandshake(LocalPort& port, const HashedKey
   const uint32_t syn_sequence = table_.GetEntry(note).syn.sequence;
   const auto data_size = static_cast<uint16_t>(syn_ack.tcp_acknowledgement - syn_sequence - 1);
   const PacketDisposition result = tracker_.CompleteHandshake(port, key, flow, sender, syn_ack);
-  if (result.is_forward) SetPin(port, flow[EntryType::kConnection], Handshake{syn_sequence, data_size, /*was_noted=*/true});
+  if (result.is_forward)
+    SetPin(port, flow[EntryType::kConnection], Handshake{syn_sequence, data_size, /*was_noted=*/true});
   return result;
 }
 
@@ -45,7 +47,8 @@ PacketDisposition PinTracker::PinRemotePort(LocalPort& port, const HashedKey& ke
   if (!is_pinned && !port.replicas->AwaitRestore(key.key)) return kRestoreWait;
   if (slot == kNoSlot) {
     if (const PacketDisposition result = tracker_.CheckCapacity(port); !result.is_forward) return result;
-    Entry tombstone{.last_seen = context_.pages.progress().clock, .flags = Entry::kEstablished, .remote_port = remote_port};
+    Entry tombstone{
+        .last_seen = context_.pages.progress().clock, .flags = Entry::kEstablished, .remote_port = remote_port};
     tombstone.SetType(EntryType::kTombstone);
     slot = flow[EntryType::kTombstone] = table_.Insert(*port.partition, key, tombstone, {epoch});
     if (slot == kNoSlot) return {DropReason::kTableFull};

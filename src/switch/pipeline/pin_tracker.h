@@ -20,10 +20,10 @@ class PinTracker {
   // Tracker::CompleteHandshake, and the pin that follows from it.
   PacketDisposition CompleteHandshake(LocalPort& port, const HashedKey& key, FlowSlots& flow, conntrack::Sender sender,
                                       const IpPacket& syn_ack);
-  // For an admitted packet that answers no note. Adds a tombstone to `flow` if no entry can carry the pin. `remote_port`
-  // existed at `epoch`.
-  PacketDisposition PinRemotePort(LocalPort& port, const HashedKey& key, FlowSlots& flow, PortId remote_port, Epoch epoch,
-                                  const IpPacket& ip);
+  // For an admitted packet that answers no note. Adds a tombstone to `flow` if no entry can carry the pin.
+  // `remote_port` existed at `epoch`.
+  PacketDisposition PinRemotePort(LocalPort& port, const HashedKey& key, FlowSlots& flow, PortId remote_port,
+                                  Epoch epoch, const IpPacket& ip);
   // Before the local VM's datagram goes to `remote_port`, removes another port's pin, also from the holders.
   PacketDisposition UnpinOtherPort(LocalPort& port, const HashedKey& key, const conntrack::SlotList& slots,
                                    PortId remote_port);

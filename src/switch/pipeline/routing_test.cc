@@ -54,7 +54,8 @@ class SharedAddressTest : public FleetTest {
   // The port to which `trace` sends the client's next packet.
   uint64_t TraceOwner() {
     const packet::Tuple tuple = packet::ParseIpPacket(Build(client, server, {kClientPort, kServerPort}))->tuple;
-    return ToNumber(fleet.GetDatapath(client.host_index).TracePacket(fleet.now(), PortId{client.port}, tuple).destination_port);
+    return ToNumber(
+        fleet.GetDatapath(client.host_index).TracePacket(fleet.now(), PortId{client.port}, tuple).destination_port);
   }
   void SetPreferredEnabled(bool is_enabled) {
     proto::Change change = preferred.PutPort();
@@ -376,7 +377,8 @@ TEST_P(SharedUdpAddressTest, RepliesLeaveADisabledOwnerOnceNoHolderHasItsPin) {
   fleet.Run(200ms);
   std::swap(server, preferred);
   SetPreferredEnabled(false);
-  EXPECT_TRUE(PassesAfterPushes(client, server, Build(client, server, {kClientPort, kServerPort}), {ListHolders(0).front()}));
+  EXPECT_TRUE(
+      PassesAfterPushes(client, server, Build(client, server, {kClientPort, kServerPort}), {ListHolders(0).front()}));
   SetPreferredEnabled(true);
   WipeAndStart({0});
   EXPECT_TRUE(PassesToServer());

@@ -92,7 +92,8 @@ TEST_P(SynAckRetransmissionTest, IsDroppedWhileAnotherOwnerIsPinned) {
     EXPECT_FALSE(PassesSynAck(client, kClientIsn + 1, kReversedSequence));
     ExpectEstablished(pinned);
   }
-  EXPECT_TRUE(Passes(client, pinned, Build(client, pinned, {kClientPort, kServerPort, packet::kTcpRst, kClientIsn + 1})));
+  EXPECT_TRUE(
+      Passes(client, pinned, Build(client, pinned, {kClientPort, kServerPort, packet::kTcpRst, kClientIsn + 1})));
 }
 
 TEST_P(SynAckRetransmissionTest, RepeatedSynStaysWithTheOwnerThatAnsweredIt) {

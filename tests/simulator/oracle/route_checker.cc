@@ -40,6 +40,15 @@ bool RouteChecker::MayBeUnreachable(const Tuple& tuple, PortId peer, size_t host
   return MayHavePolicy(tuple, host, since, [&](const TenantPolicy& policy) { return !policy.CanReceive(end); });
 }
 
+bool RouteChecker::MustUnpin(const Tuple& tuple, PortId peer, const SentPacket& sent) const {
+  const VmAddress end{context_.editor.ports().at(peer), GetPeerAddress(tuple)};
+  return sent.segment.kind == kDatagram &&
+         context_.fleet.GetSyncTime(context_.fleet.switches[sent.host], sent.time) > tuple.received_at &&
+         !MayHavePolicy(tuple, sent.host, sent.time, [&](const TenantPolicy& policy) {
+           return policy.CanReceive(end) || !policy.FindActiveSlot(end.address);
+         });
+}
+
 bool RouteChecker::HasCurrentTable(const Tuple& tuple, size_t host, RealTime since) const {
   return context_.placements.GetPlacement(tuple.port).host == host &&
          replicas_.GetState(tuple.port).restored_at <= since;
@@ -167,7 +176,9 @@ void RouteChecker::AddIncomingInput(PortId port, const Input& input) {
   const Flow& flow = context_.vms.record().flows[sent.flow];
   const VmId& vm = context_.editor.ports().at(port);
   if (vm.tenant != flow.tenant || !MayOwnAddress(vm.slot, flow.addresses[1 - sent.side])) return;
-  GetTuple(sent.flow, 1 - sent.side, port).inputs.push_back(input);
+  Tuple& tuple = GetTuple(sent.flow, 1 - sent.side, port);
+  tuple.inputs.push_back(input);
+  tuple.received_at = context_.world.now();
 }
 
 void RouteChecker::ObserveInput(size_t packet, const SwitchNode& node, bool is_from_vm) {
@@ -190,7 +201,8 @@ RouteChecker::Ports RouteChecker::ListDestinations(const Tuple& tuple, const Sen
   for (const PortId pin : ListPins(tuple, sent.time)) {
     uses_active_owner |=
         pin == kNoPin || (segment.kind == kDatagram && MayBeUnreachable(tuple, pin, sent.host, sent.time));
-    if (pin != kNoPin && (segment.kind != kSyn || tuple.handshakes.contains({pin, segment.sequence}))) {
+    if (pin != kNoPin && !MustUnpin(tuple, pin, sent) &&
+        (segment.kind != kSyn || tuple.handshakes.contains({pin, segment.sequence}))) {
       destinations.insert(pin);
     }
   }

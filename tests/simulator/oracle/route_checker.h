@@ -56,6 +56,7 @@ class RouteChecker {
     std::map<PortId, RealTime> syn_times;              // When a note of a SYN from or to each port may have begun.
     RealTime used_at{};                                // The sending of the last packet that was delivered.
     RealTime pinned_at{};                              // When a delivery last ruled out a stored value.
+    RealTime received_at{};                            // When a switch last got a packet for this end.
     RealTime unreplicated_until = RealTime::min();
     RealTime may_change_until = RealTime::min();
   };
@@ -76,6 +77,8 @@ class RouteChecker {
   Ports ListDestinations(const Tuple& tuple, const SentPacket& sent) const;
   Ports ListActiveOwners(const Tuple& tuple, size_t host, RealTime since) const;
   bool MayBeUnreachable(const Tuple& tuple, PortId peer, size_t host, RealTime since) const;
+  // Whether the sender's switch must know that `peer` cannot receive, and can have seen no newer stamp.
+  bool MustUnpin(const Tuple& tuple, PortId peer, const SentPacket& sent) const;
   // Whether `predicate` holds for a version of the tuple's policy that `host` may have used since that time.
   bool MayHavePolicy(const Tuple& tuple, size_t host, RealTime since,
                      absl::FunctionRef<bool(const TenantPolicy&)> predicate) const;

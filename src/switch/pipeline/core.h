@@ -18,8 +18,15 @@ struct Core {
         routes(shared.routes),
         outages(shared.outages),
         replicator(shared.replicator),
+        claims(shared.claims),
         tracker(context, max_entries),
         drops(context, ports, shared.former_ports) {}
+
+  // The VM's announcement counts even if its packet is dropped.
+  void HandleAnnouncement(const LocalPort& port, const packet::AddressAnnouncement& announcement) const {
+    claims.HandleAnnouncement(context.now, *port.policy, announcement);
+    context.worker->deadline = std::min(context.worker->deadline, claims.GetNextDeadline());
+  }
 
   Context& context;
   PortTable& ports;
@@ -27,6 +34,7 @@ struct Core {
   const Routes& routes;
   const PeerOutages& outages;
   replica::Replicator& replicator;
+  ClaimRequester& claims;
   Tracker tracker;
   PinTracker pins{context, tracker};
   DeletionLog deletions;

@@ -25,6 +25,7 @@
 #include "absl/functional/function_ref.h"
 #include "common/prefetch_list.h"
 #include "protocol/lease/lease_set.h"
+#include "protocol/policy/claim_request.h"
 #include "protocol/policy/store.h"
 #include "switch/conntrack/table.h"
 #include "switch/packet/tunnel_key.h"
@@ -98,6 +99,8 @@ class Datapath {
   void SetCommittedEpoch(Time time, Epoch epoch);
   // What Tick has decided to ask the controller. It decides so again until the policy shows the result.
   std::optional<policy::PlacementRequest> TakePlacementRequest();
+  // The same for the VMs' address announcements. Call it when Tick is due.
+  std::vector<policy::ClaimRequest> TakeClaimRequests(Instant now);
   // Does a bounded slice of background work. Calling it early is harmless.
   void Tick(Time time);
   // When Tick is next due, which may be in the past. Any other non-const call may move it earlier.

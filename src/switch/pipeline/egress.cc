@@ -10,7 +10,7 @@ using conntrack::Sender;
 using packet::FragmentKind;
 
 bool IsIrregular(const LocalPort& port, const IpPacket& ip) {
-  return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || MayBeUnsolicitedReply(ip.tuple) ||
+  return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || MayBeUnsolicitedReply(ip.tuple) || packet::MayAnnounceAddresses(ip.tuple) ||
          (ip.bytes.size() > kMinNetworkMtu && ip.bytes.size() > port.policy->mtu);
 }
 

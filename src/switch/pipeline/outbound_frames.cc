@@ -8,8 +8,8 @@ namespace {
 
 using packet::FragmentKind;
 
-bool IsTooBig(const IpPacket& ip) {
-  return ip.bytes.size() > packet::kOverlayMtu &&
+bool IsTooBig(const LocalPort& port, const IpPacket& ip) {
+  return ip.bytes.size() > port.policy->mtu &&
          (ip.tuple.source.family == IpFamily::kV6 ||
           (packet::Load<uint16_t>(&ip.bytes[6]) & packet::kIpv4DontFragment) != 0);
 }
@@ -54,8 +54,9 @@ void Outbound::ExtendTimeouts(PortId id, const Datagram& frame) {
 }
 
 void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
+  if (packet::MayAnnounceAddresses(ip.tuple)) core_.HandleAnnouncement(port, packet::ParseAddressAnnouncement(ip));
   // An entry vouches for the addresses in its key, but not for an error's source or a packet that never reaches it.
-  if ((ip.is_icmp_error || IsTooBig(ip)) && !port.policy->OwnsAddress(packet::GetSourceAddress(ip))) {
+  if ((ip.is_icmp_error || IsTooBig(port, ip)) && !port.policy->OwnsAddress(packet::GetSourceAddress(ip))) {
     core_.tracker.ExtendTimeouts(*port.partition, ip);
     PacketDisposition disposition =
         HoldUntilFirstLease(core_, {.reason = DropReason::kSpoofedSource, .may_be_overtaken = true});
@@ -65,7 +66,7 @@ void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
     if (!is_held) DropPacket(port, ip, disposition);
     return;
   }
-  if (ip.bytes.size() > packet::kOverlayMtu) return ProcessOversized(port, ip);
+  if (ip.bytes.size() > port.policy->mtu) return ProcessOversized(port, ip);
   if (ip.fragment != FragmentKind::kNone) return ProcessFragment(port, ip);
   if (TryResolveIcmpFlow(port, ip)) egress_.ProcessPacket(port, ip);
 }
@@ -89,9 +90,9 @@ bool Outbound::TryResolveIcmpFlow(LocalPort& port, IpPacket& ip) {
 
 void Outbound::ProcessOversized(LocalPort& port, const IpPacket& ip) {
   const packet::Tuple& tuple = ip.tuple;
-  if (!IsTooBig(ip)) {
+  if (!IsTooBig(port, ip)) {
     const uint16_t fragment_id = packet::Load<uint16_t>(&ip.bytes[4]);
-    for (const packet::Bytes& bytes : packet::SplitIntoFragments(ip.bytes, packet::kOverlayMtu, fragment_id)) {
+    for (const packet::Bytes& bytes : packet::SplitIntoFragments(ip.bytes, port.policy->mtu, fragment_id)) {
       IpPacket fragment;
       if (!packet::ParseIpPacket(bytes, fragment)) return DropPacket(port, ip, {DropReason::kMalformedPacket});
       ProcessFragment(port, fragment);
@@ -103,7 +104,7 @@ void Outbound::ProcessOversized(LocalPort& port, const IpPacket& ip) {
   if (ip.is_icmp_error) return;
   // The error holds nothing but the VM's own bytes, so it needs no verdict.
   const packet::Bytes error =
-      packet::PacketBuilder(tuple.destination, tuple.source).BuildTooBig(packet::kOverlayMtu, ip.bytes);
+      packet::PacketBuilder(tuple.destination, tuple.source).BuildTooBig(port.policy->mtu, ip.bytes);
   ingress_.WriteFrame(port, error, 0, {0, Instant::max()});
 }
 

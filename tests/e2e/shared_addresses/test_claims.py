@@ -1,0 +1,75 @@
+"""Claims, which select the active owner of a shared address."""
+
+import ipaddress
+
+from support.cli import Cli
+from support.connection import Connection
+from support.packets import build_icmp
+from support.vm import Tenant, Vm
+from support.waiting import wait_until
+
+VIRTUAL_ADDRESS = "10.0.200.1"
+NEIGHBOR_ADVERTISEMENT = 136
+OVERRIDE_FLAG = 1 << 29
+HOP_LIMIT_OFFSET = 7
+
+
+def create_client_and_owners(tenant: Tenant, pair: str) -> list[Vm]:
+    group_id = tenant.create_open_security_group()
+    return [tenant.create_vm(index, [group_id], allowed_address_pairs=[{"ip_address": pair}] if index else [])
+            for index in range(3)]
+
+
+def open_connection(client: Vm, owner: Vm, protocol: str) -> Connection:
+    connection = Connection(client, owner, protocol)
+    connection.addresses = client.address, VIRTUAL_ADDRESS
+    return connection.open()
+
+
+def test_a_claim_moves_new_connections_and_udp_flows(tenant: Tenant, cli: Cli) -> None:
+    client, primary, standby = create_client_and_owners(tenant, VIRTUAL_ADDRESS)
+    connection, *flows = (open_connection(client, primary, protocol) for protocol in ("tcp", "udp", "udp"))
+    Connection(client, primary, "udp").open()
+
+    dry_run = cli.run_json("port", "claim", standby.id, VIRTUAL_ADDRESS, "--dry-run")
+    assert (dry_run["moved_flow_count"], dry_run["denied_connection_count"]) == (2, 0)
+    assert cli.run("port", "addresses", standby.id).split()[-3:] == [VIRTUAL_ADDRESS, "standby", primary.id]
+    cli.run("port", "claim", standby.id, VIRTUAL_ADDRESS, "--wait")
+    assert cli.run("port", "addresses", standby.id).split()[-3:] == [VIRTUAL_ADDRESS, "active", standby.id]
+
+    open_connection(client, standby, "tcp")
+    connection.assert_flowing()
+    for flow in flows:
+        flow.server = standby
+        flow.open()
+    assert "10.0.200.2" in cli.run_failing(1, "port", "claim", standby.id, "10.0.200.2").stderr
+
+
+def test_a_dry_run_counts_a_flow_that_the_new_owner_would_deny(tenant: Tenant, cli: Cli) -> None:
+    client, primary, standby = create_client_and_owners(tenant, VIRTUAL_ADDRESS)
+    tenant.api.update_resource("port", standby.id, security_groups=[])
+    tenant.api.wait_until_enforced()
+    open_connection(client, primary, "udp")
+    dry_run = cli.run_json("port", "claim", standby.id, VIRTUAL_ADDRESS, "--dry-run")
+    assert (dry_run["moved_flow_count"], dry_run["denied_connection_count"]) == (0, 1)
+
+
+def test_one_unsolicited_neighbor_advertisement_claims_an_address_of_a_prefix(tenant: Tenant) -> None:
+    client, primary, standby = create_client_and_owners(tenant, "fd00::200/120")
+    packet = bytearray(build_icmp("fe80::1", "ff02::1", NEIGHBOR_ADVERTISEMENT, rest_of_header=OVERRIDE_FLAG,
+                                  payload=ipaddress.ip_address("fd00::201").packed))
+    packet[HOP_LIMIT_OFFSET] = 255
+    standby.send(bytes(packet))
+    wait_until(lambda: tenant.api.get_resource("port", standby.id)["address_claims"], "the claim is granted")
+    tenant.api.wait_until_enforced(tenant.api.get_resource("port", standby.id)["epoch"])
+    for owner, address in ((standby, "fd00::201"), (primary, "fd00::202")):
+        connection = Connection(client, owner)
+        connection.addresses = client.address6, address
+        connection.open()
+
+
+def test_a_port_that_reserves_an_address_does_not_hide_its_owner(tenant: Tenant) -> None:
+    client, primary, _ = create_client_and_owners(tenant, "10.0.200.0/24")
+    tenant.api.create_resource("port", network_id=tenant.network_id, fixed_ips=[{"ip_address": VIRTUAL_ADDRESS}])
+    tenant.api.wait_until_enforced()
+    open_connection(client, primary, "tcp")

@@ -23,6 +23,12 @@ HOST_POLL_INTERVAL = 0.2
 LONG_DENIAL_MARGIN = 8  # Seconds before and after it.
 
 
+def is_upgrade_finished(client: ApiClient) -> bool:
+    call = client.call("GET", "/v1/upgrade")
+    return bool(call["status"] == 200
+                and call["response"]["cluster_version"] == call["response"]["max_cluster_version"])
+
+
 class ApiWorkload:
     def __init__(self, cluster: Cluster, plan: Plan, output_directory: Path) -> None:
         self._cluster = cluster
@@ -70,6 +76,8 @@ class ApiWorkload:
                               Mechanism.MIGRATION_AND_RULE: (1, 7),
                               Mechanism.REPLACEMENT: (0, self._plan.parameters.duration)}.get(pair.mechanism, (0, 9))
         self._sleep_within_run(WARM_UP_SECONDS)
+        while pair.mechanism is Mechanism.CLAIM and not is_upgrade_finished(client) and self._sleep_within_run(1):
+            pass
         for version in (1,) if pair.mechanism is Mechanism.REPLACEMENT else itertools.count(1):
             hold_seconds = generator.uniform(min_hold, max_hold)
             if pair.mechanism is Mechanism.LONG_DENIAL:

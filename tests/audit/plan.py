@@ -52,6 +52,7 @@ class Mechanism(enum.Enum):
     REPLACEMENT = enum.auto()  # The server's port is deleted, and a port that allows nothing takes its address.
     LONG_DENIAL = enum.auto()  # The allow rule is absent for nearly the whole run.
     NONE = enum.auto()
+    CLAIM = enum.auto()  # A standby, which never answers, and the server claim the server's address in turn.
 
 
 TOGGLED_MECHANISMS = (Mechanism.ALLOW_RULE, Mechanism.INGRESS_DENY_RULE, Mechanism.EGRESS_DENY_RULE,
@@ -100,6 +101,7 @@ class Pair:
     mechanism: Mechanism
     vms: tuple[Vm, Vm]
     allows_opposite_direction: bool
+    standby: Vm | None = None
 
     @property
     def gate(self) -> int:
@@ -187,6 +189,8 @@ class Plan:
         for pair in self.pairs:
             self._add_variants(pair, generator)
             self._add_deleted_flows(pair, generator)
+        for tenant in range(self.tenant_count):
+            self._add_shared_address(tenant, generator)
 
     def make_id(self, *parts: object) -> str:
         return str(uuid.uuid5(uuid.NAMESPACE_OID, f"{self.name}/{parts}"))
@@ -194,7 +198,8 @@ class Plan:
     def _add_tenant(self, tenant: int, placement: random.Random, generator: random.Random) -> None:
         host_count = self.parameters.host_count
         hosts = placement.sample(range(host_count), min(host_count, TENANT_HOST_COUNT))
-        for number, mechanism in enumerate([*Mechanism, Mechanism.NONE], start=1):
+        mechanisms = [mechanism for mechanism in Mechanism if mechanism is not Mechanism.CLAIM]
+        for number, mechanism in enumerate([*mechanisms, Mechanism.NONE], start=1):
             index = len(self.pairs)
             is_ipv6 = placement.random() < 0.35
             replica_count = 2 if mechanism in (Mechanism.MIGRATION, Mechanism.MIGRATION_AND_RULE) else 1
@@ -208,6 +213,14 @@ class Plan:
             allows_opposite_direction = (mechanism in (Mechanism.MIGRATION_AND_RULE, Mechanism.LONG_DENIAL)
                                          or (mechanism is not Mechanism.MIGRATION and generator.random() < 0.5))
             self.pairs.append(Pair(index, tenant, mechanism, (client, server), allows_opposite_direction))
+
+    def _add_shared_address(self, tenant: int, generator: random.Random) -> None:
+        hosts = sorted({vm.hosts[0] for pair in self.pairs if pair.tenant == tenant for vm in pair.vms})
+        index = len(self.pairs)
+        client, server, standby = (Vm(self.make_id("port", index, side), address, (generator.choice(hosts),))
+                                   for side, address in enumerate(("10.0.100.2", "10.0.100.3", "10.0.100.3")))
+        self.pairs.append(Pair(index, tenant, Mechanism.CLAIM, (client, server), False, standby))
+        self._add_flows(self.pairs[-1], generator)
 
     def _add_reused_tuple(self, pair: Pair, client_port: int, generator: random.Random) -> None:
         """Adds a series of TCP connections on one tuple, each opened by either side."""

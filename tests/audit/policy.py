@@ -2,7 +2,7 @@
 import time
 
 from .api import ApiClient
-from .plan import (CLIENT, FORBIDDEN_PORT, NEIGHBOUR_ADDRESSES, SERVER, Mechanism, Pair, Plan, get_link_address,
+from .plan import (CLIENT, FORBIDDEN_PORT, NEIGHBOUR_ADDRESSES, SERVER, Mechanism, Pair, Plan, Vm, get_link_address,
                    get_neighbour_link_address)
 from .record import Json
 
@@ -18,6 +18,11 @@ def make_update(resource: str, resource_id: str, fields: Json) -> Json:
 
 def make_delete(resource: str, resource_id: str) -> Json:
     return {"method": "DELETE", "path": f"/v2.0/{resource.replace('_', '-')}s/{resource_id}"}
+
+
+def make_claim(vm: Vm) -> Json:
+    return {"method": "PUT", "path": f"/v2.0/ports/{vm.port_id}/claim_addresses?fields=id",
+            "body": {"addresses": [vm.address]}}
 
 
 def make_binding(host: int, link_address: tuple[str, int] | None = None) -> Json:
@@ -70,6 +75,10 @@ def make_pair_operations(plan: Plan, pair: Pair, project_id: str) -> list[Json]:
     for vm, groups in reversed(members) if pair.tenant % 2 else members:  # Either side may have the lower port number.
         operations.append(make_create("port", id=vm.port_id, fixed_ips=[{"ip_address": vm.address}],
                                       security_groups=groups, **common, **make_binding(vm.hosts[0])))
+    if standby := pair.standby:
+        operations.append(make_create("port", id=standby.port_id, fixed_ips=[], security_groups=group_ids[2:],
+                                      allowed_address_pairs=[{"ip_address": standby.address}], **common,
+                                      **make_binding(standby.hosts[0])))
     if pair.mechanism is Mechanism.REPLACEMENT:
         operations.append(make_create("port", id=plan.make_id("replacement", pair.index), security_groups=[],
                                       fixed_ips=[{"ip_address": "10.0.200.2"}], **common,
@@ -184,6 +193,9 @@ def make_edit(plan: Plan, pair: Pair, version: int) -> tuple[list[Json], Json]:
             operations = [make_delete("port", server.port_id),
                           make_update("port", plan.make_id("replacement", pair.index),
                                       {"fixed_ips": [{"ip_address": server.address}]})]
+        case Mechanism.CLAIM if pair.standby:
+            state["allowed"] = True
+            operations = [make_claim(pair.standby if version % 2 else pair.vms[SERVER])]
         case _:
             raise ValueError(f"pair {pair.index} with mechanism {pair.mechanism} has no edits")
     return operations, state

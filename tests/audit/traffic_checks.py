@@ -3,6 +3,7 @@ import bisect
 from collections import defaultdict
 from functools import partial
 
+from .claims import ClaimLog
 from .connection_state import ConnectionHistory, HolderLog, PortHistory
 from .deletions import DeletionLog
 from .failure_table import INFINITY, QUEUE_SECONDS, FailureTable, Window
@@ -78,7 +79,7 @@ class FlowChecker:
                     and marker.send_time - self._error > phase.exclusive_time):
                 self._add_violation("old_binding_used", packet)
 
-    def check_losses(self, logs_by_host: dict[int, list[PacketLog]]) -> None:
+    def check_losses(self, logs_by_host: dict[int, list[PacketLog]], claims: ClaimLog) -> None:
         receive_times = {packet.marker: packet.time for packet in self._received}
         for packet, send_time in self._sent:
             side = packet.marker.side
@@ -96,6 +97,8 @@ class FlowChecker:
                     self._report.packet_classes["that a limit allowed to pass"] += 1
                 else:
                     self._count_packet(MUST_DROP, packet, phase)
+            elif claims.list_receivers(packet, latest_time + QUEUE_SECONDS) != {self._flow.pair.vms[1 - side].port_id}:
+                self._report.packet_classes["that a standby may have claimed"] += 1
             elif latest_time + QUEUE_SECONDS + self._error > self._deletion_start:
                 self._report.packet_classes[IN_TRANSITION] += 1
             elif not self._has_connection(packet) or not any(
@@ -209,8 +212,11 @@ class FlowChecker:
         # A reply can reopen a lost flow in reverse, where a rule edit may deny one that the server had opened.
         if not is_handshake and (packet.marker.kind != Kind.OPEN or flow.initiator == SERVER):
             windows.append(Window(history.loss_time, INFINITY, NO_ENTRY))
+        if flow.pair.standby and flow.protocol != TCP:  # An unread holder may have the pin of the other owner.
+            windows += history.new_waits
         is_syn = is_handshake and packet.marker.kind == Kind.OPEN
-        if not is_syn and (flow.reuses_tuple or len(hosts) == 1) and start < max(history.first_receive_times):
+        may_await_holders = flow.reuses_tuple or len(hosts) == 1 or (flow.pair.standby and flow.protocol == TCP)
+        if not is_syn and may_await_holders and start < max(history.first_receive_times):
             for port in self._ports:
                 windows += port.blocked_open_windows[1 if flow.reuses_tuple else 2]
         cut_offs = [[window for window in self._table.list_cut_off_windows(self._get_host(phase, side))
@@ -246,7 +252,7 @@ def is_in_unsynced_tail(marker: Marker, record: Record, table: FailureTable) -> 
                            for log in record.packet_logs) for outage in table.outages.get(marker.host, ()))
 
 
-def list_valid_deliveries(record: Record, table: FailureTable, report: Report) -> list[Packet]:
+def list_valid_deliveries(record: Record, table: FailureTable, claims: ClaimLog, report: Report) -> list[Packet]:
     """Reports each packet that was not sent as received, or reached a port other than its destination."""
     sent: dict[Marker, Packet] = {packet.marker: packet for log in record.packet_logs for packet in log.sent}
     valid = []
@@ -261,17 +267,22 @@ def list_valid_deliveries(record: Record, table: FailureTable, report: Report) -
         elif packet.marker.kind == Kind.SPOOFED:
             report.add_violation("spoofed_packet_delivered", packet.time, str(packet))
         else:
-            destination = record.plan.flows[packet.marker.flow].pair.vms[1 - packet.marker.side]
+            flow = record.plan.flows[packet.marker.flow]
+            destination, standby = flow.pair.vms[1 - packet.marker.side], flow.pair.standby
             if packet.port_number == record.port_numbers[destination.port_id] and packet.host in destination.hosts:
                 valid.append(packet)
-            else:
+            elif not (standby and packet.port_number == record.port_numbers[standby.port_id]
+                      and packet.host in standby.hosts and flow.server_port != FORBIDDEN_PORT
+                      and standby.port_id in claims.list_receivers(packet, packet.time)):
                 report.add_violation("wrong_port_delivery", packet.time, f"{packet}, expected {destination}")
     return valid
 
 
 def check_traffic(record: Record, table: FailureTable, report: Report) -> None:
     received: defaultdict[int, list[Packet]] = defaultdict(list)
-    for packet in list_valid_deliveries(record, table, report):
+    claims = ClaimLog(record, table)
+    claims.check_packets(report)
+    for packet in list_valid_deliveries(record, table, claims, report):
         received[packet.marker.flow].append(packet)
     sent: defaultdict[int, list[tuple[Packet, float]]] = defaultdict(list)
     logs_by_host: defaultdict[int, list[PacketLog]] = defaultdict(list)
@@ -332,4 +343,4 @@ def check_traffic(record: Record, table: FailureTable, report: Report) -> None:
             delivery_checker = make_checker(flow_sent, flow_received, assumed_initiator=laxer_side)
             loss_checker = make_checker(flow_sent, flow_received, assumed_initiator=stricter_side)
         delivery_checker.check_deliveries()
-        loss_checker.check_losses(logs_by_host)
+        loss_checker.check_losses(logs_by_host, claims)

@@ -10,7 +10,8 @@ using conntrack::Sender;
 using packet::FragmentKind;
 
 bool IsIrregular(const LocalPort& port, const IpPacket& ip) {
-  return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || MayBeUnsolicitedReply(ip.tuple) || packet::MayAnnounceAddresses(ip.tuple) ||
+  return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || MayBeUnsolicitedReply(ip.tuple) ||
+         packet::MayAnnounceAddresses(ip.tuple) ||
          (ip.bytes.size() > kMinNetworkMtu && ip.bytes.size() > port.policy->mtu);
 }
 
@@ -60,8 +61,8 @@ void Egress::Process(const OutboundPacket& packet) {
   const Slot slot = core_.tracker.FindCurrent(port, packet.key);
   if (slot == kNoSlot) return slow_path_.ProcessSlowPath(packet);
   const Entry& entry = table_.GetEntry(slot);
-  if (!entry.IsAllowed() || !entry.HasAny(Entry::kResolved) || entry.peer_address == 0 ||
-      MayConcernNote(packet.ip) || packet.ip.is_icmp_error) [[unlikely]] {
+  if (!entry.IsAllowed() || !entry.HasAny(Entry::kResolved) || entry.peer_address == 0 || MayConcernNote(packet.ip) ||
+      packet.ip.is_icmp_error) [[unlikely]] {
     return slow_path_.ProcessSlowPath(packet);
   }
   core_.tracker.RecordPacket(port, slot, Sender::kLocal, packet.ip);

@@ -29,16 +29,21 @@ ALWAYS_FALSE = "(!ACTIVE && ORIGINAL)"
 EGRESS = "switch/pipeline/egress.h"
 INGRESS = "switch/pipeline/ingress.cc"
 INBOUND = "switch/pipeline/inbound.cc"
+INBOUND_PLAN = "switch/pipeline/inbound_plan.cc"
+PIN_ROUTING = "switch/pipeline/pin_routing.cc"
+PIN_TRACKER = "switch/pipeline/pin_tracker.cc"
+TCP_HANDSHAKE = "switch/conntrack/tcp_handshake.cc"
 OUTBOUND = "switch/pipeline/outbound.cc"
 TRACKER = "switch/pipeline/tracker.cc"
 REPLICATED_PORT = "switch/replica/replicated_port.cc"
 LEASE_SET = "protocol/lease/lease_set.cc"
 LEASE_FINDER = "control/relay/quorum_lease_finder.cc"
 NO_STAMP_ADOPTION = [
-    Edit(INBOUND, "(header.flags & orientation) != 0", ALWAYS_FALSE),
+    Edit(INBOUND_PLAN, "(header.flags & orientation) != 0", ALWAYS_FALSE),
     Edit(TRACKER, "verdict.epoch <= GetEffectiveEpoch(entry)", ALWAYS_TRUE),
 ]
 FRAME_SIZE = "const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();"
+APPLIES_TRANSITION = "(facts & (required_facts | excluded_facts)) == required_facts"
 IS_DROPPED = "static int packet_number = 0; ACTIVE && ++packet_number % 200 == 0"
 
 MUTANTS = [
@@ -61,7 +66,7 @@ MUTANTS = [
     Mutant("no_admission_gate", "default",
            [Edit("switch/replica/context.h", "leases.CanAdmit(time, GetAppliedEpoch())", ALWAYS_TRUE)]),
     Mutant("no_delivery_gate", "default",
-           [Edit(INBOUND, "context.HasLease(GetGateEpoch(header, verdict))", ALWAYS_TRUE),
+           [Edit(INBOUND_PLAN, "context_.HasLease(GetGateEpoch(header, verdict))", ALWAYS_TRUE),
             Edit(INGRESS, FRAME_SIZE, "ORIGINAL if (ACTIVE) lease.expiry = Instant::max();")]),
     Mutant("no_batch_void", "leases",
            [Edit(INGRESS, FRAME_SIZE, "ORIGINAL if (ACTIVE) lease.expiry = Instant::max();")]),
@@ -114,9 +119,9 @@ MUTANTS = [
     Mutant("tentative_entry_sent_as_confirmed", "recovery",
            [Edit(EGRESS, "entry.HasAny(Entry::kConfirmed) ?", "ACTIVE || ORIGINAL")]),
     Mutant("receiver_entry_decides_alone", "recovery",
-           [Edit(INBOUND, "const bool is_local_confirmed =", "if (ACTIVE && local != 0) return {local}; ORIGINAL")]),
+           [Edit(INBOUND_PLAN, "const bool is_local_confirmed =", "if (ACTIVE && local != 0) return local; ORIGINAL")]),
     Mutant("refused_datagram_not_forwarded", "recovery",
-           [Edit(OUTBOUND, "!ip.IsSyn() && refusal->reason != DropReason::kNoRoute", ALWAYS_FALSE)]),
+           [Edit(OUTBOUND, "TrackPacket(packet, plan).is_forward", ALWAYS_FALSE)]),
     Mutant("open_before_restore", "recovery",
            [Edit(REPLICATED_PORT, "if (lookups_.Add(key))", "if (ACTIVE) return true; ORIGINAL")]),
     Mutant("reverse_before_deletion", "collisions",
@@ -128,7 +133,7 @@ MUTANTS = [
            [Edit("switch/replica/holder.cc", "reader_listing > known_listing", ALWAYS_FALSE)],
            "pipeline_test", "ReplicaRetentionTest.*"),
     Mutant("deliver_before_replication", "recovery",
-           [Edit(INBOUND, "port.replicas->AwaitReplication(slot)", ALWAYS_TRUE)]),
+           [Edit(INBOUND, "packet.port->replicas->AwaitReplication(slot)", ALWAYS_TRUE)]),
     Mutant("keep_delisted_replica", "recovery",
            [Edit("switch/replica/replicator.cc", "listing == 0 || listing > old_listing", "!ACTIVE && (ORIGINAL)")]),
     Mutant("dropped_packets_do_not_extend", "recovery",
@@ -149,11 +154,12 @@ MUTANTS = [
            [Edit("switch/pipeline/routes.cc", "if (port.partition->header->is_announced) return;",
                  "if (ACTIVE) return; ORIGINAL")]),
     Mutant("no_challenge_ack", "collisions",
-           [Edit(INBOUND,
-                 "(ip.is_icmp_error ? ip.tcp_acknowledgement == table.GetEntry(sent_syn).sequence_or_id : "
-                 "IsEmptyAck(ip))", ALWAYS_FALSE)]),
-    Mutant("note_admits_despite_entries", "collisions",
-           [Edit(INBOUND, "local == 0 && remote == 0", "ACTIVE || (ORIGINAL)")]),
+           [Edit(TCP_HANDSHAKE, APPLIES_TRANSITION, "ORIGINAL && !(ACTIVE && step == kChallenge)")]),
+    Mutant("note_admits_despite_entries", "collisions", [Edit(TCP_HANDSHAKE, "return step; }", """
+        return step;
+        if (ACTIVE && step >= kReportError && step <= kResetChallenge && (facts & required_facts) == required_facts)
+          return step;
+        }""")]),
     Mutant("delist_without_delay", "recovery",
            [Edit("control/sequencer/placement_writer.cc", "now + lease::kDelistingDelay", "ACTIVE ? now : ORIGINAL")]),
     Mutant("abandon_without_complete_replicas", "recovery",
@@ -161,4 +167,18 @@ MUTANTS = [
                  "ORIGINAL if (ACTIVE) return true;")]),
     Mutant("stale_partial_group", "shared-groups",
            [Edit("control/relay/switch_stream.cc", "held->second != overlaps", ALWAYS_FALSE)]),
+
+    # Shared addresses.
+    Mutant("ignore_claims", "default",
+           [Edit("protocol/policy/address_index.cc", "!IsActive(*claim.port)", ALWAYS_TRUE)]),
+    Mutant("segments_follow_active_owner", "default",
+           [Edit(PIN_ROUTING, "return pin != nullptr ?", "return !ACTIVE && pin != nullptr ?")]),
+    Mutant("replies_follow_active_owner", "default",
+           [Edit(PIN_ROUTING, "return pin != kNoSlot ?", "return !ACTIVE && pin != kNoSlot ?")]),
+    Mutant("keep_unreachable_pin", "recovery",
+           [Edit(PIN_ROUTING, "std::ranges::any_of(slots, has_newer_stamp)", ALWAYS_TRUE)]),
+    Mutant("deliver_from_other_owner", "collisions",
+           [Edit(PIN_ROUTING, "table.GetEntry(pin).remote_port == packet.header.source_port", ALWAYS_TRUE)]),
+    Mutant("use_unreplicated_pin", "default",
+           [Edit(PIN_TRACKER, "port.replicas->AwaitRestoreQuorum(slot)", ALWAYS_TRUE)]),
 ]

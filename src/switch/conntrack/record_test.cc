@@ -88,7 +88,7 @@ TEST(RecordTest, ReplicaKeepsOnePinAndNoOtherTombstone) {
   };
   EXPECT_EQ(store_record(2, Record::kPinned), std::tuple(2, 1, 0));
   EXPECT_EQ(store_record(2, Record::kPinned | Record::kTombstone), std::tuple(2, 0, 1));
-  EXPECT_EQ(store_record(3, 0, Record::kPinned), std::tuple(3, 1, 0));
+  EXPECT_EQ(store_record(3, Record::kPinned), std::tuple(3, 1, 0));
   EXPECT_EQ(store_record(4, Record::kPinned | Record::kTombstone), std::tuple(4, 1, 1));
   EXPECT_EQ(store_record(4, Record::kTombstone), std::tuple(0, 1, 0));
 }
@@ -103,14 +103,14 @@ TEST(RecordTest, RecordThatLosesThePinFollowsTheOneThatGainsIt) {
   packet::Writer writer(buffer.data());
   WriteEntryRecords(host.table, host.partition, host.FindEntry(2), RecordFormat::kCurrent, writer);
   packet::Reader reader(writer.GetWritten());
-  EXPECT_EQ(Record::Read(reader), MakeRecord(3, 0, Record::kPinned));
+  EXPECT_EQ(Record::Read(reader), MakeRecord(3, Record::kPinned));
   EXPECT_EQ(Record::Read(reader), MakeRecord(2, 0));
 }
 
 TEST(RecordTest, RestoreKeepsTheFirstPinAndOverwritesAnother) {
   PortTable host(/*is_table=*/true);
   host.MergeRecord(MakeRecord(2, Record::kPinned));
-  host.MergeRecord(MakeRecord(3, 0, Record::kPinned | Record::kTombstone));
+  host.MergeRecord(MakeRecord(3, Record::kPinned | Record::kTombstone));
   EXPECT_EQ(host.FindPinnedPort(), 2);
   EXPECT_TRUE(host.table.GetEntry(host.FindEntry(3)).HasAny(Entry::kReplacedPin));
   EXPECT_EQ(host.partition.log, std::deque{host.FindEntry(3)});

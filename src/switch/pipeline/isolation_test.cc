@@ -214,7 +214,9 @@ TEST_P(IsolationTest, OwnersOfOneAddressHaveALimitedNumberOfEntriesForOneTuple) 
   fleet.Commit(5, changes);
   const Bytes syn = Build(flooder, target, {1, 2, kTcpSyn});
   for (const Vm& owner : owners) Send(owner, syn);
-  fleet.Run(GetParam().is_tcp ? 30ms : 1500ms);  // Each datagram moves the pin, which takes a round trip.
+  // Each admitted datagram moves the pin, and moves are serial. One takes a round trip to the holders, and a replay of
+  // the held packets, which takes under 1 ms.
+  fleet.Run(30ms + (GetParam().is_tcp ? 0 : 256) * (2 * fleet.latency + 1ms));
   EXPECT_EQ(fleet.TakeDeliveries().size(), 256);
   EXPECT_EQ(CountDrops(DropReason::kQuotaExceeded, TenantId{5}), owners.size() - 256);
   EXPECT_TRUE(Passes(owners.front(), target, syn));

@@ -1,5 +1,6 @@
 """A shared address whose peer has no entry for the connection."""
 
+import contextlib
 import json
 import time
 from collections.abc import Callable

@@ -112,7 +112,7 @@ def test_the_store_changes_its_version_with_the_last_controller(
     assert cluster.admin.get_resource("network", network["id"]) == network
 
 
-def test_an_earlier_switch_continues_with_the_table(
+def test_an_upgrade_converts_the_table_and_a_downgrade_restores_it_from_the_holders(
         start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> None:
     cluster = start_cluster(3, build_directory=previous_build_directory)
     pair = open_revoked_pair(Tenant(cluster), 0, 0)
@@ -123,7 +123,7 @@ def test_an_earlier_switch_continues_with_the_table(
         cluster.run_command("node", "restart", "switch-0")
         pair.assert_orientations_kept()
         pair.revoke()
-    assert "discarded" not in cluster.read_log("switch-0")
+    assert "discarded" in cluster.read_log("switch-0"), "0.3.0 must not read table format 4"
     assert cluster.read_log("switch-0").count("ms after the request") == 1, "only the upgrade is a handover"
 
 

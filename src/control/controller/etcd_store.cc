@@ -270,11 +270,24 @@ void EtcdStore::AvoidLastReadMember() {
 
 void EtcdStore::AttemptWrite(int member_index, const std::shared_ptr<const rpc::TxnRequest>& request,
                              const AttemptCallback<StoreWriteResult>& callback) {
+  if (!may_have_space_alarm_) return ProposeWrite(member_index, request, callback);
+  client_.Call(member_index, etcd::kStatus, {}, write_timeout_,
+               [this, member_index, request, callback](const etcd::CallStatus& status, const auto& response) {
+                 if (!status.IsOk()) return callback(std::nullopt);
+                 may_have_space_alarm_ = etcd::HasSpaceAlarm(response);
+                 may_have_space_alarm_ ? AttemptBarrier(member_index, StoreWriteResult::Status::kOutOfSpace, callback)
+                                       : ProposeWrite(member_index, request, callback);
+               });
+}
+
+void EtcdStore::ProposeWrite(int member_index, const std::shared_ptr<const rpc::TxnRequest>& request,
+                             const AttemptCallback<StoreWriteResult>& callback) {
   client_.CallShared(
       member_index, etcd::kTxn, request, write_timeout_,
       [this, member_index, request, callback](const etcd::CallStatus& status, const rpc::TxnResponse& response) {
         // etcd also reports this for the write that exceeds the quota, although it applies it.
         if (status.IsOutOfSpace()) {
+          may_have_space_alarm_ = true;
           return AttemptBarrier(member_index, StoreWriteResult::Status::kOutOfSpace, callback);
         }
         if (!status.IsOk() || response.responses().empty()) return callback(std::nullopt);
@@ -354,7 +367,10 @@ void EtcdStore::PollMemberStatus(int index) {
                [this, index](const etcd::CallStatus& status, const rpc::StatusResponse& response) {
                  has_outstanding_poll_[index] = false;
                  member_statuses_[index] = status.IsOk() ? std::optional(response) : std::nullopt;
-                 if (status.IsOk() && etcd::IsLeader(response)) NoteLeader(index, response.header().raft_term());
+                 if (status.IsOk() && etcd::IsLeader(response)) {
+                   may_have_space_alarm_ = etcd::HasSpaceAlarm(response);
+                   NoteLeader(index, response.header().raft_term());
+                 }
                  const Duration interval =
                      BootClock::now() < leader_search_end_ ? kSearchStatusInterval : kStatusInterval;
                  status_timers_[index].StartAfter(status.IsOk() ? interval : kDownStatusInterval,

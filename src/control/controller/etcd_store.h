@@ -56,6 +56,8 @@ class EtcdStore final : public sequencer::LogStore {
   std::vector<int> ListMemberIndexes() const;
   void AttemptWrite(int member_index, const std::shared_ptr<const etcd::rpc::TxnRequest>& request,
                     const AttemptCallback<sequencer::StoreWriteResult>& callback);
+  void ProposeWrite(int member_index, const std::shared_ptr<const etcd::rpc::TxnRequest>& request,
+                    const AttemptCallback<sequencer::StoreWriteResult>& callback);
   void AttemptBarrier(int member_index, sequencer::StoreWriteResult::Status status,
                       const AttemptCallback<sequencer::StoreWriteResult>& callback);
   void PollMemberStatus(int index);
@@ -72,6 +74,7 @@ class EtcdStore final : public sequencer::LogStore {
   SlowCommitDetector slow_commits_;
   HedgeDelay hedge_delay_;
   bool is_attempt_rate_limited_ = false;
+  bool may_have_space_alarm_ = false;
   Duration write_timeout_;
   MemberStatuses member_statuses_;
   uint64_t repeated_attempt_count_ = 0;

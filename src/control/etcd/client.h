@@ -1,6 +1,7 @@
 // Unary gRPC calls to the members of an etcd cluster, with mutual TLS.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -42,6 +43,13 @@ inline rpc::DeleteRangeRequest MakeBarrierRequest() {
 }
 
 inline bool IsLeader(const rpc::StatusResponse& status) { return status.leader() == status.header().member_id(); }
+
+// Propose no put during the alarm. etcd 3.4 stores the alarm's end without its Raft index, so a member that is killed
+// just then would apply the refused puts when it replays its log.
+inline bool HasSpaceAlarm(const rpc::StatusResponse& status) {
+  return std::ranges::any_of(status.errors(),
+                             [](const std::string& error) { return error.find("NOSPACE") != std::string::npos; });
+}
 
 struct CallStatus {
   std::string error;  // Empty on success. After an error, a write may or may not take effect.

@@ -24,6 +24,7 @@ namespace epochwall::etcd {
 namespace {
 
 constexpr Duration kCallTimeout = 1s;
+constexpr Duration kSlowCommitTimeout = 10s;
 constexpr Duration kStartupInterval = 50ms;
 constexpr Duration kSteadyInterval = 1s;
 constexpr Duration kComparisonTimeout = 200ms;  // A silent member must not delay the next stamp much.
@@ -54,7 +55,8 @@ class Maintenance {
     // MemberPromote can take effect after its timeout.
     if (has_requested_promotion_ && !status->is_learner()) LogPromotion(status->header().member_id());
     EndBootstrap(member_);
-    AdvanceDiskStamp(status->header());
+    if (!HasSpaceAlarm(*status) && !status->is_learner()) CreateReplayBarrier();
+    AdvanceDiskStamp(*status);
     if (status->is_learner()) {
       RequestPromotion(status->header().member_id());
       return kStartupInterval;
@@ -91,18 +93,37 @@ class Maintenance {
   }
 
   // The disk is written first, so the published counter exceeds the disk's only if the disk went back in time.
-  void AdvanceDiskStamp(const rpc::ResponseHeader& header) {
+  void AdvanceDiskStamp(const rpc::StatusResponse& status) {
+    const rpc::ResponseHeader& header = status.header();
     auto published = FetchStampCounters(client_, member_.index(), kCallTimeout);
     if (!published) return;
     const DiskStamp previous = ReadDiskStamp(config_.state_dir());
-    if (previous.published.GetBase() > published->GetBase())
+    if (previous.published.GetBase() > published->GetBase() && !HasSpaceAlarm(status))
       CallSelf(kPut, MakePublishBaseRequest(previous.published.GetBase()));
     published->Merge(previous.published);
     const uint64_t counter = 1 + std::max({previous.counter, published->GetCounter(config_.name()),
                                            published->GetBase() + static_cast<uint64_t>(header.revision())});
     WriteDiskStamp(config_.state_dir(),
                    {.counter = counter, .member_id = header.member_id(), .is_original = true, .published = *published});
-    CallSelf(kPut, MakePublishRequest(config_.name(), counter));
+    if (!HasSpaceAlarm(status)) CallSelf(kPut, MakePublishRequest(config_.name(), counter));
+  }
+
+  // A member replays its log from the last entry that changed a key, and during an alarm only a deletion can. So
+  // deleting this key before the alarm ends keeps the puts that were refused until then from being replayed.
+  std::string GetReplayBarrierKey() const { return "replay-barrier/" + config_.name(); }
+
+  void CreateReplayBarrier() {
+    if (has_replay_barrier_) return;
+    rpc::PutRequest request;
+    request.set_key(GetReplayBarrierKey());
+    has_replay_barrier_ = CallSelf(kPut, request).has_value();
+  }
+
+  bool DeleteReplayBarrier() {
+    has_replay_barrier_ = false;
+    rpc::DeleteRangeRequest request;
+    request.set_key(GetReplayBarrierKey());
+    return CallSelf(kDeleteRange, request, kSlowCommitTimeout).has_value();
   }
 
   bool IsRemoved() {
@@ -217,6 +238,7 @@ class Maintenance {
     for (const auto& alarm : alarms->alarms()) {
       const bool is_listed = std::ranges::count(list->members(), alarm.member_id(), &rpc::Member::id) > 0;
       if (alarm.alarm() != rpc::NOSPACE || (alarm.member_id() != member_id && is_listed)) continue;
+      if (!DeleteReplayBarrier()) return;
       spdlog::info("space is available again: clearing the alarm of member {:x}", alarm.member_id());
       SetSpaceAlarm(rpc::AlarmRequest::DEACTIVATE, alarm.member_id());
     }
@@ -240,6 +262,7 @@ class Maintenance {
   ElectionTuner election_tuner_{member_, loop_, client_};
   bool has_requested_promotion_ = false;
   bool is_promotion_logged_ = false;
+  bool has_replay_barrier_ = false;
   pid_t etcd_process_id_ = getppid();
   Instant next_removal_check_ = BootClock::now() + kRemovalCheckInterval;
 };

@@ -13,9 +13,7 @@ constexpr Duration kMaxRenewalLatency = 15s;
 
 bool IsOutOfSpace(Client& client, int member_index) {
   const auto status = client.CallAndWait(member_index, kStatus, {}, kReadTimeout);
-  return status && std::ranges::any_of(status->errors(), [](const std::string& error) {
-           return error.find("NOSPACE") != std::string::npos;
-         });
+  return status && HasSpaceAlarm(*status);
 }
 
 // Reads the member's own copy, which needs no quorum.

@@ -1,5 +1,5 @@
 # What `cmake --install` and the Debian package hold besides the programs.
-install(DIRECTORY prometheus ${PROJECT_SOURCE_DIR}/bench/workloads ${PROJECT_SOURCE_DIR}/tools/wireshark
+install(DIRECTORY prometheus grafana ${PROJECT_SOURCE_DIR}/bench/workloads ${PROJECT_SOURCE_DIR}/tools/wireshark
         DESTINATION ${CMAKE_INSTALL_DATADIR}/epochwall OPTIONAL)
 install(FILES haproxy.cfg haproxy_probe.lua DESTINATION ${CMAKE_INSTALL_DATADIR}/epochwall)
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR})

@@ -82,3 +82,57 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} found an invalid key or certificate file."
+  - name: epochwall-traffic
+    rules:
+      - alert: EpochwallTableNearlyFull
+        expr: epochwall_switch_connections / epochwall_switch_max_connections > 0.9
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "The connection table of {{ $labels.node }} is over 90% full."
+      - alert: EpochwallTableFull
+        expr: sum by (node) (increase(epochwall_switch_drops_total{reason="table_full"}[1m])) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.node }} refuses new connections, because its table is full."
+      # Without the reasons that a tenant's rules, quota or VMs explain.
+      - alert: EpochwallPacketsDropped
+        expr: >-
+          sum by (node, reason) (rate(epochwall_switch_drops_total{reason=~"admission_closed|lease_expired|restore_timeout|holder_timeout|queue_full|classification_limit|receive_overflow|send_failed|authentication_failed"}[1m])) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} keeps dropping packets as {{ $labels.reason }}."
+      # By peer, so that one failing host raises one alert.
+      - alert: EpochwallTunnelLoss
+        expr: >-
+          sum by (peer) (rate(epochwall_switch_peer_lost_packets_total[2m]))
+          / sum by (peer) (rate(epochwall_switch_peer_sent_packets_total[2m])) > 0.001
+        for: 3m
+        labels: {severity: warning}
+        annotations:
+          summary: "Over 0.1% of the packets to {{ $labels.peer }} are lost in the underlay."
+      - alert: EpochwallTunnelSilent
+        expr: sum by (peer) (epochwall_switch_peer_silent) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.peer }} does not answer {{ $value }} of the switches that send it packets."
+      - alert: EpochwallReplicasMissing
+        expr: epochwall_switch_missing_backups > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "The connections of {{ $labels.node }} lack replicas."
+      - alert: EpochwallLeasesLapsing
+        expr: increase(epochwall_switch_lease_lapses_total[10m]) > 2
+        labels: {severity: warning}
+        annotations:
+          summary: "The lease of {{ $labels.node }} keeps lapsing."
+      - alert: EpochwallSlowEnforcement
+        expr: >-
+          histogram_quantile(0.99, sum by (le) (rate(epochwall_controller_enforcement_seconds_bucket{outcome="enforced"}[5m]))) > 0.5
+        for: 6m
+        labels: {severity: warning}
+        annotations:
+          summary: "The p99 time to enforce an edit is above 500 ms."

@@ -90,12 +90,7 @@ Controller::Controller(Daemon& daemon)
   if (openstack_) sequencer_.port_notifier().SetSender(std::bind_front(&Controller::SendPortEvents, this));
   sequencer_.AddExtension(MakeFleetEndpoints(sequencer_.log()));
   sequencer_.AddExtension(MakeUpgradeEndpoint(sequencer_.log()));
-  sequencer_.AddExtension(inspection::MakeEndpoints(sequencer_, [this](std::function<void()> task) {
-    daemon_.loop().Post([this, task = std::move(task)] {
-      task();
-      relay_links_.RequestPoll();
-    });
-  }));
+  sequencer_.AddExtension(inspection::MakeEndpoints(sequencer_, std::bind_front(&Controller::PostToSequencer, this)));
   daemon.SetHealthCheck([this] { return sequencer_.log().DescribeProblem(BootClock::now()); });
   daemon.AddMetricsSource([this](MetricsWriter& writer) {
     WriteMetrics(writer);
@@ -177,9 +172,20 @@ void Controller::SendPortEvents(std::vector<sequencer::PortEvent> events, std::f
 
 void Controller::SubmitToSequencer(SharedRequest request, HttpServer::Responder respond) {
   if (IsExpired(*request)) return respond(sequencer::MakeNotActiveResponse());
-  sequencer_.Submit({BootClock::now(), WallClock::now()}, std::move(request),
-                    [respond = std::move(respond)](Instant, HttpResponse response) { respond(std::move(response)); });
+  const Instant submit_time = BootClock::now();
+  sequencer_.Submit({submit_time, WallClock::now()}, std::move(request),
+                    [this, submit_time, respond = std::move(respond)](Instant, HttpResponse response) {
+                      enforcement_sampler_.HandleResponse(submit_time, response);
+                      respond(std::move(response));
+                    });
   relay_links_.RequestPoll();
+}
+
+void Controller::PostToSequencer(std::function<void()> task) {
+  daemon_.loop().Post([this, task = std::move(task)] {
+    task();
+    relay_links_.RequestPoll();
+  });
 }
 
 void Controller::HandleStoreResult() {
@@ -205,6 +211,7 @@ void Controller::CheckReadiness() {
 void Controller::WriteMetrics(MetricsWriter& writer) const {
   api_server_.WriteMetrics(writer);
   sequencer_.WriteMetrics(writer);
+  enforcement_sampler_.WriteMetrics(writer);
   store_.WriteMetrics(writer);
   certificate_monitor_.WriteMetrics(writer);
 }

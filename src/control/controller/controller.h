@@ -8,6 +8,7 @@
 #include "control/controller/api_server.h"
 #include "control/controller/attachment_endpoint.h"
 #include "control/controller/certificate_monitor.h"
+#include "control/controller/enforcement_sampler.h"
 #include "control/controller/etcd_store.h"
 #include "control/controller/leader_placement.h"
 #include "control/controller/link_thread.h"
@@ -36,6 +37,7 @@ class Controller {
   void Submit(SharedRequest request, HttpServer::Responder respond);
   void SubmitToSequencer(SharedRequest request, HttpServer::Responder respond);
   void SendPortEvents(std::vector<sequencer::PortEvent> events, std::function<void(Instant, bool)> finish);
+  void PostToSequencer(std::function<void()> task);
   void HandleStoreResult();
   void CheckState();
   void CheckReadiness();
@@ -53,6 +55,7 @@ class Controller {
   WorkerThread policy_worker_;
   ThreadPoolExecutor executor_;
   sequencer::Sequencer sequencer_;
+  EnforcementSampler enforcement_sampler_{sequencer_.log(), std::bind_front(&Controller::PostToSequencer, this)};
   LeaderPlacement leader_placement_;
   CertificateMonitor certificate_monitor_;
   ForwardingServer forwarding_server_;

@@ -54,7 +54,7 @@ def test_promtool_accepts_the_configuration_and_the_alerts_fire(cluster: Cluster
     shutil.copytree(PROMETHEUS_FILES, tmp_path, dirs_exist_ok=True)
     shutil.copy(cluster.directory / "prometheus-targets.json", tmp_path)
     run_checker("promtool", "check", "config", tmp_path / "prometheus.yml")
-    run_checker("promtool", "test", "rules", Path(__file__).with_name("alerts_test.yml"))
+    run_checker("promtool", "test", "rules", *Path(__file__).parent.glob("*alerts_test.yml"))
 
 
 def test_alerts_use_only_exported_metrics_and_are_in_the_runbook(cluster: Cluster) -> None:
@@ -64,6 +64,9 @@ def test_alerts_use_only_exported_metrics_and_are_in_the_runbook(cluster: Cluste
     exported_names = {sample.partition("{")[0] for node in cluster.manifest["nodes"]
                       for sample in cluster.fetch_metrics(node["name"])}
     assert set(re.findall(r"\b(?:epochwall|etcd)_\w+", rules)) - exported_names == set()
+    [reasons] = re.findall(r'reason=~"([^"]+)"', rules)
+    drop_counts = cluster.fetch_metrics("switch-0")
+    assert all(f'epochwall_switch_drops_total{{reason="{reason}"}}' in drop_counts for reason in reasons.split("|"))
     runbook = (REPOSITORY / "docs" / "runbook.md").read_text()
     assert [alert for alert in re.findall(r"alert: (\w+)", rules) if alert not in runbook] == []
 

@@ -151,7 +151,7 @@ void HostService::HandleTimer() {
   const std::optional<RunTime> next =
       run_->is_started ? run_->scheduler.AdvanceRun(now) : run_->scheduler.AdvanceSetup(now);
   socket_.Flush();
-  WatchSocket(!next || !is_buffer_large_);
+  WatchSocket(!next || *next > now + run_->plan.tick_us() || !is_buffer_large_);
   if (next) timer_.StartAt(run_->origin + workload::ToDuration(*next), [this] { HandleTimer(); });
 }
 

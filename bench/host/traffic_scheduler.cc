@@ -13,7 +13,10 @@ constexpr RunTime kMaxLateness = kSecond / 2;
 constexpr RunTime kMaxPassCatchUp = kSecond / 5;
 // Connections of one bundle have the same peer, so the switches forward them in one batch.
 constexpr uint16_t kPassBatchSize = 32;
+constexpr RunTime kNever = std::numeric_limits<RunTime>::max();
 constexpr RunTime kSetupRetryDelay = kSecond / 2;
+// The run's first keepalive may follow the last refresh by 60 s more, and a UDP entry lives for 180 s.
+constexpr RunTime kUdpRefreshInterval = 60 * kSecond;
 constexpr int kProbeCountBeforeEdit = 2;
 
 }  // namespace
@@ -75,7 +78,8 @@ std::vector<BundleState*> TrafficScheduler::ListLongLivedBundles(bool is_server)
 }
 
 std::optional<RunTime> TrafficScheduler::AdvanceSetup(RunTime now) {
-  if (stack_.established_count() == long_lived_count_) return std::nullopt;
+  const std::optional<RunTime> next_refresh = RefreshUdpConnections(now);
+  if (stack_.established_count() == long_lived_count_) return next_refresh;
   if (!setup_pass_ || setup_pass_->IsFinished()) {
     const RunTime begin = setup_pass_ ? now + kSetupRetryDelay : now;
     // A retry opens the missing connections at half the first pass's rate.
@@ -85,6 +89,29 @@ std::optional<RunTime> TrafficScheduler::AdvanceSetup(RunTime now) {
   }
   setup_pass_->Advance(now, [&](BundleState& bundle, uint16_t connection) {
     if (connection < bundle.is_established.size() && !bundle.is_established[connection])
+      stack_.OpenLongLived(bundle, connection);
+  });
+  return GetNextTick(now);
+}
+
+// A pass is as fast as the set-up, so that the hosts are quiet between passes.
+std::optional<RunTime> TrafficScheduler::RefreshUdpConnections(RunTime now) {
+  if (now >= next_refresh_) {
+    std::vector<BundleState*> bundles = ListLongLivedBundles(false);
+    std::erase_if(bundles, [](const BundleState* bundle) { return bundle->IsTcp(); });
+    RunTime connection_count = 0;
+    for (const BundleState* bundle : bundles) connection_count += std::ssize(bundle->is_established);
+    refresh_pass_.reset();
+    if (next_refresh_ > 0) {
+      const RunTime duration = plan_.setup_duration_us() * connection_count / static_cast<RunTime>(long_lived_count_);
+      refresh_pass_.emplace(std::move(bundles), now, now + std::min(duration, kUdpRefreshInterval / 2));
+    }
+    next_refresh_ = connection_count == 0 ? kNever : now + kUdpRefreshInterval;
+  }
+  if (!refresh_pass_ || refresh_pass_->IsFinished())
+    return next_refresh_ == kNever ? std::nullopt : std::optional(next_refresh_);
+  refresh_pass_->Advance(now, [&](BundleState& bundle, uint16_t connection) {
+    if (connection < bundle.is_established.size() && bundle.is_established[connection])
       stack_.OpenLongLived(bundle, connection);
   });
   return GetNextTick(now);

@@ -34,8 +34,9 @@ class TrafficScheduler {
  public:
   TrafficScheduler(const proto::HostPlan& plan, GuestStack& stack);
 
-  // Opens the long-lived connections, and retries until all are established. `now` counts from the loading of the
-  // plan. Returns the time of the next call, if one is needed.
+  // Opens the long-lived connections, and retries until all are established. UDP connections are then refreshed
+  // until the run starts. `now` counts from the loading of the plan. Returns the time of the next call, if one is
+  // needed.
   std::optional<RunTime> AdvanceSetup(RunTime now);
   // Sends what is due at `now`. Returns the time of the next call, if one is needed.
   std::optional<RunTime> AdvanceRun(RunTime now);
@@ -66,6 +67,8 @@ class TrafficScheduler {
   using MinQueue = std::priority_queue<Element, std::vector<Element>, std::greater<>>;
 
   std::vector<BundleState*> ListLongLivedBundles(bool is_server);
+  // Returns the time of the next call, if the host has UDP connections.
+  std::optional<RunTime> RefreshUdpConnections(RunTime now);
   void SendStreams(RunTime now);
   void SendProbes(RunTime now);
   RunTime GetNextTick(RunTime now) const;
@@ -77,6 +80,8 @@ class TrafficScheduler {
   MinQueue<Probe> probes_;
   std::vector<PacedPass> sweeps_;
   std::optional<PacedPass> setup_pass_;
+  std::optional<PacedPass> refresh_pass_;
+  RunTime next_refresh_ = 0;
   uint64_t long_lived_count_ = 0;
   RunTime next_tick_ = 0;
   uint64_t planned_count_ = 0;

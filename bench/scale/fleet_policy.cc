@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include <boost/json/value.hpp>
-#include <numeric>
 #include <random>
 #include <set>
 #include <span>
@@ -19,13 +18,10 @@ constexpr size_t kMaxHostDrawCount = 850;
 constexpr size_t kBulkSize = 200;
 constexpr size_t kConcurrency = 128;
 
-std::string FormatHostId(size_t index) { return fmt::format("scale-{}", index); }
-
-std::vector<Tenant> PlanTenants(size_t host_count) {
+std::vector<Tenant> PlanTenants(size_t host_count, size_t large_tenant_port_count) {
   std::mt19937_64 random(1);
   std::vector<Tenant> tenants(1 + host_count / kHostsPerUnit * kTenantsPerUnit);
-  tenants[0].port_hosts.resize(host_count);
-  std::iota(tenants[0].port_hosts.begin(), tenants[0].port_hosts.end(), 0);
+  for (size_t port = 0; port < large_tenant_port_count; ++port) tenants[0].port_hosts.push_back(port % host_count);
   for (size_t index = 1; index < tenants.size(); ++index) {
     std::vector<uint32_t>& hosts = tenants[index].port_hosts;
     hosts.resize(1 + kMaxPortCount / (1 + index % kTenantsPerUnit));
@@ -33,8 +29,11 @@ std::vector<Tenant> PlanTenants(size_t host_count) {
       hosts[port] = port < kMaxHostDrawCount ? random() % host_count : hosts[port - kMaxHostDrawCount];
     }
   }
-  for (Tenant& tenant : tenants)
-    tenant.host_count = std::set(tenant.port_hosts.begin(), tenant.port_hosts.end()).size();
+  for (Tenant& tenant : tenants) {
+    const std::set hosts(tenant.port_hosts.begin(), tenant.port_hosts.end());
+    tenant.host_count = hosts.size();
+    tenant.first_zone_host_count = std::ranges::count_if(hosts, IsInFirstZone);
+  }
   return tenants;
 }
 
@@ -75,9 +74,12 @@ void CreatePorts(bench::ApiClient& api, const std::string& admin_token, std::vec
 
 }  // namespace
 
-std::vector<Tenant> CreateFleetPolicy(bench::ApiClient& api, const std::string& admin_token, size_t host_count) {
+std::string FormatHostId(size_t index) { return fmt::format("scale-{}", index); }
+
+std::vector<Tenant> CreateFleetPolicy(bench::ApiClient& api, const std::string& admin_token, size_t host_count,
+                                      size_t large_tenant_port_count) {
   RegisterHosts(api, admin_token, host_count);
-  std::vector<Tenant> tenants = PlanTenants(host_count);
+  std::vector<Tenant> tenants = PlanTenants(host_count, large_tenant_port_count);
   api.SendAll(
       tenants.size(), kConcurrency,
       [&](size_t index) {
@@ -101,10 +103,12 @@ std::vector<Tenant> CreateFleetPolicy(bench::ApiClient& api, const std::string& 
       tenants.size(), kConcurrency,
       [&](size_t index) {
         const json::object subnet{
-            {"network_id", tenants[index].network_id}, {"cidr", "10.0.0.0/16"}, {"ip_version", 4}};
+            {"network_id", tenants[index].network_id}, {"cidr", "10.0.0.0/12"}, {"ip_version", 4}};
         return std::pair(bench::ApiRequest{"POST", "/v2.0/subnets", {{"subnet", subnet}}}, tenants[index].token);
       },
       [](size_t, const json::value&) {});
+  const bench::ApiRequest quota{"PUT", "/v2.0/quotas/" + tenants[0].project_id, {{"quota", {{"port", -1}}}}};
+  api.SendAll(1, 1, [&](size_t) { return std::pair(quota, admin_token); }, [](size_t, const json::value&) {});
   CreatePorts(api, admin_token, tenants);
   return tenants;
 }

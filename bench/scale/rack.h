@@ -1,10 +1,10 @@
 // A real leaf, with TLS links to the relays, and real subscribers that reach it in memory and discard their updates.
 #pragma once
 
-#include <atomic>
 #include <deque>
 #include <functional>
 #include <memory>
+#include <span>
 #include <vector>
 
 #include "control/relay/leaf.h"
@@ -14,33 +14,47 @@
 
 namespace epochwall::scale {
 
+// What a switch keeps while its rack is stopped, as in a policy cache.
+struct SwitchState {
+  std::string host_id;
+  replication::Position position;
+  std::vector<ScopeId> scopes;
+  uint64_t received_byte_count = 0;
+  uint64_t snapshot_count = 0;
+  uint64_t subscription_count = 0;
+  lease::LeaseSet leases;
+};
+
 class Rack final : private replication::LinkEndpoint, private replication::LinkTransport {
  public:
   using UpdateObserver = std::function<void(const proto::PolicyUpdate&)>;
 
-  // `config` is a leaf's, whose identity all racks share.
-  Rack(EventLoop& loop, const proto::NodeConfig& config, const std::string& name, UpdateObserver observe_update);
+  // `config` is a leaf's, whose identity all racks share. Each switch starts within `start_interval` after
+  // `start_time`, and keeps its element of `states` current.
+  Rack(EventLoop& loop, const proto::NodeConfig& config, const std::string& name, std::span<SwitchState> states,
+       Instant start_time, Duration start_interval, UpdateObserver observe_update);
   ~Rack() override;
-
-  // Call before the loop runs.
-  void AddSwitch(const std::string& host_id, const replication::Position& position, std::vector<ScopeId> scopes,
-                 Instant start_time);
-  // How often a switch's lease expired before its next one. Any thread may call this.
-  size_t lapse_count() const { return lapse_count_; }
 
  private:
   class Switch;
+  struct Event {
+    enum class Kind { kAccept, kMessage, kClose } kind;
+    bool is_for_leaf;
+    Switch* node;
+    replication::LinkId link;
+    std::string bytes;
+  };
 
   void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;
   void HandleClose(Instant now, replication::LinkId link) override { leaf_.HandleClose(now, link); }
   Instant Poll(Instant now) override;
+  void HandleEvent(Instant now, const Event& event);
 
   // The leaf's transport.
   replication::LinkId Connect(const proto::Relay& relay) override { return driver_.Connect(relay); }
   void Send(replication::LinkId link, std::string_view message) override;
   void Close(replication::LinkId link) override;
 
-  std::string cluster_id_;
   UpdateObserver observe_update_;
   TlsContext tls_;
   replication::LinkDriver driver_;
@@ -48,8 +62,7 @@ class Rack final : private replication::LinkEndpoint, private replication::LinkT
   std::vector<std::unique_ptr<Switch>> switches_;
   absl::flat_hash_map<replication::LinkId, Switch*> switches_by_link_;
   uint64_t last_link_number_ = uint64_t{1} << 62;  // Above the driver's.
-  std::deque<std::function<void(Instant)>> events_;
-  std::atomic<size_t> lapse_count_ = 0;
+  std::deque<Event> events_;
 };
 
 }  // namespace epochwall::scale

@@ -44,6 +44,17 @@ class BackgroundPlanner {
     }
   }
 
+  // A Poisson process. The ports are never deleted.
+  void AddPortCreations(RunTime begin, RunTime end, double rate, uint32_t tenant) {
+    for (double seconds = 0; begin + ConvertSeconds(seconds += random_.DrawExponential(1 / rate)) < end;) {
+      const std::optional<uint32_t> vm = AddLateVm(tenant);
+      if (!vm)
+        throw std::invalid_argument("CREATE_PORTS: tenant " + scenario_.tenants[tenant].name + " has no free address");
+      AddEdit(scenario_,
+              {begin + ConvertSeconds(seconds), tenant, {{Change::Kind::kCreatePort, *vm}}, Edit::Origin::kBurst});
+    }
+  }
+
  private:
   enum Kind { kAddress, kRule, kReplaceRule, kPortGroups, kPort };
 
@@ -91,13 +102,18 @@ class BackgroundPlanner {
       }
     }
     if (kind == kPort) {
-      const uint32_t host = random_.DrawElement(scenario_.tenants[edit.tenant].sites).host;
-      if (const std::optional<uint32_t> vm = AddVm(scenario_, edit.tenant, host)) {
-        scenario_.vms[*vm].exists_initially = false;
+      if (const std::optional<uint32_t> vm = AddLateVm(edit.tenant)) {
         return SetChange(edit, {Change::Kind::kCreatePort, *vm}, Change::Kind::kDeletePort);
       }
     }
     return SetChange(edit, MakeAddressChange(edit), Change::Kind::kRemoveAddress);
+  }
+
+  std::optional<uint32_t> AddLateVm(uint32_t tenant) {
+    const std::optional<uint32_t> vm =
+        AddVm(scenario_, tenant, random_.DrawElement(scenario_.tenants[tenant].sites).host);
+    if (vm) scenario_.vms[*vm].exists_initially = false;
+    return vm;
   }
 
   static Change SetChange(Edit& edit, Change change, Change::Kind undo_kind) {
@@ -161,10 +177,15 @@ void PlanBackgroundEdits(Scenario& scenario, Random& random) {
                      Edit::Origin::kBackground);
   }
   for (const auto& [event, begin, end] : ListOccurrences(workload.events())) {
-    if (event->type() != proto::WorkloadEvent::EDIT_BURST) continue;
+    const bool creates_ports = event->type() == proto::WorkloadEvent::CREATE_PORTS;
+    if (event->type() != proto::WorkloadEvent::EDIT_BURST && !creates_ports) continue;
     const uint32_t tenant =
         event->has_tenant() ? FindFeaturedTenant(scenario, "events.tenant", event->tenant()) : kNoIndex;
-    planner.AddEdits(begin, end, event->per_second(), tenant, Edit::Origin::kBurst);
+    if (creates_ports) {
+      planner.AddPortCreations(begin, end, event->per_second(), tenant);
+    } else {
+      planner.AddEdits(begin, end, event->per_second(), tenant, Edit::Origin::kBurst);
+    }
   }
 }
 

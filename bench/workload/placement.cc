@@ -10,7 +10,9 @@ namespace epochwall::workload {
 namespace {
 
 constexpr uint32_t kFirstAddressOffset = 10;
-constexpr uint32_t kMaxAddressCount = 65000;
+// A tenant with this many VMs gets a /10, which has room for more VMs than a workload may have.
+constexpr uint32_t kMinWideSubnetVmCount = 16'384;
+constexpr uint32_t kMaxHostBitCount = 22;
 constexpr uint32_t kMinTenantSize = 2;
 
 // Orders hosts by VM count, with a random tie-breaker.
@@ -23,11 +25,13 @@ struct HostLoad {
 };
 using HostQueue = std::priority_queue<HostLoad, std::vector<HostLoad>, std::greater<>>;
 
-IpPrefix DrawSubnet(const proto::Workload& workload, bool is_featured, Random& random) {
+IpPrefix DrawSubnet(const proto::Workload& workload, bool is_featured, uint32_t vm_count, Random& random) {
   const uint32_t plan = random.DrawChance(workload.identical_address_share()) ? 0 : 1 + random.DrawIndex(255);
   if (random.DrawChance(workload.ipv6_share()) && !is_featured) {
     return IpPrefix::FromAddress({IpFamily::kV6, uint64_t{0xfd} << 56 | plan, 0}, 64);
   }
+  if (vm_count >= kMinWideSubnetVmCount)
+    return IpPrefix::FromAddress(IpAddress::FromV4(10U << 24), 32 - kMaxHostBitCount);
   return IpPrefix::FromAddress(IpAddress::FromV4(10U << 24 | plan << 16), 16);
 }
 
@@ -37,7 +41,7 @@ void AddTenant(Scenario& scenario, const proto::FeaturedTenant* featured, uint32
   Tenant& tenant = scenario.tenants.emplace_back();
   tenant.name = featured ? featured->name() : fmt::format("tenant-{}", index);
   tenant.featured = featured;
-  tenant.subnet = DrawSubnet(*scenario.workload, featured != nullptr, random);
+  tenant.subnet = DrawSubnet(*scenario.workload, featured != nullptr, vm_count, random);
 
   std::vector<HostLoad> loads;
   for (; loads.size() < host_count; hosts.pop()) {
@@ -46,13 +50,9 @@ void AddTenant(Scenario& scenario, const proto::FeaturedTenant* featured, uint32
   }
   for (uint32_t vm_index = 0; vm_index < vm_count; ++vm_index) {
     Tenant::Site& site = tenant.sites[vm_index % host_count];
-    const std::optional<uint32_t> vm = AddVm(scenario, index, site.host);
-    if (!vm) {
-      throw std::invalid_argument(
-          fmt::format("tenant {} has {} VMs; the limit is {}", tenant.name, vm_count, kMaxAddressCount));
-    }
-    site.vms.push_back(*vm);
-    tenant.vms.push_back(*vm);
+    const uint32_t vm = AddVm(scenario, index, site.host).value();
+    site.vms.push_back(vm);
+    tenant.vms.push_back(vm);
     ++loads[vm_index % host_count].vm_count;
   }
   for (const HostLoad& load : loads) hosts.push({load.vm_count, random.DrawBits(), load.host});
@@ -75,9 +75,10 @@ uint32_t FindFeaturedTenant(const Scenario& scenario, std::string_view field, co
 
 std::optional<uint32_t> AddVm(Scenario& scenario, uint32_t tenant_index, uint32_t host) {
   Tenant& tenant = scenario.tenants[tenant_index];
-  if (tenant.address_count == kMaxAddressCount) return std::nullopt;
   IpAddress address = tenant.subnet.address;
-  address.low += kFirstAddressOffset + tenant.address_count++;
+  address.low += kFirstAddressOffset + tenant.address_count;
+  if (address == tenant.subnet.GetLastAddress()) return std::nullopt;
+  ++tenant.address_count;
   scenario.vms.push_back({.port_id = scenario.AllocateId(), .tenant = tenant_index, .host = host, .address = address});
   return scenario.vms.size() - 1;
 }

@@ -195,6 +195,20 @@ TEST(WorkloadTest, ErrorsNameTheFieldAndTheValue) {
   expect_error(R"("faults": [{"type": "kill", "role": "relay", "at_s": 99}])", "faults.at_s is 99");
 }
 
+TEST(WorkloadTest, TenantGrowsPastTheAddressesOfA16BitSubnet) {
+  const proto::Workload workload = ParseWorkload(R"({
+    "duration_s": 4, "host_count": 4, "vm_count": 64000, "tenant_count": 1,
+    "featured_tenants": [{"name": "large", "vm_count": 64000, "host_count": 4}],
+    "events": [{"type": "create_ports", "tenant": "large", "duration_s": 4, "per_second": 1000}]})");
+  const Scenario scenario = BuildScenario(workload);
+  std::set<IpAddress> addresses;
+  for (const Vm& vm : scenario.vms) {
+    if (scenario.tenants[0].subnet.Contains(vm.address)) addresses.insert(vm.address);
+  }
+  EXPECT_NEAR(scenario.edits.size(), 4000, 400);
+  EXPECT_EQ(addresses.size(), 64000 + scenario.edits.size());
+}
+
 TEST(WorkloadTest, CommittedWorkloadsAreValid) {
   for (const auto& entry : std::filesystem::directory_iterator("bench/workloads")) {
     const proto::Workload workload = ReadWorkload(entry.path());

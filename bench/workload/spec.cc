@@ -136,7 +136,9 @@ void ValidateEvent(const proto::Workload& workload, const Event& event) {
   RequireRange("events.count", event.count(), 1, 10'000);
   // A blocked entry lives 180 s.
   if (type == Event::REVOKE_GROUP) RequireRange("events.duration_s", event.duration_s(), 0.01, 100);
-  if (type == Event::EDIT_BURST) RequireRange("events.per_second", event.per_second(), 1, kMaxEditRate);
+  Require(type != Event::CREATE_PORTS || event.has_tenant(), "CREATE_PORTS needs events.tenant");
+  if (type == Event::EDIT_BURST || type == Event::CREATE_PORTS)
+    RequireRange("events.per_second", event.per_second(), 1, kMaxEditRate);
   if (type == Event::FLOOD_FLOWS || type == Event::FLOOD_FRAGMENTS || type == Event::FLOOD_UNVERIFIABLE) {
     RequireRange("events.per_second", event.per_second(), 1, kMaxPacketRate);
   }

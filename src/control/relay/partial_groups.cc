@@ -18,11 +18,11 @@ proto::ControlMessage MakeGroupMessage(ScopeId group, const std::set<IpPrefix>& 
   return message;
 }
 
-// Returns null if the overlap is certain to exceed kMaxOverlapBytes.
+// Returns null if the tenant needs the whole group, or the overlap is certain to exceed kMaxOverlapBytes.
 GroupOverlap ComputeOverlap(const policy::Scope& group, const policy::Scope& tenant) {
   constexpr size_t kMinMemberBytes = 7;
   const std::shared_ptr<const policy::AddressSet> addresses = group.GetSharedAddresses();
-  if (addresses == nullptr) return nullptr;
+  if (addresses == nullptr || tenant.HasAssignments()) return nullptr;
   std::vector<IpPrefix> owned_prefixes;
   tenant.ports().VisitAll(
       [&](const auto& entry) { std::ranges::copy(entry.second->addresses, std::back_inserter(owned_prefixes)); });

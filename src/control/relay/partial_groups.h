@@ -3,6 +3,7 @@
 // A verdict looks up only addresses that the tenant's ports own. So the members that overlap those addresses give the
 // same verdicts as the whole group. The update carries only them, as a partial SNAPSHOT, and the whole group is
 // preloaded. Until then, each update that changes the overlap carries a new one, so verdicts are exact at every epoch.
+// A tenant with assignments may look up any address, so it always gets whole groups.
 // A switch subscribes without its partial groups, so its next relay replaces them.
 #pragma once
 

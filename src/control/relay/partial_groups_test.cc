@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "tests/fixtures/policy/router_changes.h"
 #include "tests/fixtures/relay/virtual_cluster.h"
 
 namespace epochwall::relay::testing {
@@ -19,6 +20,14 @@ proto::ScopeDelta PutPortWithPrefixes(std::initializer_list<const char*> prefixe
   proto::ScopeDelta delta = PutPort(kTenant, kPort + 1, 1);
   for (const char* prefix : prefixes)
     delta.mutable_changes(0)->mutable_put_port()->add_addresses(IpPrefix::Parse(prefix).value_or(IpPrefix()).Encode());
+  return delta;
+}
+
+proto::ScopeDelta ChangeAssignment(uint64_t tenant, bool exists) {
+  proto::ScopeDelta delta;
+  delta.set_scope(tenant);
+  *delta.add_changes() = exists ? policy::testing::PutAssignment(tenant + 4000, tenant, "10.0.0.1", "192.0.2.1")
+                                : policy::testing::DeleteAssignment(tenant + 4000);
   return delta;
 }
 
@@ -52,6 +61,7 @@ class PartialGroupTest : public VirtualCluster, public ::testing::WithParamInter
     for (const ScopeId tenant : held.ListScopes()) {
       for (const ScopeId group : expected_.ListSharedGroups(tenant)) {
         if (!held.HasScope(group)) return true;
+        if (expected_.FindScope(tenant)->HasAssignments() && held.FindScope(group)->IsPartial()) return true;
         held.FindScope(tenant)->ports().VisitAll([&](const auto& entry) {
           const IpAddress address = entry.second->addresses[0].address;
           const bool is_member = expected_.FindScope(group)->GetSharedAddresses()->Contains(address);
@@ -119,6 +129,42 @@ TEST_P(PartialGroupTest, HasTheMembersThatOverlapOwnedPrefixes) {
                                                         "10.1.1.255/32", "fd00::/16"));
   Append({PutPortWithPrefixes({"0.0.0.0/0"})});
   EXPECT_TRUE(WaitForConvergence(1s));
+}
+
+TEST_P(PartialGroupTest, TenantWithAnAssignmentGetsTheWholeGroupWithItsRule) {
+  switches[1]->is_preload_slow = true;
+  Append({ChangeAssignment(kTenant, true)});
+  const Epoch epoch = Append({PutRule(kTenant, kRule, 1, kGroup)});
+  ASSERT_TRUE(RunUntil(1s, [&] { return switches[1]->store.applied_epoch() == epoch; }));
+  EXPECT_EQ(ListHeldMembers().size(), 60'000);
+}
+
+TEST_P(PartialGroupTest, FirstAssignmentCompletesAPartialGroup) {
+  switches[1]->is_preload_slow = true;
+  Append({PutRule(kTenant, kRule, 1, kGroup)});
+  RunFor(300ms);
+  ASSERT_EQ(ListHeldMembers().size(), 1);
+  const Epoch epoch = Append({ChangeAssignment(kTenant, true)});
+  ASSERT_TRUE(RunUntil(1s, [&] { return switches[1]->store.applied_epoch() == epoch; }));
+  EXPECT_EQ(ListHeldMembers().size(), 60'000);
+}
+
+TEST_P(PartialGroupTest, AssignmentNeverMeetsAPartialGroupDespiteRestarts) {
+  Append({AddAddresses(kGroup + 1, 0, 5000), AddAddresses(kGroup + 2, 0, 5000), PutPort(kTenant + 1, kPort + 2, 1)});
+  std::mt19937_64 random(2);
+  size_t partial_step_count = 0;
+  for (uint32_t step = 0; step < 300; ++step) {
+    const uint64_t tenant = kTenant + random() % 2;
+    switches[1]->is_preload_slow = true;
+    Append({random() % 2 == 0 ? ChangeAssignment(tenant, random() % 4 == 0)
+                              : PutRule(tenant, kRule + tenant, step, kGroup + 1 + random() % 2)});
+    if (random() % 10 == 0 && switches[1]->finish_preload) std::exchange(switches[1]->finish_preload, {})(now());
+    if (random() % 40 == 0) StartRelay(MakeRelay(random() % 3).name());
+    if (random() % 20 == 0) StartSwitch(1, /*keeps_cache=*/true);
+    ASSERT_FALSE(RunUntil(random() % 30 * 1ms, [&] { return HasWrongMembership(); })) << "step " << step;
+    partial_step_count += switches[1]->store.ListPartialGroups().empty() ? 0 : 1;
+  }
+  EXPECT_GT(partial_step_count, 10);
 }
 
 TEST_P(PartialGroupTest, MembershipIsExactAtEveryEpochDespiteRestarts) {

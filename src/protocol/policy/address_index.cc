@@ -8,10 +8,6 @@ namespace {
 
 std::pair<bool, PortId> GetRank(const Port& port) { return {!IsActive(port), port.id}; }
 
-bool WasEverBound(const Port& port) {
-  return port.host_number != HostNumber{} || port.previous_host != HostNumber{} || port.binding != kInitialBinding;
-}
-
 bool HasPrefix(const Port& port, NetworkId network, const IpPrefix& prefix) {
   return port.network == network && std::ranges::find(port.addresses, prefix) != port.addresses.end();
 }

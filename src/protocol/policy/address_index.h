@@ -19,6 +19,10 @@ namespace epochwall::policy {
 
 inline bool IsActive(const Port& port) { return !port.disabled && port.host_number != HostNumber{}; }
 
+inline bool WasEverBound(const Port& port) {
+  return port.host_number != HostNumber{} || port.previous_host != HostNumber{} || port.binding != kInitialBinding;
+}
+
 // Whether `port`, which may be null, can be sent packets for `address`.
 inline bool CanReceive(const Port* port, const IpAddress& address) {
   return port != nullptr && IsActive(*port) && port->OwnsAddress(address);

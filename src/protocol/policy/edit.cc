@@ -143,9 +143,9 @@ Rule DecodeRule(const proto::Rule& message) {
   return rule;
 }
 
-IpAddress DecodeRouterAddress(std::string_view field, std::string_view bytes) {
+IpAddress DecodeAddress(std::string_view field, std::string_view bytes) {
   if (const std::optional<IpAddress> address = IpAddress::Decode(bytes)) return *address;
-  throw InvalidDelta(fmt::format("router.{} has {} bytes, not 4 or 16", field, bytes.size()));
+  throw InvalidDelta(fmt::format("{} has {} bytes, not 4 or 16", field, bytes.size()));
 }
 
 std::shared_ptr<const Router> DecodeRouter(const proto::Router& message) {
@@ -154,15 +154,21 @@ std::shared_ptr<const Router> DecodeRouter(const proto::Router& message) {
   for (const proto::Router::Interface& interface : message.interfaces()) {
     router->interfaces.push_back({DecodePrefix("router.subnet", interface.subnet()),
                                   DecodeId<NetworkId>("router.network", interface.network()),
-                                  DecodeRouterAddress("address", interface.address()), interface.mac_address()});
+                                  DecodeAddress("router.address", interface.address()), interface.mac_address()});
   }
   for (const proto::Router::Route& route : message.routes()) {
     router->routes.push_back(
-        {DecodePrefix("router.destination", route.destination()), DecodeRouterAddress("next_hop", route.next_hop())});
+        {DecodePrefix("router.destination", route.destination()), DecodeAddress("router.next_hop", route.next_hop())});
   }
-  std::ranges::sort(router->interfaces, {}, &Router::Interface::subnet);
-  std::ranges::sort(router->routes);
+  router->BuildIndexes();
   return router;
+}
+
+Assignment DecodeAssignment(const proto::Assignment& message) {
+  return {DecodeId<uint64_t>("assignment.number", message.number()),
+          DecodeId<NetworkId>("assignment.network", message.network()),
+          DecodeAddress("assignment.private_address", message.private_address()),
+          DecodeAddress("assignment.public_address", message.public_address())};
 }
 
 std::unique_ptr<Host> DecodeHost(const proto::Host& message) {
@@ -223,6 +229,12 @@ void DecodeChange(const proto::Change& change, ScopeEdit& edit) {
       return;
     case proto::Change::kDeleteSubnet:
       edit.subnets.emplace_back(change.delete_subnet(), nullptr);
+      return;
+    case proto::Change::kPutAssignment:
+      edit.assignments.emplace_back(change.put_assignment().number(), DecodeAssignment(change.put_assignment()));
+      return;
+    case proto::Change::kDeleteAssignment:
+      edit.assignments.emplace_back(change.delete_assignment(), std::nullopt);
       return;
     case proto::Change::kPutQuota:
       edit.connections_per_host = change.put_quota().connections_per_host();
@@ -378,6 +390,13 @@ void EncodeRouter(const Router& router, proto::Router& message) {
     encoded.set_destination(route.destination.Encode());
     encoded.set_next_hop(route.next_hop.Encode());
   }
+}
+
+void EncodeAssignment(const Assignment& assignment, proto::Assignment& message) {
+  message.set_number(assignment.number);
+  message.set_network(ToNumber(assignment.network));
+  message.set_private_address(assignment.private_address.Encode());
+  message.set_public_address(assignment.public_address.Encode());
 }
 
 void EncodeHost(const Host& host, proto::Host& message) {

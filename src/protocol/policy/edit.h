@@ -8,6 +8,7 @@
 #include "absl/container/btree_map.h"
 #include "proto/policy.pb.h"
 #include "protocol/policy/address_groups.h"
+#include "protocol/policy/assignment_table.h"
 #include "protocol/policy/cluster_version.h"
 #include "protocol/policy/link_table.h"
 #include "protocol/policy/route_table.h"
@@ -21,6 +22,7 @@ struct ScopeEdit {
   std::vector<std::pair<RuleId, std::optional<Rule>>> rules;    // No value deletes.
   AddressGroups::Edits address_groups;
   RouteTable::Changes routers;
+  AssignmentTable::Changes assignments;
   LinkTable::SubnetChanges subnets;
   std::optional<uint32_t> connections_per_host;
 };
@@ -40,6 +42,7 @@ void EncodePort(const Port& port, proto::Port& message);
 void EncodeClaim(const AddressClaim& claim, proto::AddressClaim& message);
 void EncodeRule(const Rule& rule, proto::Rule& message);
 void EncodeRouter(const Router& router, proto::Router& message);
+void EncodeAssignment(const Assignment& assignment, proto::Assignment& message);
 void EncodeHost(const Host& host, proto::Host& message);
 
 }  // namespace epochwall::policy

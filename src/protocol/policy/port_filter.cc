@@ -36,7 +36,7 @@ bool PortFilter::MayMatch(const AddressSetEdit& edit) const {
 }
 
 bool PortFilter::MayOwnAddressBetween(const IpAddress& first, const IpAddress& last) const {
-  return GetBlock(first) != GetBlock(last) || blocks_[GetIndex(GetBlock(first))];
+  return matches_any_address_ || GetBlock(first) != GetBlock(last) || blocks_[GetIndex(GetBlock(first))];
 }
 
 }  // namespace epochwall::policy

@@ -12,6 +12,8 @@ namespace epochwall::policy {
 class PortFilter {
  public:
   void AddPort(const Port& port);
+  // For a tenant with assignments, whose connections may have any remote address.
+  void set_matches_any_address(bool matches) { matches_any_address_ = matches; }
   bool MayMatch(const Rule& rule) const;
   bool MayMatch(const AddressSetEdit& edit) const;
 
@@ -23,6 +25,7 @@ class PortFilter {
 
   std::bitset<size_t{1} << kIndexBitCount> security_groups_;
   std::bitset<size_t{1} << kIndexBitCount> blocks_;
+  bool matches_any_address_ = false;
 };
 
 }  // namespace epochwall::policy

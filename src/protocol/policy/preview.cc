@@ -1,6 +1,7 @@
 #include "protocol/policy/preview.h"
 
 #include "protocol/policy/edit.h"
+#include "protocol/policy/receivers.h"
 
 namespace epochwall::policy {
 
@@ -37,10 +38,12 @@ bool Preview::IsPortBound(TenantId tenant, PortId id) const {
   return port && port->host_number != HostNumber{};
 }
 
-PortId Preview::FindActiveOwner(TenantId tenant, NetworkId network, const IpAddress& address) const {
+PortId Preview::FindResponder(TenantId tenant, PortId initiator, const Flow& flow) const {
   const Scope* const scope = FindScope(tenant);
-  const Port* const port = scope ? scope->FindPortByAddress(network, address) : nullptr;
-  return CanReceive(port, address) ? port->id : PortId{};
+  const Port* const source = scope ? scope->FindPort(initiator) : nullptr;
+  const Port* const port =
+      source ? FindReceiver({*scope, *source, flow.initiator_address, flow.responder_address}) : nullptr;
+  return CanReceive(port, flow.responder_address) ? port->id : PortId{};
 }
 
 const Scope* Preview::FindScope(ScopeId id) const {

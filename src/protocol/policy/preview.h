@@ -16,8 +16,8 @@ class Preview {
   void Apply(const Deltas& deltas);
   Verdict ComputeVerdict(TenantId tenant, PortId initiator, PortId responder, const Flow& flow) const;
   bool IsPortBound(TenantId tenant, PortId id) const;
-  // 0 if no owner of the longest prefix can receive.
-  PortId FindActiveOwner(TenantId tenant, NetworkId network, const IpAddress& address) const;
+  // Where a new connection would go. 0 if that port cannot receive.
+  PortId FindResponder(TenantId tenant, PortId initiator, const Flow& flow) const;
   Epoch base_epoch() const { return base_epoch_; }
 
  private:

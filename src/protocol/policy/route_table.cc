@@ -22,15 +22,36 @@ const Router::Interface* Router::FindInterface(const IpAddress& address) const {
   return next != interfaces.begin() && std::prev(next)->subnet.Contains(address) ? &*std::prev(next) : nullptr;
 }
 
-bool Router::ReachesPort(const Port& port, const IpAddress& address) const {
-  const auto is_on_network = [&](const IpAddress& each) {
+const Router::Interface* Router::FindInterfaceToPort(const Port& port, const IpAddress& address) const {
+  const auto find_on_network = [&](const IpAddress& each) {
     const Interface* const interface = FindInterface(each);
-    return interface != nullptr && interface->network == port.network;
+    return interface != nullptr && interface->network == port.network ? interface : nullptr;
   };
-  return is_on_network(address) || std::ranges::any_of(routes, [&](const ExtraRoute& route) {
-           return route.destination.Contains(address) && is_on_network(route.next_hop) &&
-                  port.OwnsAddress(route.next_hop);
-         });
+  const Interface* found = find_on_network(address);
+  if (found != nullptr) return found;
+  VisitRoutes(address, [&](const ExtraRoute& route) {
+    if (port.OwnsAddress(route.next_hop)) found = find_on_network(route.next_hop);
+    return found == nullptr;
+  });
+  return found;
+}
+
+void Router::VisitRoutes(const IpAddress& address, absl::FunctionRef<bool(const ExtraRoute&)> visit) const {
+  for (const int length : route_lengths) {
+    if (length > GetBitCount(address.family)) continue;
+    for (const ExtraRoute& route :
+         std::ranges::equal_range(routes, IpPrefix::FromAddress(address, length), {}, &ExtraRoute::destination)) {
+      if (!visit(route)) return;
+    }
+  }
+}
+
+void Router::BuildIndexes() {
+  std::ranges::sort(interfaces, {}, &Interface::subnet);
+  std::ranges::sort(routes);
+  std::set<uint8_t> lengths;
+  for (const ExtraRoute& route : routes) lengths.insert(route.destination.length);
+  route_lengths.assign(lengths.rbegin(), lengths.rend());
 }
 
 // In ascending order, until `visit` returns false.
@@ -43,8 +64,8 @@ void RouteTable::VisitRouters(NetworkId network, Function visit) const {
 bool RouteTable::ConnectsPorts(const Port& initiator, const Port& responder, const Flow& flow) const {
   bool connects = false;
   VisitRouters(initiator.network, [&](const Router& router) {
-    connects =
-        router.ReachesPort(initiator, flow.initiator_address) && router.ReachesPort(responder, flow.responder_address);
+    connects = router.FindInterfaceToPort(initiator, flow.initiator_address) != nullptr &&
+               router.FindInterfaceToPort(responder, flow.responder_address) != nullptr;
     return !connects;
   });
   return connects;
@@ -54,20 +75,41 @@ std::optional<Route> RouteTable::FindRoute(const Port& source, const IpAddress& 
                                            const IpAddress& destination) const {
   std::optional<Route> best;
   VisitRouters(source.network, [&](const Router& router) {
-    if (!router.ReachesPort(source, source_address)) return true;
-    const auto add_candidate = [&](const IpAddress& next_hop, const IpPrefix* prefix) {
-      const Router::Interface* const interface = router.FindInterface(next_hop);
-      if (interface == nullptr) return;
-      const int length = (prefix ? *prefix : interface->subnet).length;
-      if (!best || length > best->prefix_length) best = Route{interface, next_hop, length};
+    const Router::Interface* const source_interface = router.FindInterfaceToPort(source, source_address);
+    if (source_interface == nullptr) return true;
+    const auto add_candidate = [&](const Router::Interface* interface, const IpAddress& next_hop, int length) {
+      if (!best || length > best->prefix_length) best = Route{source_interface, interface, next_hop, length};
     };
-    add_candidate(destination, nullptr);
-    for (const Router::ExtraRoute& route : router.routes) {
-      if (route.destination.Contains(destination)) add_candidate(route.next_hop, &route.destination);
+    if (const Router::Interface* const attached = router.FindInterface(destination)) {
+      add_candidate(attached, destination,
+                    attached->address == destination ? Route::kRouterAddressLength : attached->subnet.length);
+      if (attached->network == source.network) return true;
     }
+    router.VisitRoutes(destination, [&](const Router::ExtraRoute& route) {
+      const Router::Interface* const interface = router.FindInterface(route.next_hop);
+      if (interface != nullptr) add_candidate(interface, route.next_hop, route.destination.length);
+      return interface == nullptr;
+    });
     return true;
   });
   return best;
+}
+
+bool RouteTable::HasRouteToNetwork(const Port& source, const IpAddress& source_address, const IpAddress& destination,
+                                   absl::FunctionRef<bool(NetworkId)> matches) const {
+  bool has_match = false;
+  VisitRouters(source.network, [&](const Router& router) {
+    if (router.FindInterfaceToPort(source, source_address) == nullptr) return true;
+    const auto check_next_hop = [&](const IpAddress& next_hop) {
+      const Router::Interface* const interface = router.FindInterface(next_hop);
+      has_match = interface != nullptr && matches(interface->network);
+      return !has_match;
+    };
+    if (check_next_hop(destination))
+      router.VisitRoutes(destination, [&](const Router::ExtraRoute& route) { return check_next_hop(route.next_hop); });
+    return !has_match;
+  });
+  return has_match;
 }
 
 bool RouteTable::ApplyChanges(const Changes& changes, WorkBudget& budget) {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "protocol/policy/model.h"
 #include "protocol/policy/persistent_tree.h"
 #include "protocol/policy/work_budget.h"
@@ -32,16 +33,29 @@ struct Router {
 
   bool operator==(const Router&) const = default;
   const Interface* FindInterface(const IpAddress& address) const;
-  // Whether `address` is in an attached subnet of the port's network, or in a route whose next hop is the port.
-  bool ReachesPort(const Port& port, const IpAddress& address) const;
+  // The interface towards `address` at `port`: that of an attached subnet of the port's network, or that of a route
+  // whose next hop is the port. Null if the router does not reach it there.
+  const Interface* FindInterfaceToPort(const Port& port, const IpAddress& address) const;
+  // Calls `visit` for each route to `address`, by descending prefix length and ascending next hop, until it returns
+  // false.
+  void VisitRoutes(const IpAddress& address, absl::FunctionRef<bool(const ExtraRoute&)> visit) const;
+  // Call after changing `interfaces` or `routes`.
+  void BuildIndexes();
 
   uint64_t number = 0;
-  std::vector<Interface> interfaces;  // Ascending by subnet. The subnets are disjoint.
-  std::vector<ExtraRoute> routes;     // Ascending.
+  std::vector<Interface> interfaces;   // Ascending by subnet. The subnets are disjoint.
+  std::vector<ExtraRoute> routes;      // Ascending.
+  std::vector<uint8_t> route_lengths;  // Of the destinations, descending and distinct.
 };
 
 // Valid for as long as the RouteTable is unchanged.
 struct Route {
+  // Longer than any port's prefix.
+  static constexpr int kRouterAddressLength = 129;
+
+  bool IsToRouter() const { return prefix_length == kRouterAddressLength; }
+
+  const Router::Interface* source_interface = nullptr;
   const Router::Interface* interface = nullptr;  // Towards the destination.
   IpAddress next_hop;                            // The destination itself, if it is in the interface's subnet.
   int prefix_length = 0;
@@ -53,14 +67,19 @@ class RouteTable {
 
   bool ConnectsPorts(const Port& initiator, const Port& responder, const Flow& flow) const;
   // The longest route among the routers that reach the source. Ties go to the oldest router, then to an attached
-  // subnet, then to the lowest next hop.
+  // subnet, then to the lowest next hop. No extra route applies within an attached subnet of the source's own network,
+  // which a VM reaches without a router.
   std::optional<Route> FindRoute(const Port& source, const IpAddress& source_address,
                                  const IpAddress& destination) const;
+  // Whether `matches` holds for the network at the end of any route, of any length.
+  bool HasRouteToNetwork(const Port& source, const IpAddress& source_address, const IpAddress& destination,
+                         absl::FunctionRef<bool(NetworkId)> matches) const;
   // Returns whether any router has changed.
   bool ApplyChanges(const Changes& changes, WorkBudget& budget);
 
   const PersistentMap<uint64_t, std::shared_ptr<const Router>>& routers() const { return routers_; }
   size_t item_count() const { return item_count_; }
+  bool HasInterfaces() const { return !attachments_.empty(); }
 
  private:
   using Attachment = std::pair<NetworkId, uint64_t>;  // A network and a router's number.

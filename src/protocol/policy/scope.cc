@@ -57,6 +57,9 @@ EditReach Scope::Apply(ScopeEdit& edit, WorkBudget& budget) {
   link_table_.ApplySubnetChanges(std::exchange(edit.subnets, {}), budget);
   is_unbounded |= ApplyPorts(edit, budget);
   is_unbounded |= route_table_.ApplyChanges(std::exchange(edit.routers, {}), budget);
+  KeepLastChanges(edit.assignments);
+  is_unbounded |= assignment_table_.ApplyChanges(std::exchange(edit.assignments, {}), budget);
+  port_filter_.set_matches_any_address(HasAssignments());
   const EditReach reach = ApplyRules(edit, budget);
   is_unbounded |= address_groups_.Apply(std::move(edit.address_groups), id_, port_filter_, classifies_, budget);
   connections_per_host_ = edit.connections_per_host.value_or(connections_per_host_);
@@ -100,9 +103,11 @@ bool Scope::ApplyPorts(ScopeEdit& edit, WorkBudget& budget) {
     if (!port) continue;
     budget.ChargeChanges(port->addresses.size());
     // No verdict names a port before it exists, but the port may take over another's incoming packets.
-    changed = changed || (!old_port && std::ranges::any_of(port->addresses, [&](const IpPrefix& prefix) {
-                return FindPortByAddress(port->network, prefix.address) != nullptr;
-              }));
+    const auto may_have_receiver = [&](const IpPrefix& prefix) {
+      return FindPortByAddress(port->network, prefix.address) != nullptr ||
+             (route_table_.HasInterfaces() && WasEverBound(*port));
+    };
+    changed = changed || (!old_port && std::ranges::any_of(port->addresses, may_have_receiver));
     port_item_count_ += CountItems(*port);
     puts.emplace_back(id, new_port);
     port_filter_.AddPort(*port);

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "protocol/policy/address_index.h"
+#include "protocol/policy/assignment_table.h"
 #include "protocol/policy/classifier.h"
 #include "protocol/policy/edit_reach.h"
 #include "protocol/policy/link_table.h"
@@ -24,7 +25,7 @@ struct ScopeEdit;
 
 // The next item of an export in slices. It holds keys, not iterators, so the scope may change between slices.
 struct ExportCursor {
-  enum class Section { kStart, kAddressGroups, kRules, kRouters, kSubnets, kPorts, kEnd };
+  enum class Section { kStart, kAddressGroups, kRules, kRouters, kAssignments, kSubnets, kPorts, kEnd };
 
   Section section = Section::kStart;
   uint64_t number = 0;
@@ -61,7 +62,8 @@ class Scope {
   AddressIndex::LatestClaim FindLatestClaim(NetworkId network, const IpAddress& address) const {
     return address_index_.FindLatestClaim(network, address);
   }
-  bool HasSharedAddresses() const { return address_index_.HasSharedAddresses(); }
+  // False only if no port can reach two owners of one address. Networks that routers join may overlap.
+  bool HasSharedAddresses() const { return address_index_.HasSharedAddresses() || route_table_.HasInterfaces(); }
   // Whether a bound and enabled port other than `excluded` owns `address`, by a prefix of any length.
   bool HasOtherOwner(NetworkId network, const IpAddress& address, PortId excluded) const {
     return !ListOtherOwners(network, address, excluded, 1).empty();
@@ -76,12 +78,16 @@ class Scope {
   }
   const RouteTable& route_table() const { return route_table_; }
   const LinkTable& link_table() const { return link_table_; }
+  const AssignmentTable& assignment_table() const { return assignment_table_; }
+  // If so, a verdict may look up any address, and not only those of the tenant's ports.
+  bool HasAssignments() const { return !assignment_table_.assignments().empty(); }
   bool HasRule(RuleId id) const { return rules_.Find(id) != nullptr; }
   const PersistentMap<PortId, std::shared_ptr<Port>>& ports() const { return ports_; }
-  // Of ports, their addresses and security groups, rules, members, routes and subnets: what loading the scope costs.
+  // Of ports, their addresses and security groups, rules, members, routes, assignments and subnets: what loading the
+  // scope costs.
   size_t GetItemCount() const {
     return port_item_count_ + rules_.size() + address_groups_.member_count() + route_table_.item_count() +
-           link_table_.subnets().size();
+           assignment_table_.assignments().size() + link_table_.subnets().size();
   }
   size_t port_item_count() const { return port_item_count_; }
   std::vector<ScopeId> ListSharedGroups() const;
@@ -126,6 +132,7 @@ class Scope {
   PersistentMap<PortId, std::shared_ptr<Port>> ports_;
   PersistentTree<RuleTraits> rules_;
   RouteTable route_table_;
+  AssignmentTable assignment_table_;
   LinkTable link_table_;
   size_t port_item_count_ = 0;
   PortFilter port_filter_;

@@ -26,6 +26,11 @@ void Scope::Export(ExportCursor& cursor, size_t byte_limit, proto::ScopeDelta& s
     return export_item(subnet.first,
                        [&](proto::Change& change) { EncodeSubnet(*subnet.second, *change.mutable_put_subnet()); });
   };
+  const auto export_assignment = [&](const auto& assignment) {
+    return export_item(assignment.first, [&](proto::Change& change) {
+      EncodeAssignment(assignment.second, *change.mutable_put_assignment());
+    });
+  };
   const auto export_port = [&](const auto& port) {
     return export_item(ToNumber(port.first),
                        [&](proto::Change& change) { EncodePort(*port.second, *change.mutable_put_port()); });
@@ -39,7 +44,10 @@ void Scope::Export(ExportCursor& cursor, size_t byte_limit, proto::ScopeDelta& s
   }
   if (cursor.section == kAddressGroups && ExportAddressGroups(cursor, byte_limit, byte_count, slice)) cursor = {kRules};
   if (cursor.section == kRules && rules_.VisitFrom(RuleId{cursor.number}, export_rule)) cursor = {kRouters};
-  if (cursor.section == kRouters && route_table_.routers().VisitFrom(cursor.number, export_router)) cursor = {kSubnets};
+  if (cursor.section == kRouters && route_table_.routers().VisitFrom(cursor.number, export_router))
+    cursor = {kAssignments};
+  if (cursor.section == kAssignments && assignment_table_.assignments().VisitFrom(cursor.number, export_assignment))
+    cursor = {kSubnets};
   if (cursor.section == kSubnets && link_table_.subnets().VisitFrom(cursor.number, export_subnet)) cursor = {kPorts};
   if (cursor.section == kPorts && ports_.VisitFrom(PortId{cursor.number}, export_port)) cursor = {kEnd};
 }

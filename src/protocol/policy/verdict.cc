@@ -10,7 +10,7 @@ namespace {
 VerdictReason CheckPorts(const Scope& tenant, const Port* initiator, const Port* responder, const Flow& flow) {
   if (!initiator || !responder) return VerdictReason::kPortMissing;
   if (initiator->network != responder->network && !tenant.route_table().ConnectsPorts(*initiator, *responder, flow))
-    return VerdictReason::kNetworkMismatch;
+    return VerdictReason::kNoRouter;
   if (initiator->disabled || responder->disabled) return VerdictReason::kPortDisabled;
   if (!initiator->OwnsAddress(flow.initiator_address) || !responder->OwnsAddress(flow.responder_address)) {
     return VerdictReason::kAddressNotOwned;
@@ -39,9 +39,9 @@ void ApplyRules(const Scope& tenant, Direction direction, const Port& initiator,
 }  // namespace
 
 std::string_view GetReasonName(VerdictReason reason) {
-  static constexpr std::array<std::string_view, 9> kNames = {
-      "allowed",        "port_missing",     "network_mismatch", "port_disabled",    "address_not_owned",
-      "no_egress_rule", "egress_deny_rule", "no_ingress_rule",  "ingress_deny_rule"};
+  static constexpr std::array<std::string_view, 10> kNames = {
+      "allowed",        "port_missing",     "network_mismatch", "port_disabled",     "address_not_owned",
+      "no_egress_rule", "egress_deny_rule", "no_ingress_rule",  "ingress_deny_rule", "no_router"};
   const auto index = static_cast<size_t>(reason);
   return index < kNames.size() ? kNames[index] : "unknown";
 }
@@ -56,6 +56,20 @@ Verdict ComputeVerdictInScope(const Scope& tenant, const Port* initiator, const 
   Verdict verdict{.reason = CheckPorts(tenant, initiator, responder, flow)};
   if (verdict.IsAllowed()) ApplyRules(tenant, Direction::kEgress, *initiator, *responder, flow, verdict);
   if (verdict.IsAllowed()) ApplyRules(tenant, Direction::kIngress, *initiator, *responder, flow, verdict);
+  return verdict;
+}
+
+Verdict ComputeExternalVerdict(const Scope& tenant, const Port* port, const Assignment* assignment, Direction direction,
+                               const Flow& flow) {
+  if (!port || !assignment) return {VerdictReason::kPortMissing};
+  const bool is_egress = direction == Direction::kEgress;
+  const IpAddress& address = is_egress ? flow.initiator_address : flow.responder_address;
+  if (assignment->network != port->network || assignment->private_address != address) return {VerdictReason::kNoRouter};
+  if (port->disabled) return {VerdictReason::kPortDisabled};
+  if (!port->OwnsAddress(address)) return {VerdictReason::kAddressNotOwned};
+  const Port outside;
+  Verdict verdict{.reason = VerdictReason::kAllowed};
+  ApplyRules(tenant, direction, is_egress ? *port : outside, is_egress ? outside : *port, flow, verdict);
   return verdict;
 }
 

@@ -10,16 +10,19 @@
 
 namespace epochwall::policy {
 
+struct Assignment;
+
 enum class VerdictReason : uint8_t {
   kAllowed,
   kPortMissing,
-  kNetworkMismatch,
+  kNetworkMismatch,  // The ports belong to two tenants.
   kPortDisabled,
   kAddressNotOwned,
   kNoEgressRule,
   kEgressDenyRule,
   kNoIngressRule,
   kIngressDenyRule,
+  kNoRouter,  // No router joins the two addresses.
 };
 
 // A stable snake_case name, such as "no_ingress_rule".
@@ -42,5 +45,9 @@ struct Verdict {
 Verdict ComputeVerdict(const Port* initiator, const Port* responder, const Flow& flow);
 // For ports of `tenant`, which may be a copy: Port::tenant is not read.
 Verdict ComputeVerdictInScope(const Scope& tenant, const Port* initiator, const Port* responder, const Flow& flow);
+// For a connection between `port` and the outside, which is in no security group. `flow` is untranslated. `direction`
+// is kEgress if the port opened it. A null `port` or `assignment` is one that does not exist.
+Verdict ComputeExternalVerdict(const Scope& tenant, const Port* port, const Assignment* assignment, Direction direction,
+                               const Flow& flow);
 
 }  // namespace epochwall::policy

@@ -155,7 +155,7 @@ class DryRunScan final : public ConnectionScan {
   }
 
   static PortId FindActiveOwner(const policy::Preview& policy, const ConnectionView& connection) {
-    return policy.FindActiveOwner(connection.tenant, connection.network, connection.flow.responder_address);
+    return policy.FindResponder(connection.tenant, connection.initiator_port, connection.flow);
   }
 
   static bool IsBound(const policy::Preview& policy, const ConnectionView& connection) {

@@ -39,6 +39,12 @@ Orientations GetRequiredOrientations(const conntrack::Table& table, const Inboun
   return 0;
 }
 
+// A port never changes its tenant or its network, but a later epoch may add a router.
+bool MayOverride(const PacketHeader& header, const policy::Verdict& verdict) {
+  return verdict.reason != policy::VerdictReason::kNetworkMismatch &&
+         (verdict.reason != policy::VerdictReason::kNoRouter || header.Has(PacketHeader::kRouted));
+}
+
 class InboundPlanner {
  public:
   InboundPlanner(Core& core, const InboundPacket& packet, VerdictUse use, InboundPlan& plan)
@@ -120,9 +126,7 @@ class InboundPlanner {
     }
     // A trace has no stamp, and comes from the source port's current host.
     if (use_ == VerdictUse::kQuery) return {verdict.verdict, verdict.epoch};
-    // A port never changes network, so no stamp can be right about two ports that differ in it.
-    if ((header.flags & orientation) != 0 && header.stamp > verdict.epoch &&
-        verdict.verdict.reason != policy::VerdictReason::kNetworkMismatch) {
+    if ((header.flags & orientation) != 0 && header.stamp > verdict.epoch && MayOverride(header, verdict.verdict)) {
       if (!verdict.IsAllowed()) {
         verdict.verdict = {policy::VerdictReason::kAllowed};
         ++context_.counters.adopted_stamps;

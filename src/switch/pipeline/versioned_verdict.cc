@@ -10,6 +10,8 @@ PacketDisposition VersionedVerdict::GetDenial() const {
       return {DropReason::kUnknownPort};
     case VerdictReason::kNetworkMismatch:
       return {DropReason::kNetworkMismatch};
+    case VerdictReason::kNoRouter:
+      return {DropReason::kNoRoute};
     case VerdictReason::kEgressDenyRule:
       return {DropReason::kPolicyDenied, verdict.egress_rule};
     case VerdictReason::kIngressDenyRule:

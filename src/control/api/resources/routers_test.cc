@@ -34,6 +34,7 @@ class RoutersTest : public CatalogTest {
     return FormatAction(action, fmt::format(R"("router": {{"routes": [{{"destination": "{}", "nexthop": "{}"}}]}})",
                                             destination, next_hop));
   }
+  static std::string FormatRollback(Epoch epoch) { return fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch); }
   // Returns the path of the second subnet's interface port.
   std::string AttachBothSubnets() {
     Call(FormatAdd(R"("subnet_id": "$2")"));
@@ -74,14 +75,14 @@ TEST_F(RoutersTest, VerdictNeedsBothSubnetsOnOneEnabledRouter) {
   Create("router", R"("id": "$8")");
   Call(FormatAdd(R"("subnet_id": "$2")"));
   Call(R"(PUT /v2.0/routers/$8/add_router_interface {"subnet_id": "$12"})");
-  EXPECT_EQ(GetVerdict(), VerdictReason::kNetworkMismatch);
+  EXPECT_EQ(GetVerdict(), VerdictReason::kNoRouter);
   Call(R"(PUT /v2.0/routers/$8/remove_router_interface {"subnet_id": "$12"})");
   EXPECT_THAT(Call(FormatAdd(R"("subnet_id": "$12")")),
               HasFields(R"({"id": "$9", "network_id": "$11", "subnet_id": "$12", "subnet_ids": ["$12"]})"));
   EXPECT_EQ(GetVerdict(), VerdictReason::kAllowed);
 
   Call(R"(PUT /v2.0/routers/$9 {"router": {"admin_state_up": false}})");
-  EXPECT_EQ(GetVerdict(), VerdictReason::kNetworkMismatch);
+  EXPECT_EQ(GetVerdict(), VerdictReason::kNoRouter);
   EXPECT_EQ(catalog_.GetPolicy().FindPort(client_)->tenant->last_change(), GetHead());
 }
 
@@ -92,7 +93,7 @@ TEST_F(RoutersTest, UnattachedSubnetOfAnAttachedNetworkIsNotRouted) {
   Call(R"(PUT /v2.0/ports/$21 {"port": {"fixed_ips": [{"ip_address": "fd00::2"}]}})");
   Call(R"(PUT /v2.0/ports/$22 {"port": {"fixed_ips": [{"ip_address": "fd01::2"}]}})");
   Call(FormatAdd(R"("subnet_id": "$13")"));
-  EXPECT_EQ(GetVerdict("fd00::2", "fd01::2"), VerdictReason::kNetworkMismatch);
+  EXPECT_EQ(GetVerdict("fd00::2", "fd01::2"), VerdictReason::kNoRouter);
   Call(FormatAdd(R"("subnet_id": "$14")"));
   EXPECT_EQ(GetVerdict("fd00::2", "fd01::2"), VerdictReason::kAllowed);
 }
@@ -102,7 +103,7 @@ TEST_F(RoutersTest, LongerRouteMovesNewConnectionsAndDeniesNone) {
   Call(FormatRoute("add_extraroutes", "172.16.0.0/16", "10.1.0.2"));
   EXPECT_EQ(GetVerdict("10.0.0.2", "172.16.5.5"), VerdictReason::kAddressNotOwned);
   Call(R"(PUT /v2.0/ports/$22 {"port": {"allowed_address_pairs": [{"ip_address": "172.16.0.0/12"}]}})");
-  EXPECT_EQ(GetVerdict("10.0.0.2", "172.17.5.5"), VerdictReason::kNetworkMismatch);
+  EXPECT_EQ(GetVerdict("10.0.0.2", "172.17.5.5"), VerdictReason::kNoRouter);
   EXPECT_EQ(FindNextHop("172.17.5.5"), "none");
   EXPECT_EQ(FindNextHop("172.16.5.5"), "10.1.0.2");
 
@@ -114,7 +115,7 @@ TEST_F(RoutersTest, LongerRouteMovesNewConnectionsAndDeniesNone) {
 
   for (int repetition = 0; repetition < 2; ++repetition)
     Call(FormatRoute("remove_extraroutes", "172.16.0.0/16", "10.1.0.2"));
-  EXPECT_EQ(GetVerdict("10.0.0.2", "172.16.5.5"), VerdictReason::kNetworkMismatch);
+  EXPECT_EQ(GetVerdict("10.0.0.2", "172.16.5.5"), VerdictReason::kNoRouter);
 }
 
 TEST_F(RoutersTest, RouteNeedsItsInterface) {
@@ -153,12 +154,13 @@ TEST_F(RoutersTest, InterfaceProtectsWhatItUses) {
       "device_owner": "network:router_interface", "fixed_ips": [{"subnet_id": "$12", "ip_address": "10.1.0.1"}]})"));
   EXPECT_THAT(Send("DELETE " + path), IsError(409, "ServicePortInUse"));
   EXPECT_THAT(Send(admin_, "PUT " + path + R"( {"port": {"binding:host_id": "host-0"}})"), IsError(409, "$9"));
+  EXPECT_THAT(Send(admin_, "POST " + path + R"(/bindings {"binding": {"host": "host-0"}})"), IsError(409, "$9"));
   EXPECT_THAT(Send("DELETE /v2.0/routers/$9"), IsError(409, "RouterInUse"));
   EXPECT_THAT(Send(R"(PUT /v2.0/subnets/$12 {"subnet": {"gateway_ip": null}})"), IsError(409, "GatewayIpInUse"));
   Call(R"(PUT /v2.0/subnets/$12 {"subnet": {"gateway_ip": "10.1.0.1"}})");
 
   Call("PUT " + path + R"( {"port": {"admin_state_up": false}})");
-  EXPECT_EQ(GetVerdict(), VerdictReason::kNetworkMismatch);
+  EXPECT_EQ(GetVerdict(), VerdictReason::kNoRouter);
   Call(FormatRemove(R"("subnet_id": "$2")"));
   Call(FormatRemove(R"("subnet_id": "$12")"));
   EXPECT_EQ(Send("GET " + path).status, 404);
@@ -182,6 +184,70 @@ TEST_F(RoutersTest, DryRunShowsTheLostRoute) {
   const TenantId tenant = catalog_.GetPolicy().FindPort(client_)->tenant->id();
   EXPECT_FALSE(preview.ComputeVerdict(tenant, client_, server_, MakeFlow("10.0.0.2", "10.1.0.2")).IsAllowed());
   EXPECT_EQ(GetVerdict(), VerdictReason::kAllowed);
+}
+
+TEST_F(RoutersTest, RollbackRestoresInterfacesAndRoutes) {
+  const Epoch detached_epoch = GetHead();
+  const std::string path = AttachBothSubnets();
+  Call(FormatRoute("add_extraroutes", "172.16.0.0/16", "10.1.0.2"));
+  const Epoch attached_epoch = GetHead();
+  for (int repetition = 0; repetition < 2; ++repetition) {
+    EXPECT_EQ(Call(FormatRollback(detached_epoch)).at("changes").as_array().size(), 3);
+    EXPECT_EQ(GetVerdict(), VerdictReason::kNoRouter);
+    EXPECT_EQ(Send("GET " + path).status, 404);
+    Call(FormatRollback(attached_epoch));
+    EXPECT_EQ(GetVerdict(), VerdictReason::kAllowed);
+    EXPECT_EQ(FindNextHop("172.16.5.5"), "10.1.0.2");
+    EXPECT_THAT(Call("GET " + path).at("port"), HasFields(R"({"device_id": "$9", "status": "ACTIVE"})"));
+  }
+}
+
+TEST_F(RoutersTest, RollbackReplacesAnInterfaceThatHasTheSameAddress) {
+  const std::string path = AttachBothSubnets();
+  const Epoch epoch = GetHead();
+  Call(FormatRemove(R"("subnet_id": "$12")"));
+  Call(FormatAdd(R"("subnet_id": "$12")"));
+  Call(FormatRollback(epoch));
+  EXPECT_EQ(Send("GET " + path).status, 200);
+  EXPECT_EQ(GetVerdict(), VerdictReason::kAllowed);
+}
+
+TEST_F(RoutersTest, RollbackKeepsAPortThatWasNoInterface) {
+  Create("port", R"("id": "$23", "network_id": "$11")");
+  const Epoch epoch = GetHead();
+  Call(FormatAdd(R"("port_id": "$23")"));
+  const Epoch attached_epoch = GetHead();
+  Call(FormatRollback(epoch));
+  EXPECT_THAT(Call("GET /v2.0/ports/$23").at("port"), HasFields(R"({"device_id": "", "status": "DOWN"})"));
+  Call(admin_, R"(PUT /v2.0/ports/$23 {"port": {"binding:host_id": "host-0"}})");
+  EXPECT_THAT(Send(FormatRollback(attached_epoch)), IsError(409, "bound to a host"));
+}
+
+TEST_F(RoutersTest, RollbackLeavesNewerAndDeletedResourcesAlone) {
+  AttachBothSubnets();
+  Create("subnet", R"("id": "$13", "network_id": "$1", "cidr": "10.3.0.0/24")");
+  Call(FormatAdd(R"("subnet_id": "$13")"));
+  Call(FormatRoute("add_extraroutes", "172.16.0.0/16", "10.3.0.2"));
+  const Epoch epoch = GetHead();
+  Call(FormatRoute("remove_extraroutes", "172.16.0.0/16", "10.3.0.2"));
+  Call(FormatRemove(R"("subnet_id": "$13")"));
+  Call("DELETE /v2.0/subnets/$13");
+  Create("subnet", R"("id": "$14", "network_id": "$11", "cidr": "10.4.0.0/24")");
+  Call(FormatAdd(R"("subnet_id": "$14")"));
+  Create("router", R"("id": "$8")");
+  Create("subnet", R"("id": "$15", "network_id": "$11", "cidr": "10.5.0.0/24")");
+  Call(R"(PUT /v2.0/routers/$8/add_router_interface {"subnet_id": "$15"})");
+  EXPECT_TRUE(Call(FormatRollback(epoch)).at("changes").as_array().empty());
+  EXPECT_EQ(FindNextHop("10.4.0.5"), "10.4.0.5");
+}
+
+TEST_F(RoutersTest, RollbackRefusesToTakeAnotherPortsAddress) {
+  AttachBothSubnets();
+  const Epoch epoch = GetHead();
+  Call(FormatRemove(R"("subnet_id": "$12")"));
+  Create("router", R"("id": "$8")");
+  Call(R"(PUT /v2.0/routers/$8/add_router_interface {"subnet_id": "$12"})");
+  EXPECT_THAT(Send(FormatRollback(epoch)), IsError(409, "had address 10.1.0.1"));
 }
 
 TEST_F(RoutersTest, RouterCountsForItsProject) {

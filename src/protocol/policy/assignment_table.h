@@ -1,0 +1,45 @@
+// A tenant's public addresses. An assignment names an address and not a port, so it follows a virtual IP.
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/policy/model.h"
+#include "protocol/policy/persistent_tree.h"
+#include "protocol/policy/work_budget.h"
+
+namespace epochwall::policy {
+
+struct Assignment {
+  bool operator==(const Assignment&) const = default;
+
+  uint64_t number = 0;  // Never reused, and no port has it.
+  NetworkId network{};
+  IpAddress private_address;
+  IpAddress public_address;
+};
+
+class AssignmentTable {
+ public:
+  using Changes = std::vector<std::pair<uint64_t, std::optional<Assignment>>>;  // No value deletes.
+
+  // These two return null if there is none.
+  const Assignment* Find(uint64_t number) const;
+  const Assignment* FindByPrivateAddress(NetworkId network, const IpAddress& address) const;
+  // Returns whether any assignment has changed. `changes` has each number once, in ascending order.
+  bool ApplyChanges(const Changes& changes, WorkBudget& budget);
+
+  const PersistentMap<uint64_t, Assignment>& assignments() const { return assignments_; }
+
+ private:
+  using AddressKey = std::tuple<NetworkId, IpAddress, uint64_t>;
+
+  static AddressKey GetAddressKey(const Assignment& assignment) {
+    return {assignment.network, assignment.private_address, assignment.number};
+  }
+
+  PersistentMap<uint64_t, Assignment> assignments_;
+  PersistentSet<AddressKey, NoSummary, 16> address_keys_;
+};
+
+}  // namespace epochwall::policy

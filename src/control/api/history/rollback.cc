@@ -5,6 +5,7 @@
 #include "control/api/history/changes.h"
 #include "control/api/history/history.h"
 #include "control/api/history/rollback_quotas.h"
+#include "control/api/history/router_rollback.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
 #include "control/api/store/member_page.h"
@@ -15,14 +16,9 @@
 namespace epochwall::api {
 namespace {
 
-[[noreturn]] void ThrowConflict(const Resource& resource, const std::string& problem) {
-  throw ApiError(409, "RollbackConflict",
-                 fmt::format("{} {} {}.", GetNames(resource.kind_case()).singular, Quote(resource.id()), problem));
-}
-
 void RestoreMemberships(Edit& edit, const proto::PortResource& old_port, Resource port) {
   if (old_port.port_security_disabled() && !port.port().allowed_address_pairs().empty()) {
-    ThrowConflict(port, "had port_security_enabled false then, and has allowed_address_pairs now");
+    ThrowRollbackConflict(port, "had port_security_enabled false then, and has allowed_address_pairs now");
   }
   *port.mutable_port()->mutable_security_groups() = old_port.security_groups();
   port.mutable_port()->set_port_security_disabled(old_port.port_security_disabled());
@@ -41,8 +37,9 @@ void RestoreResource(Edit& edit, const NetChange& net) {
   const auto current = edit.GetStore().FindResource(number);
   // A restore by version 0.2.0 could give a host the number of a deleted resource.
   if (current && current->kind_case() != GetSubject(change).kind_case()) {
-    ThrowConflict(GetSubject(change), fmt::format("cannot be restored, because a restore gave its number to {} {}",
-                                                  GetNames(current->kind_case()).singular, Quote(current->id())));
+    ThrowRollbackConflict(GetSubject(change),
+                          fmt::format("cannot be restored, because a restore gave its number to {} {}",
+                                      GetNames(current->kind_case()).singular, Quote(current->id())));
   }
   ChangeMembers(edit, GetSubject(change), DecodePage(change.added_members()), false);
   ChangeMembers(edit, GetSubject(change), DecodePage(change.removed_members()), true);
@@ -81,21 +78,22 @@ void CheckConsistency(const View& view, const proto::ResourceChange& change) {
     }
     if (user != 0) {
       const Resource dependent = store.GetResource(user);
-      ThrowConflict(subject, fmt::format("{} then, and is in use by {} {}",
-                                         change.has_before() ? "was partly deleted" : "did not exist",
-                                         GetNames(dependent.kind_case()).singular, Quote(dependent.id())));
+      ThrowRollbackConflict(subject, fmt::format("{} then, and is in use by {} {}",
+                                                 change.has_before() ? "was partly deleted" : "did not exist",
+                                                 GetNames(dependent.kind_case()).singular, Quote(dependent.id())));
     }
   }
   if (change.has_after()) return;
   for (const uint64_t number : view.GetIndex().List(Index::kId, subject.kind_case(), HashText(subject.id()))) {
     if (number == subject.number() || store.GetResource(number).id() != subject.id()) continue;
-    ThrowConflict(subject, "cannot be restored, because its id is no longer available");
+    ThrowRollbackConflict(subject, "cannot be restored, because its id is no longer available");
   }
   const uint64_t remote = GetRemoteNumber(subject.rule().rule());
   if (remote == 0) return;
   const std::optional<Resource> remote_group = store.FindResource(remote);
   if (!remote_group) {
-    ThrowConflict(subject, fmt::format("refers to the deleted shared address group {}", subject.rule().remote_id()));
+    ThrowRollbackConflict(subject,
+                          fmt::format("refers to the deleted shared address group {}", subject.rule().remote_id()));
   }
   if (remote_group->has_address_group()) RefuseIfPartlyDeleted(*remote_group);
 }
@@ -108,6 +106,11 @@ proto::ResourceChange InvertSummary(const proto::ResourceChange& change) {
 }
 
 }  // namespace
+
+void ThrowRollbackConflict(const Resource& resource, const std::string& problem) {
+  throw ApiError(409, "RollbackConflict",
+                 fmt::format("{} {} {}.", GetNames(resource.kind_case()).singular, Quote(resource.id()), problem));
+}
 
 proto::OperationResult ExecuteRollback(Edit& edit, const Call& call) {
   if (call.method != "POST") call.ThrowUnsupportedMethod();
@@ -126,6 +129,9 @@ proto::OperationResult ExecuteRollback(Edit& edit, const Call& call) {
   std::vector<const proto::ResourceChange*> reverted;
   for (const auto& [key, net] : changes) {
     if (RevertChange(edit, net)) reverted.push_back(&net.change);
+  }
+  for (const proto::ResourceChange* change : RevertRouterChanges(edit, changes)) {
+    if (std::ranges::find(reverted, change) == reverted.end()) reverted.push_back(change);
   }
   json::array summaries;
   for (const proto::ResourceChange* change : reverted) {

@@ -8,5 +8,7 @@
 namespace epochwall::api {
 
 proto::OperationResult ExecuteRollback(Edit& edit, const Call& call);
+// Throws a 409 that names `resource`.
+[[noreturn]] void ThrowRollbackConflict(const Resource& resource, const std::string& problem);
 
 }  // namespace epochwall::api

@@ -4,6 +4,7 @@
 
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
+#include "control/api/resources/router_interfaces.h"
 #include "control/api/store/cluster_version_row.h"
 
 namespace epochwall::api {
@@ -206,6 +207,7 @@ proto::OperationResult WriteBindings(Edit& edit, const Call& call, Resource reso
   } else {
     call.ThrowUnsupportedMethod();
   }
+  UpdateRouterOfPort(edit, resource);
   edit.Put(resource);
   return result;
 }

@@ -27,13 +27,6 @@ std::string ReadMacAddress(std::string_view field, const json::value& value) {
   return std::move(*address);
 }
 
-bool IsMacAddressTaken(const View& view, const Resource& port, const std::string& mac_address) {
-  const auto is_other_owner = [&](const Resource& other) {
-    return other.number() != port.number() && other.port().mac_address() == mac_address;
-  };
-  return view.GetStore().FindByUniqueKey(port.port().network().number(), mac_address, is_other_owner).has_value();
-}
-
 // The overlay carries IP packets, so the MAC address only identifies the VM's interface to its hypervisor.
 void GenerateMacAddress(const View& view, Resource& port) {
   for (uint64_t suffix = port.number();; ++suffix) {
@@ -206,6 +199,13 @@ void RenderPort(const Resource& resource, FieldWriter& fields) {
 }
 
 }  // namespace
+
+bool IsMacAddressTaken(const View& view, const Resource& port, const std::string& mac_address) {
+  const auto is_other_owner = [&](const Resource& other) {
+    return other.number() != port.number() && other.port().mac_address() == mac_address;
+  };
+  return view.GetStore().FindByUniqueKey(port.port().network().number(), mac_address, is_other_owner).has_value();
+}
 
 constinit const ResourceType kPortType = {
     .names = GetNames(Resource::kPort),

@@ -46,20 +46,24 @@ void AppendInterface(const Resource& port, const Resource& subnet, const std::st
   policy.set_mac_address(absl::HexStringToBytes(absl::StrReplaceAll(port.port().mac_address(), {{":", ""}})));
 }
 
+void AppendInterfaces(const View& view, const Resource& port, Resource& router) {
+  for (const auto& fixed_ip : port.port().fixed_ips()) {
+    AppendInterface(port, view.GetStore().GetResource(fixed_ip.subnet().number()), fixed_ip.address(), router);
+  }
+  auto& interfaces = *router.mutable_router()->mutable_interfaces();
+  std::sort(interfaces.pointer_begin(), interfaces.pointer_end(),
+            [](const auto* left, const auto* right) { return GetSubnet(*left) < GetSubnet(*right); });
+}
+
 // Replaces the interfaces of `port` by one for each of its fixed IPs, and stores `router` if that changes it.
 void ReplaceInterfaces(Edit& edit, const Resource& port, Resource& router) {
   const std::string old_value = router.router().SerializeAsString();
   auto& interfaces = *router.mutable_router()->mutable_interfaces();
   EraseItems(interfaces, [&](const RouterInterface& interface) { return interface.port_id() == port.id(); });
-  for (const auto& fixed_ip : port.port().fixed_ips()) {
-    AppendInterface(port, edit.GetStore().GetResource(fixed_ip.subnet().number()), fixed_ip.address(), router);
-  }
-  std::sort(interfaces.pointer_begin(), interfaces.pointer_end(),
-            [](const auto* left, const auto* right) { return GetSubnet(*left) < GetSubnet(*right); });
+  AppendInterfaces(edit, port, router);
   for (const proto::Router::Route& route : router.router().routes()) {
     const IpAddress next_hop = IpAddress::Decode(route.next_hop()).value();
-    const RouterInterface* const interface = FindInterface(router.router(), next_hop);
-    if (interface != nullptr && interface->policy().address() != route.next_hop()) continue;
+    if (IsValidNextHop(router.router(), next_hop)) continue;
     throw ApiError(
         409, "RouterInterfaceInUseByRoute",
         fmt::format("A route of router {} has nexthop {}; remove it first.", router.id(), next_hop.ToString()));
@@ -101,7 +105,7 @@ Resource CreateGatewayPort(Edit& edit, const Resource& subnet) {
 Resource GetUnusedPort(const View& view, const Resource& router, const std::string& id) {
   Resource port = view.GetReferenced(router.project().number(), Resource::kPort, id, "port_id");
   // A port that has had a host still owns its addresses on the switches.
-  if (!port.port().device_id().empty() || port.port().has_host() || !port.port().previous_hosts().empty()) {
+  if (!port.port().device_id().empty() || HasBinding(port.port())) {
     throw ApiError(409, "PortInUse", fmt::format("Port {} has a device_id, or has been bound to a host.", port.id()));
   }
   if (port.port().fixed_ips().empty()) ThrowInvalidInput("port_id", id, "has no fixed IP");
@@ -153,6 +157,21 @@ const RouterInterface* FindInterface(const proto::RouterResource& router, const 
   return next != interfaces.begin() && GetSubnet(*std::prev(next)).Contains(address) ? &*std::prev(next) : nullptr;
 }
 
+bool HasBinding(const proto::PortResource& port) {
+  return port.has_host() || !port.previous_hosts().empty() || port.has_inactive_host() || port.has_migrating_to();
+}
+
+bool IsValidNextHop(const proto::RouterResource& router, const IpAddress& address) {
+  const RouterInterface* const interface = FindInterface(router, address);
+  return interface != nullptr && interface->policy().address() != address.Encode();
+}
+
+void RebuildInterfaces(const View& view, Resource& router) {
+  router.mutable_router()->clear_interfaces();
+  for (const uint64_t number : view.GetIndex().List(Index::kReference, router.number(), Resource::kPort))
+    AppendInterfaces(view, view.GetStore().GetResource(number), router);
+}
+
 proto::OperationResult AddRouterInterface(Edit& edit, const json::value& body, Resource& router) {
   const InterfaceRequest request(body);
   if (request.subnet_id && request.port_id) ThrowBadRequest("subnet_id and port_id exclude each other");
@@ -191,7 +210,7 @@ void UpdateRouterOfPort(Edit& edit, const Resource& port) {
   std::optional<Resource> router = FindRouterOfPort(edit, port);
   if (!router) return;
   const proto::PortResource& fields = port.port();
-  if (fields.has_host() || fields.device_id() != router->id() || fields.device_owner() != kInterfaceOwner ||
+  if (HasBinding(fields) || fields.device_id() != router->id() || fields.device_owner() != kInterfaceOwner ||
       fields.fixed_ips().empty()) {
     throw ApiError(409, "ServicePortInUse",
                    fmt::format("Port {} is an interface of router {}, so it keeps its device_id, device_owner and a "

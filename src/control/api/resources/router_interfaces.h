@@ -10,6 +10,12 @@ using RouterInterface = proto::RouterResource::Interface;
 
 // The one whose subnet contains `address`, or null.
 const RouterInterface* FindInterface(const proto::RouterResource& router, const IpAddress& address);
+// Past, present or prepared. Such a port cannot be an interface.
+bool HasBinding(const proto::PortResource& port);
+// Whether `address` is in an attached subnet, and is not the router's own.
+bool IsValidNextHop(const proto::RouterResource& router, const IpAddress& address);
+// Gives `router` the interfaces of the ports that name it. Does not store it.
+void RebuildInterfaces(const View& view, Resource& router);
 
 proto::OperationResult AddRouterInterface(Edit& edit, const json::value& body, Resource& router);
 proto::OperationResult RemoveRouterInterface(Edit& edit, const json::value& body, Resource& router);

@@ -46,11 +46,11 @@ void SetRoutes(const RouteSet& routes, proto::RouterResource& router) {
   }
   router.clear_routes();
   for (const auto& [destination, next_hop] : routes) {
-    const RouterInterface* const interface = FindInterface(router, next_hop);
-    if (interface == nullptr || interface->policy().address() == next_hop.Encode()) {
+    if (!IsValidNextHop(router, next_hop)) {
       throw ApiError(400, "InvalidRoutes",
                      fmt::format("routes: nexthop {} {}.", next_hop.ToString(),
-                                 interface ? "is the router's own address" : "is in no subnet of the router"));
+                                 FindInterface(router, next_hop) ? "is the router's own address"
+                                                                 : "is in no subnet of the router"));
     }
     proto::Router::Route& route = *router.add_routes();
     route.set_destination(destination.Encode());

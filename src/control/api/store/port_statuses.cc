@@ -24,7 +24,9 @@ void PortStatuses::SetHost(const std::string& host_id, std::shared_ptr<const Hos
 
 proto::PortResource::Status PortStatuses::GetStatus(const proto::Resource& resource) const {
   const proto::PortResource& port = resource.port();
-  if (!port.has_host() || port.admin_state_down() || port.network_admin_state_down()) return proto::PortResource::DOWN;
+  if (port.admin_state_down() || port.network_admin_state_down()) return proto::PortResource::DOWN;
+  // Every switch of the tenant serves a router's interface.
+  if (!port.has_host()) return port.has_router() ? proto::PortResource::ACTIVE : proto::PortResource::DOWN;
   const auto host = FindHost(port.host().id());
   if (!host) return phase_ == Phase::kComplete ? proto::PortResource::DOWN : proto::PortResource::BUILD;
   const bool is_active =

@@ -1,0 +1,127 @@
+#include "control/api/history/router_rollback.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "control/api/history/changes.h"
+#include "control/api/history/rollback.h"
+#include "control/api/request/api_error.h"
+#include "control/api/resources/ports.h"
+#include "control/api/resources/router_interfaces.h"
+
+namespace epochwall::api {
+namespace {
+
+bool HaveSameInterfaces(const proto::PortResource& left, const proto::PortResource& right) {
+  const auto get_address = [](const proto::PortResource::FixedIp& fixed_ip) { return fixed_ip.address(); };
+  return left.router().number() == right.router().number() &&
+         (!left.has_router() || std::ranges::equal(left.fixed_ips(), right.fixed_ips(), {}, get_address, get_address));
+}
+
+class RouterReverter {
+ public:
+  RouterReverter(Edit& edit, const NetChanges& changes) : edit_(edit), store_(edit.GetStore()), changes_(changes) {}
+
+  std::vector<const proto::ResourceChange*> RevertChanges() && {
+    // All ports give up their addresses first, because an interface may have replaced another.
+    std::vector<Resource> restored_ports;
+    for (const auto& [key, net] : changes_) {
+      const proto::ResourceChange& change = net.change;
+      if (change.before().has_router() && change.after().has_router()) router_numbers_.insert(change.after().number());
+      if (!IsRevertedPortChange(change)) continue;
+      if (change.has_before()) restored_ports.push_back(MakeRestoredPort(net));
+      if (change.has_after()) edit_.Delete(change.after().number());
+      reverted_.push_back(&change);
+    }
+    for (Resource& port : restored_ports) {
+      CheckAddresses(port);
+      edit_.Put(port);
+    }
+    for (const uint64_t number : router_numbers_) RestoreRouter(changes_.at({number, ""}).change);
+    return std::move(reverted_);
+  }
+
+ private:
+  bool ExistsThenAndNow(uint64_t number) const {
+    const auto found = changes_.find({number, ""});
+    return found == changes_.end() || (found->second.change.has_before() && found->second.change.has_after());
+  }
+
+  bool IsRevertedPortChange(const proto::ResourceChange& change) const {
+    const auto joins_lasting_resources = [&](const proto::PortResource& port) {
+      const auto is_lasting = [&](const auto& fixed_ip) { return ExistsThenAndNow(fixed_ip.subnet().number()); };
+      return !port.has_router() ||
+             (ExistsThenAndNow(port.router().number()) && std::ranges::all_of(port.fixed_ips(), is_lasting));
+    };
+    const proto::PortResource& before = change.before().port();
+    const proto::PortResource& after = change.after().port();
+    return !HaveSameInterfaces(before, after) && joins_lasting_resources(before) && joins_lasting_resources(after);
+  }
+
+  Resource MakeRestoredPort(const NetChange& net) const {
+    const Resource& before = net.change.before();
+    const std::optional<Resource> current = store_.FindResource(before.number());
+    if (current && current->id() != before.id())
+      ThrowRollbackConflict(before, "cannot be restored, because a restore gave its number to another resource");
+    Resource restored = current.value_or(before);
+    if (!current) restored.set_revision_number(net.highest_revision);
+    proto::PortResource& port = *restored.mutable_port();
+    if (HasBinding(port))
+      ThrowRollbackConflict(before, "was a router's interface then, and has been bound to a host since");
+    port.set_device_id(before.port().device_id());
+    port.set_device_owner(before.port().device_owner());
+    port.clear_router();
+    if (before.port().has_router()) {
+      *port.mutable_router() = before.port().router();
+      *port.mutable_fixed_ips() = before.port().fixed_ips();
+    }
+    const proto::NetworkResource network = store_.GetResource(port.network().number()).network();
+    port.set_network_mtu(network.mtu());
+    port.set_network_admin_state_down(network.admin_state_down());
+    return restored;
+  }
+
+  void CheckAddresses(const Resource& port) const {
+    if (IsMacAddressTaken(edit_, port, port.port().mac_address()))
+      ThrowRollbackConflict(port, "had mac_address " + port.port().mac_address() + ", which another port has now");
+    for (const auto& fixed_ip : port.port().fixed_ips()) {
+      const IpAddress address = IpAddress::Decode(fixed_ip.address()).value();
+      if (const uint64_t owner = edit_.GetIndex().FindAddressOwner(port.port().network().number(), address)) {
+        ThrowRollbackConflict(port, fmt::format("had address {}, which port {} has now", address.ToString(),
+                                                Quote(store_.GetResource(owner).id())));
+      }
+    }
+  }
+
+  void RestoreRouter(const proto::ResourceChange& change) {
+    Resource router = store_.GetResource(change.after().number());
+    try {
+      RebuildInterfaces(edit_, router);
+    } catch (const ApiError& error) {
+      ThrowRollbackConflict(router, fmt::format("cannot get its interfaces back: {}", error.what()));
+    }
+    router.mutable_router()->clear_routes();
+    for (const proto::Router::Route& route : change.before().router().routes()) {
+      if (IsValidNextHop(router.router(), IpAddress::Decode(route.next_hop()).value()))
+        *router.mutable_router()->add_routes() = route;
+    }
+    if (router.router().SerializeAsString() == change.after().router().SerializeAsString()) return;
+    edit_.Put(router);
+    reverted_.push_back(&change);
+  }
+
+  Edit& edit_;
+  const RowStore& store_;
+  const NetChanges& changes_;
+  std::set<uint64_t> router_numbers_;
+  std::vector<const proto::ResourceChange*> reverted_;
+};
+
+}  // namespace
+
+std::vector<const proto::ResourceChange*> RevertRouterChanges(Edit& edit, const NetChanges& changes) {
+  return RouterReverter(edit, changes).RevertChanges();
+}
+
+}  // namespace epochwall::api

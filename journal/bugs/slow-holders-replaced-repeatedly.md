@@ -27,4 +27,6 @@ first timeout instead also lost 2, but would delay the retry of each lost messag
 
 **Open even with it.** After a wipe a packet needs several round trips in sequence, and waits only 2 s. In that fleet losses began at a round trip of 0.5 s, even if no holder was replaced.
 
-**Test.** `test_a_wiped_switch_with_slow_holders_loses_no_packet` is expected to fail. It depends on the timing of its pauses, and has passed once on a busy machine.
+**Fix.** A packet now waits up to 10 s while every holder answers or a delisting is pending ([many-ports](../many-ports.md)). Slow holders may still be replaced, which costs time only.
+
+**Test.** `test_a_wiped_switch_with_slow_holders_loses_no_packet`.

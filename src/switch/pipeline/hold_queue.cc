@@ -16,8 +16,18 @@ constexpr size_t kOverheadPerPacket = 192;
 constexpr size_t kMaxPacketsPerSlice = 512;
 // Spaces a queue's passes so that they take a small part of the time, however long it is.
 constexpr Duration kPassIntervalPerPacket = 2us;
+// Likewise for the passes of all queues that no event of their own port has caused.
+constexpr Duration kPollIntervalPerQueue = 50us;
 // Less than a slice of revalidations takes, so the worker does not idle.
 constexpr Duration kRevalidationSliceInterval = 10us;
+
+// Well below every entry's timeout, so that a released packet cannot outlive its connection's other end.
+constexpr Duration kMaxExtendedWait = 10s;
+
+bool IsReplicationProgressing(const LocalPort* port, DropReason reason) {
+  return (reason == DropReason::kRestoreTimeout || reason == DropReason::kHolderTimeout) && port != nullptr &&
+         port->replicas->IsProgressing();
+}
 
 bool IsWithinLimits(TenantId tenant, size_t port_byte_count, size_t tenant_byte_count) {
   if (port_byte_count > kMaxBytesPerPort) return false;
@@ -30,7 +40,9 @@ bool IsWithinLimits(TenantId tenant, size_t port_byte_count, size_t tenant_byte_
 bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, packet::ByteSpan bytes,
                         PacketDisposition& disposition) {
   const Instant arrival_time = replayed_ != nullptr ? replayed_->arrival_time : context_.now;
-  if (arrival_time + disposition.timeout <= context_.now) return false;
+  if (arrival_time + disposition.timeout <= context_.now &&
+      (arrival_time + kMaxExtendedWait <= context_.now || !IsReplicationProgressing(ports_.Find(port), disposition.reason)))
+    return false;
   // A replayed packet stays where it is, unless it has reached a later stage or waits with another flow.
   const bool is_new = replayed_ == nullptr || replayed_->packet.stage != packet.stage ||
                       replayed_->packet.flow_hash != packet.flow_hash;
@@ -108,7 +120,14 @@ void HoldQueue::RequestReplay(PortId port) {
 }
 
 void HoldQueue::RequestReplayOfAll() {
-  for (const auto& [port, queue] : queues_) RequestReplay(port);
+  size_t index = 0;
+  for (auto& [port, queue] : queues_) {
+    if (++index <= kMaxPacketsPerSlice) {
+      RequestReplay(port);
+    } else {
+      Schedule(port, queue, context_.now + kPollIntervalPerQueue * index);
+    }
+  }
 }
 
 void HoldQueue::RemoveAtCursor(Queue& queue) {
@@ -188,7 +207,8 @@ void HoldQueue::ReplayIfDue(Visitor process) {
     if (std::exchange(queue.awaits_budget, false) || queue.remaining_count == 0)
       queue.earliest_pass = now + kPassIntervalPerPacket * std::exchange(queue.held_again_count, 0);
     if (is_slice_exhausted()) queue.earliest_pass = std::max(queue.earliest_pass, now + kRevalidationSliceInterval);
-    Schedule(port, queue, queue.remaining_count > 0 || queue.needs_pass ? now : now + queue.retry_interval);
+    const Duration retry_interval = std::max<Duration>(queue.retry_interval, kPollIntervalPerQueue * queues_.size());
+    Schedule(port, queue, queue.remaining_count > 0 || queue.needs_pass ? now : now + retry_interval);
   }
 }
 

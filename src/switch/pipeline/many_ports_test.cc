@@ -69,6 +69,33 @@ TEST_F(ManyPortsTest, SlowHostFillsReplicasDespiteItsBacklog) {
   for (const size_t index : {0, 1}) EXPECT_EQ(fleet.GetDatapath(index).GetStatus().missing_replica_count, 0);
 }
 
+TEST_F(ManyPortsTest, RestoreRepeatsNoRequestToAHolderThatQueuesThem) {
+  BindPorts();
+  fleet.Run(2s);
+  std::deque<TunnelSend> socket_queue;
+  size_t open_count = 0;
+  fleet.filter = [&](const TunnelSend& send) {
+    if (send.destination != 1) return true;
+    socket_queue.push_back(send);
+    replica::ForEachMessage(fleet.OpenDatagram(send).payload, [&](MessageType type, packet::Reader) {
+      open_count += type == MessageType::kOpen ? 1 : 0;
+      return true;
+    });
+    return false;
+  };
+  fleet.Wipe(0);
+  fleet.Start(0);
+  // The holder reads one datagram a millisecond.
+  for (int turn = 0; turn < 3000; ++turn, fleet.Run(1ms)) {
+    if (socket_queue.empty()) continue;
+    fleet.SendTunnel(1, socket_queue.front().bytes);
+    socket_queue.pop_front();
+  }
+  EXPECT_LE(open_count, kPortCount * 11 / 10);
+  EXPECT_FALSE(fleet.GetDatapath(0).GetStatus().is_restoring);
+  EXPECT_EQ(fleet.GetDatapath(0).GetStatus().missing_replica_count, 0);
+}
+
 TEST_F(ManyPortsTest, FillRequestsReachEveryPortAtABoundedRate) {
   fleet.Kill(0);
   BindPorts();

@@ -75,6 +75,10 @@ void Holder::RequestFill(PortId port) {
   }
   SendFillRequest(port);
   if (context_.now < *replica.silence_start + kRefillDelay || !context_.CanAdmit(context_.now)) return;
+  // A host that is filling other ports will get to this one, and a refill would only compete with it.
+  if (const auto filled = fill_times_.find(replica.host);
+      filled != fill_times_.end() && context_.now < filled->second + kRefillDelay)
+    return;
   if (const std::optional<policy::Placement> placement = context_.store.FindPlacement(port))
     UpdateRefill(replica, *placement);
   if (const auto found = refills_.find(port); found != refills_.end() && RunRefill(port, found->second))
@@ -295,7 +299,7 @@ bool Holder::ApplyPush(Replica& replica, const Push& push) {
   if (!push.records.empty()) RecordFillProgress(replica, kHostProgressTimeout);
   if (push.filled_version == 0) return true;
   conntrack::PartitionHeader& header = *replica.partition->header;
-  unfilled_ports_.erase(header.port);
+  if (unfilled_ports_.erase(header.port) != 0) fill_times_[replica.host] = context_.now;
   if (push.known_listing > policy::kInitialBinding) AllowCopies(header, push.known_listing);
   // An earlier writer never returns, so it does not matter that its version changes first.
   conntrack::OrderStores();

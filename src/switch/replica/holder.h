@@ -80,11 +80,12 @@ class Holder {
   Context& context_;
   absl::flat_hash_map<PortId, Replica> replicas_;
   std::set<PortId> unfilled_ports_;  // Replicas that their ports' hosts have yet to fill.
-  Stream::Window refill_window_;
+  StreamWindow refill_window_;
   std::map<PortId, ReplicaRefill> refills_;
   Instant next_refill_run_ = Instant::max();
   std::optional<PortId> refill_cursor_;  // The next port of an unfinished run.
   Instant next_refill_slice_;
+  absl::flat_hash_map<HostNumber, Instant> fill_times_;  // When each host last completed an unfilled replica.
   Instant fill_progress_deadline_ = Instant::min();
   // The bindings of opens that came before this switch could serve them. It asks for them again when it can.
   std::map<PortId, Epoch> early_opens_;

@@ -333,6 +333,8 @@ void HolderPlanner::Tick() {
   }
   if (std::ranges::equal(*request.holders, placement.holders, {}, {}, &policy::Listing::host)) request.holders.reset();
   if (!request.holders && request.delistings.empty()) return;
+  for (const policy::PlacementRequest::Delisting& delisting : request.delistings)
+    ports_.at(delisting.port).RecordDelistingRequest();
   const std::pair key(placement.epoch, request.delistings.empty() ? PortId{} : request.delistings.front().port);
   if (std::exchange(last_request_key_, key) != key || next_request_ <= now) {
     request_ = std::move(request);

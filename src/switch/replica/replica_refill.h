@@ -21,7 +21,7 @@ void AllowCopies(conntrack::PartitionHeader& header, Epoch known_listing);
 
 class ReplicaRefill {
  public:
-  ReplicaRefill(Context& context, Stream::Window& window, Partition& partition)
+  ReplicaRefill(Context& context, StreamWindow& window, Partition& partition)
       : context_(context), window_(window), partition_(partition) {}
 
   // `placement` is committed, and has the same binding in every call.
@@ -33,7 +33,7 @@ class ReplicaRefill {
 
  private:
   Context& context_;
-  Stream::Window& window_;
+  StreamWindow& window_;
   Partition& partition_;
   bool is_bound_ = false;
   LookupQueue lookups_;  // Stays empty.

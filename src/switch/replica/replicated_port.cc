@@ -3,8 +3,10 @@
 namespace epochwall::replica {
 namespace {
 
-// How long a change for which no packet waits is batched with later ones.
-constexpr Duration kFlushDelay = 100ms;
+// How long a change for which no packet waits is batched with later ones. It must have left the host after 100 ms.
+constexpr Duration kFlushDelay = 90ms;
+// A holder that has been silent for this long is not merely slow.
+constexpr Duration kStallTimeout = 1500ms;
 // Longer than a stream's attempts take, so that repeated contact cannot keep dead holders listed.
 constexpr Duration kMinAttemptRestartInterval = 500ms;
 // Longer than a silent stream's retry interval, at which the restore renews it.
@@ -153,6 +155,7 @@ void ReplicatedPort::MarkAwaited(Stream& stream, Duration duration) {
   }
   stream.awaited_until = std::max(stream.awaited_until, context_.now + duration);
   scheduler_.needs_plan |= stream.IsSilent();
+  if (stream.AwaitsAdmission()) ScheduleRun(context_.now);
 }
 
 void ReplicatedPort::MarkNeeded(Stream& stream, Duration duration) {
@@ -175,6 +178,12 @@ void ReplicatedPort::Flush() {
 
 bool ReplicatedPort::HasBlockingHolder() const {
   return CountStreams([&](const Stream& stream) { return context_.now < stream.blocking_until; }) > 0;
+}
+
+bool ReplicatedPort::IsProgressing() const {
+  return has_placement_ &&
+         (context_.now < delisting_request_time_ + kStallTimeout ||
+          CountStreams([](const Stream& stream) { return stream.GetSilence() >= kStallTimeout; }) == 0);
 }
 
 bool ReplicatedPort::IsScanning() const { return CountStreams(&Stream::IsScanning) > 0; }
@@ -248,15 +257,16 @@ bool ReplicatedPort::HandleMessage(Endpoint peer, MessageType type, packet::Read
       return std::tuple(stream.IsRead(), stream.IsFilled(), stream.IsSilent());
     };
     const auto old_state = get_state();
-    const bool was_open = stream.IsOpen();
     const bool was_restored = IsRestored();
     if (type == MessageType::kOpened) HandleContact();
     if (!stream.HandleMessage(type, body)) return false;
+    if (stream.AwaitsAdmission()) continue;
     if (stream.is_suspended && stream.IsOpen()) AnnounceListings();
     scheduler_.needs_plan |= get_state() != old_state;
     stream.IsRead() != std::get<0>(old_state) ? HandleReadProgress() : FinishRestoreIfRead();
     // An unfilled holder revokes the token after kRefillDelay, and the backlog of due ports may be longer than that.
-    const bool is_urgent = (stream.IsOpen() && !was_open) || IsRestored() != was_restored;
+    const bool is_urgent =
+        (type != MessageType::kFillRequest && !std::get<1>(old_state)) || IsRestored() != was_restored;
     ScheduleRun(is_urgent ? Instant() : context_.now);
   }
   return true;

@@ -12,7 +12,7 @@ namespace epochwall::replica {
 // What the ports of one shard share.
 struct Scheduler {
   absl::btree_set<std::pair<Instant, PortId>> due_ports;
-  Stream::Window window;
+  StreamWindow window;
   std::deque<PortId> window_waiters;
   absl::btree_set<PortId> blocked_ports;  // Includes each port for which HasBlockingHolder is true.
   Instant next_flush = Instant::min();    // Common to all ports, so that their pushes share datagrams.
@@ -46,6 +46,8 @@ class ReplicatedPort {
   bool IsDeletedEverywhere(const Entry& tombstone) const;
   // Pushes every change so far without waiting for more.
   void Flush();
+  // Every holder answers, however slowly, or the controller has been asked to end the wait for one.
+  bool IsProgressing() const;
   bool IsScanning() const;
   // The sum of Stream::progress_count.
   uint64_t GetProgressCount() const;
@@ -65,6 +67,7 @@ class ReplicatedPort {
   // For HolderPlanner.
   // Another switch has answered. If every holder is silent, this switch may have been cut off, so all are tried again.
   void HandleContact();
+  void RecordDelistingRequest() { delisting_request_time_ = context_.now; }
   void SetProbeInterval(Duration interval);
   bool HasWaitingHandshake() const { return !IsRestored() && context_.now < handshake_awaited_until_; }
   // A holder that answers has not been read completely.
@@ -131,6 +134,7 @@ class ReplicatedPort {
   Instant flush_time_ = Instant::max();
   Instant earliest_attempt_restart_ = Instant::min();
   Instant handshake_awaited_until_ = Instant::min();
+  Instant delisting_request_time_ = Instant::min();
   Duration probe_interval_ = Stream::kProbeInterval;
 };
 

@@ -313,10 +313,15 @@ void Replicator::RunStreams(size_t shard_index) {
     if (const auto found = ports_.find(id); found != ports_.end()) found->second.HandleChange();
   });
   // These go first, so that ports take turns.
-  while (!scheduler.window_waiters.empty() && scheduler.window.HasRoom()) {
+  while (!scheduler.window_waiters.empty() && scheduler.window.HasRoomForLargeRound()) {
     const auto found = ports_.find(scheduler.window_waiters.front());
     scheduler.window_waiters.pop_front();
     if (found != ports_.end()) found->second.RunAfterWindowWait();
+  }
+  for (size_t count = 0; count < kMaxPortsPerSlice; ++count) {
+    const std::optional<PortId> id = scheduler.window.FindAdmissiblePort();
+    if (!id) break;
+    ports_.at(*id).Run();
   }
   const auto& due_ports = scheduler.due_ports;
   const Instant now = shards_[shard_index].context.now;
@@ -342,7 +347,8 @@ Instant Replicator::GetNextDeadline() const {
 
 Instant Replicator::GetShardDeadline(size_t shard_index) const {
   const auto& [context, scheduler, holder] = shards_[shard_index];
-  if (!scheduler.window_waiters.empty() && scheduler.window.HasRoom()) return context.now;
+  if (!scheduler.window_waiters.empty() && scheduler.window.HasRoomForLargeRound()) return context.now;
+  if (scheduler.window.FindAdmissiblePort()) return context.now;
   return std::min(scheduler.due_ports.empty() ? Instant::max() : scheduler.due_ports.begin()->first,
                   holder.GetNextDeadline());
 }

@@ -89,7 +89,7 @@ class Replicator {
     explicit Shard(Context& context) : context(context) {}
 
     Context& context;
-    Scheduler scheduler;
+    Scheduler scheduler{.window = StreamWindow(context.table.shard_count())};
     Holder holder{context};
   };
 

@@ -8,6 +8,8 @@ constexpr int kSilentAttemptCount = 5;
 // After these, about 2.3 s, attempts become rarer, and the stream no longer holds back the partition's log.
 constexpr int kFrequentAttemptCount = 25;
 constexpr Duration kMaxRoundTripEstimate = 2s;
+// Limits the attempts at a silent holder to 10,000 a second.
+constexpr Duration kSilentAttemptInterval = 100us;
 // About four rounds.
 constexpr uint64_t kMaxBacklogChangeCount = 4096;
 // A round of this size needs no room in the window.
@@ -23,21 +25,38 @@ Duration GetRetryTimeout(int attempt_count) {
 
 }  // namespace
 
-Stream::Stream(Context& context, Window& window, Partition& partition, const LookupQueue& lookups, Epoch binding,
+Stream::Stream(Context& context, StreamWindow& window, Partition& partition, const LookupQueue& lookups, Epoch binding,
                policy::Listing listing, bool needs_read)
     : listing(listing),
       context_(context),
       window_(window),
+      link_(window.links[listing.host]),
       partition_(partition),
       lookups_(lookups),
       binding_(binding),
       needs_read_(needs_read),
       deadline_(context.now),
-      read_cursor_(needs_read ? 0 : Table::kScanEnd) {}
+      read_cursor_(needs_read ? 0 : Table::kScanEnd) {
+  ++link_.stream_count;
+}
 
-bool Stream::IsSilent() const { return attempt_count_ >= kSilentAttemptCount; }
+Stream::~Stream() {
+  EndRound();
+  StopWaiting();
+  SetLinkState(/*is_active=*/false, /*is_silent=*/false);
+  if (--link_.stream_count == 0) window_.links.erase(listing.host);
+}
 
-bool Stream::HasExhaustedAttempts() const { return IsSilent() && recent_attempt_count_ >= kSilentAttemptCount; }
+bool Stream::IsSilent() const { return AwaitsSilentLink() || (!waiter_ && attempt_count_ >= kSilentAttemptCount); }
+
+bool Stream::HasExhaustedAttempts() const {
+  return (IsSilent() && recent_attempt_count_ >= kSilentAttemptCount) || AwaitsSilentLink();
+}
+
+Duration Stream::GetSilence() const {
+  if (AwaitsSilentLink()) return context_.now - *link_.silence_start;
+  return IsSilent() ? context_.now - first_attempt_time_ : Duration::zero();
+}
 
 bool Stream::IsLagging() const { return partition_.header->version - sent_version_ > kMaxBacklogChangeCount; }
 
@@ -47,8 +66,46 @@ void Stream::RestartAttempts() {
 }
 
 bool Stream::Run(bool may_scan, Duration probe_interval) {
+  StopWaiting();
+  const bool has_room = Advance(may_scan, probe_interval);
+  SetLinkState(round_ != Round::kNone && !IsSilent(), IsSilent());
+  return has_room;
+}
+
+bool Stream::TryAdmit() {
+  if (counts_as_active_ || !partition_.IsTable()) return true;
+  const bool has_lookups = !partition_.header->is_restored && lookups_.GetEnd() > 0;
+  const HolderLink::Waiter waiter{!has_lookups && awaited_until <= context_.now, partition_.header->port};
+  if (link_.active_count < window_.max_active_count && (link_.waiters.empty() || waiter < *link_.waiters.begin()))
+    return true;
+  link_.waiters.insert(waiter_.emplace(waiter));
+  ++window_.waiter_count;
+  has_waited_ = true;
+  return false;
+}
+
+void Stream::StopWaiting() {
+  if (!waiter_) return;
+  link_.waiters.erase(*std::exchange(waiter_, std::nullopt));
+  --window_.waiter_count;
+}
+
+void Stream::SetLinkState(bool is_active, bool is_silent) {
+  link_.active_count += size_t{is_active} - size_t{std::exchange(counts_as_active_, is_active)};
+  link_.silent_count += size_t{is_silent} - size_t{std::exchange(counts_as_silent_, is_silent)};
+}
+
+Duration Stream::GetTimeout() const {
+  const Duration timeout = GetRetryTimeout(recent_attempt_count_) +
+                           (recent_attempt_count_ == 1 ? std::ranges::min(answer_delays_) : Duration());
+  return IsSilent()
+             ? std::max<Duration>(timeout, kSilentAttemptInterval * link_.silent_count * context_.table.shard_count())
+             : timeout;
+}
+
+bool Stream::Advance(bool may_scan, Duration probe_interval) {
   if (round_ != Round::kNone) {
-    if (context_.now < deadline_) return true;
+    if (context_.now < deadline_ || !TryAdmit()) return true;
     // An absent holder's answer stays current only if each open has a new nonce.
     const bool is_answered_absence = round_ == Round::kOpen && is_round_answered_;
     if (!is_answered_absence &&
@@ -60,7 +117,7 @@ bool Stream::Run(bool may_scan, Duration probe_interval) {
     Close();
   }
   if (token_ == 0) {
-    StartOpen();
+    if (TryAdmit()) StartOpen();
     return true;
   }
   if (AwaitsRequestedAnswer() && IsRead() && !partition_.header->is_restored) {
@@ -74,9 +131,11 @@ bool Stream::Run(bool may_scan, Duration probe_interval) {
   const uint64_t change_count = partition_.header->version - sent_version_;
   const bool has_changes = flush_version_ > sent_version_ || change_count >= kFullRoundChangeCount;
   const bool has_lookups = !IsRead() && can_look_up_ && answered_lookup_end_ < lookups_.GetEnd();
-  const bool can_read = !IsRead() && (window_.HasRoom() || replica_entry_count_ <= kSmallRoundRecordCount);
+  const bool can_read = !IsRead() && (window_.HasRoomForLargeRound() || replica_entry_count_ <= kSmallRoundRecordCount);
   const bool needs_scan = may_scan && IsRead() && scan_cursor_ != Table::kScanEnd;
-  const bool can_scan = needs_scan && (window_.HasRoom() || partition_.pages.size() <= 1);
+  const bool can_scan = needs_scan && (window_.HasRoomForLargeRound() || partition_.pages.size() <= 1);
+  const bool only_probes = needs_probe_ && IsRead() && !has_changes && !can_scan;
+  if (only_probes && !TryAdmit()) return true;
   // The three kinds take turns, so that no traffic keeps a restore from ending.
   for (int count = 0; count < 3 && round_ == Round::kNone; ++count) {
     const int turn = std::exchange(next_turn_, (next_turn_ + 1) % 3);
@@ -127,7 +186,7 @@ void Stream::SetReadRequest() {
 }
 
 void Stream::StartPush(bool scans) {
-  const size_t max_message_count = window_.HasRoom() ? kMaxMessagesPerRound : kSmallRoundMessageCount;
+  const size_t max_message_count = window_.HasRoomForLargeRound() ? kMaxMessagesPerRound : kSmallRoundMessageCount;
   needs_probe_ = false;
   for (bool is_last = false; !is_last;) {
     MessageWriter request(MessageType::kPush, {GetPortNumber(), token_, next_sequence_++, 0, 0});
@@ -171,15 +230,16 @@ void Stream::BeginRound(Round round, bool uses_window) {
   round_time_ = context_.now;
   is_round_answered_ = false;
   uses_window_ = uses_window;
-  if (uses_window) ++window_.round_count;
+  if (uses_window) ++window_.large_round_count;
   SendRequests();
 }
 
 void Stream::SendRequests() {
   if (attempt_count_++ == 0) first_attempt_time_ = context_.now;
   recent_attempt_count_ = std::min(recent_attempt_count_ + 1, attempt_count_);
-  deadline_ = context_.now + GetRetryTimeout(recent_attempt_count_);
-  if (recent_attempt_count_ == 1) deadline_ += std::ranges::min(answer_delays_);
+  deadline_ = context_.now + GetTimeout();
+  if (IsSilent() && link_.answer_time < first_attempt_time_ && !link_.silence_start)
+    link_.silence_start = first_attempt_time_;
   // A silent holder must not delay other streams. The first request advances the round, and the last is answered.
   if (IsSilent()) ReleaseWindow();
   const Endpoint peer = context_.FindTunnel(listing.host);
@@ -192,6 +252,9 @@ void Stream::SendRequests() {
 }
 
 void Stream::RecordAnswer() {
+  link_.answer_time = context_.now;
+  link_.silence_start.reset();
+  has_waited_ = false;
   attempt_count_ = 0;
   if (std::exchange(is_round_answered_, true)) return;
   std::shift_right(answer_delays_.begin(), answer_delays_.end(), 1);
@@ -200,7 +263,7 @@ void Stream::RecordAnswer() {
 }
 
 void Stream::ReleaseWindow() {
-  if (std::exchange(uses_window_, false)) --window_.round_count;
+  if (std::exchange(uses_window_, false)) --window_.large_round_count;
 }
 
 void Stream::EndRound() {

@@ -21,6 +21,7 @@
 
 #include "switch/replica/context.h"
 #include "switch/replica/lookup_queue.h"
+#include "switch/replica/stream_window.h"
 
 namespace epochwall::replica {
 
@@ -32,22 +33,15 @@ class Stream {
   // An idle stream sends an empty push this often, to notice a silent holder.
   static constexpr Duration kProbeInterval = 10s;
 
-  // The rounds of many messages that a shard's streams have outstanding.
-  struct Window {
-    bool HasRoom() const { return round_count < 6; }
-
-    size_t round_count = 0;
-  };
-
-  Stream(Context& context, Window& window, Partition& partition, const LookupQueue& lookups, Epoch binding,
+  Stream(Context& context, StreamWindow& window, Partition& partition, const LookupQueue& lookups, Epoch binding,
          policy::Listing listing, bool needs_read);
   Stream(const Stream&) = delete;
-  ~Stream() { EndRound(); }
+  ~Stream();
 
   // Repeats a round that has timed out, or starts the next. Returns false if that has to wait for room in the window.
   bool Run(bool may_scan, Duration probe_interval = kProbeInterval);
   // When Run is next due, unless another call changes that.
-  Instant deadline() const { return deadline_; }
+  Instant deadline() const { return waiter_ ? Instant::max() : deadline_; }
   // `body` follows the port's number. Returns false if it is malformed.
   bool HandleMessage(MessageType type, packet::Reader body);
   // The table has gained entries from a holder, which are not in the log.
@@ -74,6 +68,7 @@ class Stream {
   // This stream needs no change up to this version from the log.
   uint64_t GetSentVersion() const { return token_ != 0 ? sent_version_ : UINT64_MAX; }
   bool HasAnsweredLookup(uint64_t number) const { return IsRead() || number < answered_lookup_end_; }
+  bool AwaitsAdmission() const { return waiter_.has_value(); }
   bool IsOpen() const { return token_ != 0; }
   bool IsRead() const { return read_cursor_ == Table::kScanEnd; }
   bool HasReadCompleteReplica() const { return needs_read_ && has_read_complete_replica_ && !IsDeferredByOtherTable(); }
@@ -87,7 +82,7 @@ class Stream {
   bool HasExhaustedAttempts() const;
   // Makes Run repeat the round at once, from the shortest timeout on.
   void RestartAttempts();
-  Duration GetSilence() const { return IsSilent() ? context_.now - first_attempt_time_ : Duration::zero(); }
+  Duration GetSilence() const;
   // Rises with each answer that may release a held packet.
   uint64_t progress_count() const { return progress_count_; }
   bool needs_read() const { return needs_read_; }
@@ -110,6 +105,13 @@ class Stream {
  private:
   enum class Round : uint8_t { kNone, kOpen, kLookup, kProbe, kRead, kPush };
 
+  bool Advance(bool may_scan, Duration probe_interval);
+  // Returns true if the link has room for a stream that is idle or silent. Otherwise the stream waits.
+  bool TryAdmit();
+  bool AwaitsSilentLink() const { return has_waited_ && link_.silence_start; }
+  void StopWaiting();
+  void SetLinkState(bool is_active, bool is_silent);
+  Duration GetTimeout() const;
   void StartOpen();
   void StartLookup();
   void StartProbe();
@@ -141,7 +143,8 @@ class Stream {
   uint64_t GetPortNumber() const { return ToNumber(partition_.header->port); }
 
   Context& context_;
-  Window& window_;
+  StreamWindow& window_;
+  HolderLink& link_;
   Partition& partition_;
   const LookupQueue& lookups_;
   const Epoch binding_;
@@ -155,6 +158,10 @@ class Stream {
   uint64_t round_number_ = 0;
   std::vector<packet::Bytes> requests_;  // Of the round. An answered lookup's is empty.
   bool uses_window_ = false;
+  std::optional<HolderLink::Waiter> waiter_;
+  bool has_waited_ = false;  // For admission, since the holder last answered.
+  bool counts_as_active_ = false;
+  bool counts_as_silent_ = false;
   Instant deadline_;
   int attempt_count_ = 0;         // Since the holder last answered.
   int recent_attempt_count_ = 0;  // Of those, since RestartAttempts.

@@ -6,12 +6,11 @@ from collections.abc import Callable
 from support.cluster import Cluster
 from support.connection import Connection, open_replicated_connection
 from support.control_plane import find_active_controller
-from support.known_issues import check_promise, intermittent_known_issue, known_issue
+from support.known_issues import check_promise, known_issue
 from support.vm import Tenant
 from support.waiting import wait_until
 
 
-@intermittent_known_issue
 def test_a_failover_after_a_migration_costs_no_new_flow_its_datagram(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(5)
     connection = open_replicated_connection(Tenant(cluster), server_host_index=1)
@@ -25,9 +24,9 @@ def test_a_failover_after_a_migration_costs_no_new_flow_its_datagram(start_clust
                    "switch-2 has applied the migration")
         client.vm_link = cluster.get_node("switch-2")["vm_link"]
         client.send(packet)
-        time.sleep(1)  # The packet waits for 2 s at most, and switch-0 would be delisted after 1.8 s.
+        time.sleep(1)  # The next controller counts the 1.8 s before the delisting of switch-0 again.
         cluster.kill_nodes(controller_name)
-        check_promise(server.is_received(packet, 4), "the new flow's first datagram was lost")
+        assert server.is_received(packet, 4), "the new flow's first datagram was lost"
 
 
 @known_issue

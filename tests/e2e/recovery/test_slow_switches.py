@@ -8,7 +8,6 @@ from contextlib import contextmanager
 
 from support.cluster import Cluster
 from support.connection import Connection, open_replicated_connection
-from support.known_issues import check_promise, intermittent_known_issue
 from support.vm import Tenant
 
 
@@ -34,7 +33,6 @@ def pause_switches_alternately(cluster: Cluster, round_trip_seconds: float) -> I
             cycles.result()
 
 
-@intermittent_known_issue
 def test_a_wiped_switch_with_slow_holders_loses_no_packet(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(4)
     connection = open_replicated_connection(Tenant(cluster), server_host_index=0)
@@ -43,7 +41,4 @@ def test_a_wiped_switch_with_slow_holders_loses_no_packet(start_cluster: Callabl
         with pause_switches_alternately(cluster, round_trip_seconds=0.9):
             is_delivered = Connection(connection.client, connection.server, "udp").try_send(from_client=True, timeout=5)
     connection.wait_until_flowing()
-    metrics = cluster.fetch_metrics("switch-0")
-    assert is_delivered or any(metrics.get(f'epochwall_switch_drops_total{{reason="{reason}"}}')
-                               for reason in ("restore_timeout", "holder_timeout"))
-    check_promise(is_delivered, "the datagram was dropped after 2 s, although every holder answered")
+    assert is_delivered, "the datagram was dropped, although every holder answered"

@@ -1,0 +1,128 @@
+// Holders in a fleet with failure domains, and the loss of a whole domain.
+#include "tests/fixtures/pipeline/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+// Each host has two VMs, and a UDP flow that only the first may open.
+class ZoneLossTest : public ::testing::Test {
+ protected:
+  static constexpr size_t kHostCount = 36;
+
+  ZoneLossTest() {
+    for (size_t index = 0; index < kHostCount; ++index) {
+      const auto [client, server] = MakeVms(index);
+      fleet.Commit(1, {client.PutPort(), server.PutPort(), client.PutRule(kEgress), server.PutRule(kIngress)});
+      Send(client, client.BuildTo(server).BuildUdp(kClientPort, kServerPort));
+    }
+    fleet.Run(100ms);
+    EXPECT_EQ(fleet.TakeDeliveries().size(), kHostCount);
+  }
+
+  static std::pair<Vm, Vm> MakeVms(size_t index) {
+    const std::string prefix = "10.0." + std::to_string(index);
+    return {{100 + 2 * index, index, prefix + ".1"}, {101 + 2 * index, index, prefix + ".2"}};
+  }
+  void Send(const Vm& vm, const Bytes& ip_packet) {
+    fleet.SendFrame(vm.host_index, packet::BuildVmFrame(PortId{vm.port}, ip_packet));
+  }
+  size_t CountDeliveredReplies() {
+    for (size_t index = 0; index < kHostCount; ++index) {
+      const auto [client, server] = MakeVms(index);
+      Send(server, server.BuildTo(client).BuildUdp(kServerPort, kClientPort));
+    }
+    fleet.Run(100ms);
+    return fleet.TakeDeliveries().size();
+  }
+  // Host i is in zone i mod `zone_count` and rack i mod `rack_count`.
+  void LabelHosts(size_t zone_count, size_t rack_count = 1) {
+    std::vector<proto::Change> changes;
+    for (size_t index = 0; index < kHostCount; ++index) {
+      proto::Host& host = *changes.emplace_back(PutHost(index)).mutable_put_host();
+      host.set_zone(std::to_string(index % zone_count));
+      host.set_rack(std::to_string(index % rack_count));
+    }
+    fleet.Commit(0, changes);
+    fleet.Run(1s);
+  }
+  std::multiset<size_t> ListHolderDomains(size_t owner, size_t domain_count) {
+    std::multiset<size_t> domains;
+    for (const policy::Listing& listing :
+         fleet.GetHost(owner).store.GetHostPlacement(HostNumber{GetHostNumber(owner)}).holders)
+      domains.insert((ToNumber(listing.host) - GetHostNumber(0)) % domain_count);
+    return domains;
+  }
+  void WipeEveryThirdHost(size_t first_index) {
+    for (size_t index = first_index; index < kHostCount; index += 3) fleet.Wipe(index);
+  }
+  void StartEveryThirdHost(size_t first_index) {
+    for (size_t index = first_index; index < kHostCount; index += 3) fleet.Start(index);
+  }
+
+  Fleet fleet{kHostCount, 1000};
+};
+
+TEST_F(ZoneLossTest, HoldersFollowChangedLabels) {
+  for (const size_t zone_count : {2, 3, 4}) {
+    LabelHosts(zone_count);
+    for (size_t index = 0; index < kHostCount; ++index) {
+      const std::multiset<size_t> zones = ListHolderDomains(index, zone_count);
+      EXPECT_EQ(zones.size(), 3);
+      EXPECT_EQ(std::set(zones.begin(), zones.end()).size(), std::min<size_t>(zone_count, 3));
+      EXPECT_EQ(zones.count(index % zone_count), zone_count < 4 ? 1 : 0);
+    }
+  }
+  LabelHosts(1, 4);
+  for (size_t index = 0; index < kHostCount; ++index) {
+    std::multiset<size_t> racks = ListHolderDomains(index, 4);
+    racks.insert(index % 4);
+    EXPECT_EQ(racks, (std::multiset<size_t>{0, 1, 2, 3}));
+  }
+}
+
+TEST_F(ZoneLossTest, FlowsSurviveAWipeOfEachZone) {
+  LabelHosts(3);
+  for (size_t zone = 0; zone < 3; ++zone) {
+    WipeEveryThirdHost(zone);
+    StartEveryThirdHost(zone);
+    EXPECT_EQ(CountDeliveredReplies(), kHostCount);
+  }
+}
+
+TEST_F(ZoneLossTest, DeadHolderIsReplacedWithinItsZone) {
+  LabelHosts(3);
+  const std::multiset<size_t> holders = ListHolderDomains(0, kHostCount);
+  for (const size_t holder : holders) {
+    fleet.Kill(holder);
+    fleet.Run(9s);
+    EXPECT_FALSE(ListHolderDomains(0, kHostCount).contains(holder));
+    EXPECT_EQ(ListHolderDomains(0, 3), (std::multiset<size_t>{0, 1, 2}));
+  }
+}
+
+TEST_F(ZoneLossTest, IdleSurvivorsWithoutLabelsReplaceTheirDeadHolders) {
+  WipeEveryThirdHost(0);
+  fleet.Run(9s);
+  WipeEveryThirdHost(1);
+  StartEveryThirdHost(1);
+  fleet.Run(100ms);
+  for (size_t index = 1; index < kHostCount; index += 3) {
+    EXPECT_EQ(ListHolderDomains(index, 3).size(), 3);
+    EXPECT_FALSE(ListHolderDomains(index, 3).contains(0));
+    EXPECT_FALSE(fleet.GetDatapath(index).GetStatus().is_restoring);
+  }
+}
+
+TEST_F(ZoneLossTest, HoldersAreSpreadAgainAfterAPartition) {
+  LabelHosts(3);
+  fleet.filter = [](const TunnelSend& send) { return (send.source % 3 == 0) == (send.destination % 3 == 0); };
+  fleet.Run(20s);
+  fleet.filter = nullptr;
+  fleet.Run(2s);
+  WipeEveryThirdHost(0);
+  StartEveryThirdHost(0);
+  EXPECT_EQ(CountDeliveredReplies(), kHostCount);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

@@ -41,7 +41,8 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
                         PacketDisposition& disposition) {
   const Instant arrival_time = replayed_ != nullptr ? replayed_->arrival_time : context_.now;
   if (arrival_time + disposition.timeout <= context_.now &&
-      (arrival_time + kMaxExtendedWait <= context_.now || !IsReplicationProgressing(ports_.Find(port), disposition.reason)))
+      (arrival_time + kMaxExtendedWait <= context_.now ||
+       !IsReplicationProgressing(ports_.Find(port), disposition.reason)))
     return false;
   // A replayed packet stays where it is, unless it has reached a later stage or waits with another flow.
   const bool is_new = replayed_ == nullptr || replayed_->packet.stage != packet.stage ||

@@ -209,6 +209,33 @@ TEST_P(StampTest, CutOffEndKeepsItsConnectionsAndRefusesNewOnes) {
   }
 }
 
+EPOCHWALL_FLEET_SUITE(ReusedEntryTest, scenario.is_tcp && !scenario.is_same_host);
+
+// The SYN passes in time, and the SYN-ACK finds the entry of the tuple's earlier connection.
+TEST_P(ReusedEntryTest, CutOffEndCompletesNoHandshake) {
+  uint16_t client_port = kClientPort;
+  for (const Vm* vm : {&client, &server}) {
+    sequence = 0;
+    ASSERT_TRUE(Connect(++client_port));
+    sequence = 5'000'000;
+    ASSERT_TRUE(PassesToServer(packet::kTcpSyn, client_port));
+    fleet.SetRelay(vm->host_index, false);
+    fleet.Run(2100ms);
+    EXPECT_FALSE(PassesToClient(kTcpSynAck, client_port));
+    EXPECT_EQ(fleet.GetDatapath(vm->host_index).GetDropCounts()[static_cast<size_t>(DropReason::kAdmissionClosed)], 1);
+    fleet.SetRelay(vm->host_index, true);
+    fleet.Run(1s);
+    EXPECT_TRUE(Connect(client_port));
+  }
+}
+
+TEST_P(ReusedEntryTest, CutOffEndPassesARetransmittedSynAck) {
+  ASSERT_TRUE(PassesToServer(packet::kTcpSyn) && PassesToClient(kTcpSynAck) && PassesToServer(packet::kTcpSyn));
+  fleet.SetRelay(server.host_index, false);
+  fleet.Run(2100ms);
+  EXPECT_TRUE(PassesToClient(kTcpSynAck));
+}
+
 TEST_P(StampTest, RevocationReachesAConnectionWithOneEndCutOff) {
   ASSERT_TRUE(Connect());
   fleet.SetRelay(server.host_index, false);

@@ -151,8 +151,11 @@ LivenessChecker::EndCondition LivenessChecker::GetEndCondition(const SentPacket&
   const bool may_have_entry = end.past_openers != 0 || (is_syn_ack_unread && conditions.openers == kBothOpeners);
   const bool has_final_entry = end.is_retained && (!is_tcp || next_openers != kBothOpeners);
   condition.needs_all_holders = !has_final_entry && may_have_entry && (end.past_openers | next_openers) == kBothOpeners;
-  // An unread holder may have the pin of another owner.
-  condition.needs_all_holders |= condition.is_restoring && connection.vms[1 - side].address == kVirtualAddress;
+  // An unread holder may have the pin of another owner, unless the first restored entry is itself pinned.
+  const bool is_entry_pinned =
+      is_tcp && condition.entry_sources.any() && !routes_.HasHadSeveralPeers(sent, side, connection.ports[side]);
+  condition.needs_all_holders |=
+      condition.is_restoring && connection.vms[1 - side].address == kVirtualAddress && !is_entry_pinned;
   // On a tuple without an entry, a restarted switch holds an open for its first lease, and later packets behind it.
   condition.needs_relay = side == sent.side && !end.HasTableEntry(host) &&
                           sent.time < GetHost(connection, side).started_at() + kMaxHoldTime;

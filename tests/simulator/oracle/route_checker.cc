@@ -107,6 +107,7 @@ void RouteChecker::AddCandidates(Tuple& tuple, const Input& input) const {
     AddCandidate(tuple, pin, end_time);
     if (segment.kind <= kSynAck) tuple.may_change_until = std::max(tuple.may_change_until, end_time);
   };
+  tuple.may_be_closed |= segment.kind == kFin || segment.kind >= kChallengeReset;
   if (segment.kind == kDatagram && is_outgoing) {
     const auto is_removable = [&](PortId pin) {
       return pin != kNoPin && MayBeUnreachable(tuple, pin, input.host, input.time);
@@ -212,11 +213,24 @@ RouteChecker::Ports RouteChecker::ListDestinations(const Tuple& tuple, const Sen
       if (connection->ends[tuple.side].past_openers != 0) destinations.insert(connection->ports[1 - tuple.side]);
     }
   }
-  // An answer to a SYN may use that SYN's note. No switch can tell a challenge ACK from another empty segment.
   for (const auto& [peer, syn_time] : tuple.syn_times) {
-    if (AnswersSyn(segment.kind) ? peer == segment.peer : segment.kind >= kAck) destinations.insert(peer);
+    if (MayUseNote(tuple, sent, peer)) destinations.insert(peer);
   }
   return destinations;
+}
+
+bool RouteChecker::MayUseNote(const Tuple& tuple, const SentPacket& sent, PortId peer) const {
+  const PacketKind kind = sent.segment.kind;
+  if (AnswersSyn(kind) || kind >= kChallengeReset) return peer == sent.segment.peer;
+  if (kind < kAck) return false;
+  // No switch can tell a challenge ACK from another empty ACK, so either leaves only a pin without a live connection.
+  return tuple.may_be_closed || std::ranges::any_of(ListPins(tuple, sent.time), [&](PortId pin) {
+           return pin == kNoPin || MayBeUnreachable(tuple, pin, sent.host, sent.time);
+         });
+}
+
+bool RouteChecker::HasHadSeveralPeers(const SentPacket& sent, Side side, PortId port) {
+  return GetTuple(sent.flow, side, port).pins.size() > 2;
 }
 
 bool RouteChecker::MayExpectOtherSender(const SentPacket& sent, PortId receiver) {

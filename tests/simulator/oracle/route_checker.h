@@ -30,6 +30,8 @@ class RouteChecker {
   Ports ListDestinations(const SentPacket& sent);
   // Whether the tuple of `receiver` may be pinned to another port than the sender.
   bool MayExpectOtherSender(const SentPacket& sent, PortId receiver);
+  // Whether the tuple of `port`, at either end, may ever have been pinned to more than one port.
+  bool HasHadSeveralPeers(const SentPacket& sent, Side side, PortId port);
   // Whether the packet may wait at the switch of `port`, at either end, for the replication of a pin.
   bool MayAwaitPin(const SentPacket& sent, Side side, PortId port);
 
@@ -59,6 +61,7 @@ class RouteChecker {
     RealTime received_at{};                            // When a switch last got a packet for this end.
     RealTime unreplicated_until = RealTime::min();
     RealTime may_change_until = RealTime::min();
+    bool may_be_closed = false;  // A switch has got a FIN or a RST for this end.
   };
 
   // Brings the tuple up to date.
@@ -75,6 +78,8 @@ class RouteChecker {
   void CheckReplication(Tuple& tuple, const Connection& connection, const SwitchNode& node, RealTime since) const;
   static Ports ListPins(const Tuple& tuple, RealTime since);
   Ports ListDestinations(const Tuple& tuple, const SentPacket& sent) const;
+  // Whether the note of a SYN from or to `peer` may route `sent` to that port.
+  bool MayUseNote(const Tuple& tuple, const SentPacket& sent, PortId peer) const;
   Ports ListActiveOwners(const Tuple& tuple, size_t host, RealTime since) const;
   bool MayBeUnreachable(const Tuple& tuple, PortId peer, size_t host, RealTime since) const;
   // Whether the sender's switch must know that `peer` cannot receive, and can have seen no newer stamp.

@@ -5,6 +5,8 @@ namespace {
 
 constexpr size_t kIpv4TtlOffset = 8;
 constexpr size_t kIpv6HopLimitOffset = 7;
+// keepalived 2.2 sends unicast advertisements over IPv6 with it.
+constexpr uint8_t kLinuxDefaultHopLimit = 64;
 // The version and the type.
 constexpr uint8_t kVrrp2Advertisement = 0x21;
 constexpr uint8_t kVrrp3Advertisement = 0x31;
@@ -44,8 +46,10 @@ AddressAnnouncement ParseNeighborAdvertisement(Reader reader) {
 AddressAnnouncement ParseAddressAnnouncement(const IpPacket& packet) {
   const Tuple& tuple = packet.tuple;
   const IpFamily family = tuple.source.family;
-  // Both protocols require this hop limit, which shows that the VM did not merely route the packet.
-  const bool is_own_packet = packet.bytes[family == IpFamily::kV4 ? kIpv4TtlOffset : kIpv6HopLimitOffset] == UINT8_MAX;
+  // An initial hop limit shows that the VM did not merely route the packet. Both protocols require 255.
+  const uint8_t hop_limit = packet.bytes[family == IpFamily::kV4 ? kIpv4TtlOffset : kIpv6HopLimitOffset];
+  const bool is_ipv6_vrrp = family == IpFamily::kV6 && tuple.protocol == kVrrpProtocol;
+  const bool is_own_packet = hop_limit == UINT8_MAX || (is_ipv6_vrrp && hop_limit == kLinuxDefaultHopLimit);
   if (!MayAnnounceAddresses(tuple) || !is_own_packet || packet.is_icmp_error ||
       packet.fragment != FragmentKind::kNone) {
     return {};

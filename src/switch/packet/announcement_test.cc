@@ -38,6 +38,14 @@ TEST(AnnouncementTest, MalformedOrRoutedVrrpAnnouncesNothing) {
   }
 }
 
+TEST(AnnouncementTest, Ipv6VrrpMayHaveTheDefaultHopLimit) {
+  Bytes bytes = BuildVrrpAdvertisement({ParseAddress("fd00::10")});
+  for (const uint8_t hop_limit : {63, 64, 254}) {
+    bytes[7] = hop_limit;
+    EXPECT_EQ(ParseAnnouncement(bytes).addresses.size(), hop_limit == 64 ? 1 : 0);
+  }
+}
+
 TEST(AnnouncementTest, OnlyAnUnsolicitedOverridingNeighborAdvertisementCounts) {
   const IpAddress target = ParseAddress("fd00::10");
   for (const uint8_t flags : {0x20, 0xa0}) {

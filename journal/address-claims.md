@@ -27,7 +27,11 @@ it for 3 s, since a neighbor advertisement may come only once. A longer time wou
 has nothing to request, and the older request still wins. VRRP's next advertisement repairs that. A single neighbor advertisement does not.
 
 The packet's source address is not checked, because IPv6 VRRP uses a link-local one that no port owns. The port must own the announced address.
+keepalived 2.2.7 sends unicast VRRP over IPv6 with a hop limit of 64, although the protocol requires 255. The first test with it showed that, so both count.
 A sole owner's announcement is ignored, or every IPv6 VM that announces its own address would write to the log.
+
+A tester (a model) cut off only the standby's host for 4 s. The standby became a master, and its pending request took the address for 0.5 to 1 s after the cut ended.
+Discarding requests while the switch has no lease was not built: an advertisement just after the cut has the same effect, and a single announcement during a short outage would be lost.
 
 ## Rollback and restore
 

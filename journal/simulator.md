@@ -446,7 +446,9 @@ Seeds 800002896 and 800000815 pass with unchanged traces. Their tests in `Scenar
 
 ## Seeds from 810,000,000
 
-These failed at 3939fdd. A developer (a model) who wrote neither the fixes nor the oracle traced them. Both are errors of the oracle, and are not corrected.
+These failed at 3939fdd. A developer (a model) who wrote neither the fixes nor the oracle traced them. Both were errors of the oracle's rules for owners,
+which [pins](pins.md#the-oracle) have replaced. The seeds pass, but claims have changed their traces. So `ScenarioTest` scripts both:
+`HandshakeWithADeletedOwnerHasReplacedTheConnection` and `SynAfterAResetWithoutAnEntryAwaitsNoSilentOwner`.
 
 | Seed | Cause |
 | --- | --- |

@@ -38,10 +38,12 @@ to 2 ms, but lost 19% of 4,000 flows a second that otherwise all arrive, so it w
 **Not chosen.** A queue of waiting queries that answers start. Under overload it would start those whose packets are about to time out,
 and it would need its own fairness among ports. The short pauses already keep the sender busy.
 
-**Open.** Each flow still costs a message to each owning switch, and the sender above managed about 200,000 a second. Avoiding that needs
+**What remained.** Each flow still costs a message to each owning switch, and the sender above managed about 200,000 a second. Avoiding that needs
 an index, at every switch, of the peers with which each port has flows. It would have to follow every insertion and survive restarts,
-and an error in it would misroute a flow. It was not built. `test_owners_on_many_switches_cost_no_new_flow_its_datagram` is expected to fail.
+and an error in it would misroute a flow. It was not built. `test_owners_on_many_switches_cost_no_new_flow_its_datagram` was expected to fail.
 
 **Tests.** `test_many_owners_of_an_address_cost_no_new_flow_its_datagram`, `SharedUdpAddressTest.ManySilentOwnersDropNoNewFlow` and `QueryWindowTest`.
 The first of these once sent 2,000 flows a second, which takes two switches over half a core each, so it failed on a busy machine. It now awaits each burst
 and bounds the tunnel datagrams for a flow. `ManyOwnersCostNoNewFlowItsDatagram` has the former rate, in virtual time.
+
+**Fixed** by [pins](../pins.md), which replaced the mechanism above. No flow costs a message to an owner. `test_owners_on_many_switches_cost_no_new_flow_its_datagram` passes.

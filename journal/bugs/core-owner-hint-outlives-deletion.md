@@ -24,7 +24,9 @@ which the sweeper keeps for those 7 s unless the tenant or the table is full.
 **Test.** `SharedUdpAddressTest.HintDoesNotOutliveTheOwnersEntry` and `FlowThatSendsDuringItsDeletionMovesToThePreferredOwner`.
 For the third fix, `DeletedFlowLeavesTheStandbyDespiteARestart`.
 
-**Open.** `test_a_deleted_flow_leaves_the_standby_despite_a_restart` is still expected to fail, and its cause was never the lost record.
+**What remained.** `test_a_deleted_flow_leaves_the_standby_despite_a_restart` was still expected to fail, and its cause was never the lost record.
 Its switch restarts between the deletion's announcement and the deletion, with the entry intact. It then deletes nothing, because
 it has lost the announcement, which bounds how late a deletion may run. The deletion names it as unanswered,
 and a repeat moves the flow. Not tried: keeping the announcements with the table.
+
+**Fixed** by [pins](../pins.md), which replaced the mechanism above. A flow that was opened to the address has no pin, and follows the active owner.

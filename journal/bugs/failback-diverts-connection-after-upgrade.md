@@ -11,7 +11,9 @@ it received the server's segments and ICMP errors.
 
 **Cost.** One comparison for each entry, on the slow path of a tuple with several entries.
 
-**Open.** A RST without an ACK, and a later fragment, have no such number and still go to the preferred owner. Not tried: marking the other entries
+**What remained.** A RST without an ACK, and a later fragment, have no such number and still go to the preferred owner. Not tried: marking the other entries
 once a segment matches. The mark erases their numbers, so one stray segment would end a live connection.
 
-**Test.** `test_a_connection_from_the_previous_release_stays_with_its_owner_after_a_failback`. Only its last check, of that RST, is expected to fail.
+**Test.** `test_a_connection_from_the_previous_release_stays_with_its_owner_after_a_failback`. Only its last check, of that RST, was expected to fail.
+
+**Fixed** by [pins](../pins.md), which replaced the mechanism above. The conversion of the table pins the entry that no other has superseded, and RSTs and fragments follow the pin.

@@ -10,8 +10,10 @@
 
 **Cost.** If a restored entry has advanced past the handshake, it marks only the second retransmission.
 
-**Open.** An independent tester (a model) found that the retransmissions of that SYN-ACK still arrive. `TrackSynAck` stores the dropped one's number
+**What remained.** An independent tester (a model) found that the retransmissions of that SYN-ACK still arrive. `TrackSynAck` stores the dropped one's number
 in the entry, which then matches exactly. The rules allow the packet, so no verdict is wrong. Storing the number only in an unused copy was considered
 and not tried: a handshake whose note was overwritten needs it, or the entry would judge the new connection's RST by the earlier one's number.
 
-**Test.** `SynAckRetransmissionTest.EarlierConnectionDoesNotCarryAFirstSynAck`. `test_an_earlier_connection_carries_no_repeated_syn_ack` is expected to fail.
+**Test.** `SynAckRetransmissionTest.EarlierConnectionDoesNotCarryAFirstSynAck`. `test_an_earlier_connection_carries_no_repeated_syn_ack` was expected to fail.
+
+**Fixed** by [pins](../pins.md), which replaced the mechanism above. A SYN-ACK counts as a retransmission only if the entry has recorded its noted handshake.

@@ -15,9 +15,11 @@ If the counted owner gets no copy, the sender counts. The same copies are sent a
 **Not chosen.** Sending no copy to an owner that has denied having the connection. An answer is reused for 250 ms, and says nothing
 about a noted SYN, which admits a RST or a challenge ACK. That would lose packets to correct a count.
 
-**Open.** A later fragment has its ports in that field, and no flag is free, so each owner still counts it. By reading, a segment also counts
+**What remained.** A later fragment has its ports in that field, and no flag is free, so each owner still counts it. By reading, a segment also counts
 once if the owner that delivers it is not the counted one: it was silent, has only a noted SYN, or tied with another.
 An exact count there needs a report from every owner.
 
 **Test.** `test_a_segment_to_several_owners_counts_as_one_drop`, `SharedTcpAddressTest.SegmentWithoutAConnectionIsOneDrop` and
-`LostOwnerTest.SegmentThatOneOwnerReceivesIsNoDrop`. `test_a_fragment_to_several_owners_counts_as_one_drop` is expected to fail.
+`LostOwnerTest.SegmentThatOneOwnerReceivesIsNoDrop`. `test_a_fragment_to_several_owners_counts_as_one_drop` was expected to fail.
+
+**Fixed** by [pins](../pins.md), which replaced the mechanism above. No packet is copied.

@@ -7,4 +7,6 @@ Both owners' sequence numbers must be within 1 MiB, a chance of about 1 in 2,000
 
 **Cause,** by reading. Neither restored entry is marked as a previous owner's, so the keepalive leaves a hint. `ChooseHintedPort` follows it before it compares the entries.
 
-**Open.** No code was tried, and this case has no test of its own.
+**What remained.** No code was tried, and this case has no test of its own.
+
+**Fixed** by [pins](../pins.md), which replaced the mechanism above. A previous owner's segment moves no pin.

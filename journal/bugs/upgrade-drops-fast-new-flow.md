@@ -6,6 +6,8 @@
 
 **Cause.** The flow waits 250 ms for an answer that 0.2.0 never sends, and a port may hold 8 MiB.
 
-**Open.** No code was tried. The sender cannot tell that switch from a paused one, so ending the wait early could send a flow to the wrong VM, which is worse. The earlier fix stays for the same reason.
+**What remained.** No code was tried. The sender cannot tell that switch from a paused one, so ending the wait early could send a flow to the wrong VM, which is worse. The earlier fix stays for the same reason.
 
-**Test.** `test_a_fast_new_flow_loses_nothing_beside_an_owner_on_the_previous_release` is expected to fail. It passes on a machine that is too slow to fill the queue.
+**Test.** `test_a_fast_new_flow_loses_nothing_beside_an_owner_on_the_previous_release` was expected to fail. It passes on a machine that is too slow to fill the queue.
+
+**Fixed** by [pins](../pins.md), which replaced the mechanism above. No packet waits for an owner.

@@ -6,7 +6,9 @@
 
 **Cause.** The restored entry is that of the first handshake, the client's address has a second owner (a router port), and 0.2.0 answers no owner query.
 
-**Open.** No code was tried. The sender could trust the one silent owner if all others answered that they have neither a connection nor a noted SYN, but an answer has no flag for the note.
+**What remained.** No code was tried. The sender could trust the one silent owner if all others answered that they have neither a connection nor a noted SYN, but an answer has no flag for the note.
 The earlier fix stays, because its bug reset connections.
 
-**Test.** `test_a_handshake_with_the_previous_release_survives_a_migration` is expected to fail.
+**Test.** `test_a_handshake_with_the_previous_release_survives_a_migration` was expected to fail.
+
+**Fixed** by [pins](../pins.md), which replaced the mechanism above. The restored pin routes the SYN-ACK.

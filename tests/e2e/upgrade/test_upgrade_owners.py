@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
+from support.known_issues import check_promise, known_issue
 from support.packets import ACK, RST, SYN, build_icmp, build_tcp, build_udp
 from support.programs import BUILD_DIRECTORY
 from support.upgrade import wait_until_upgraded
@@ -61,7 +62,9 @@ def shared(start_cluster: Callable[..., Cluster], previous_build_directory: Path
     return SharedAddress(start_cluster(4, build_directory=previous_build_directory))
 
 
-def test_a_request_pins_a_flow_that_one_end_deleted_before_the_upgrade(shared: SharedAddress) -> None:
+@pytest.mark.parametrize("owner_sends_first", [True, pytest.param(False, marks=known_issue)])
+def test_a_flow_deleted_at_one_end_keeps_its_owner_across_an_upgrade(shared: SharedAddress,
+                                                                     owner_sends_first: bool) -> None:
     def fetch_server_entry_count() -> float:
         return shared.cluster.fetch_metrics("switch-0")["epochwall_switch_connections"]
 
@@ -84,8 +87,11 @@ def test_a_request_pins_a_flow_that_one_end_deleted_before_the_upgrade(shared: S
     assert_delivered(shared.standby, shared.server, request)
 
     shared.upgrade_switches(0)
-    assert_delivered(shared.standby, shared.server, request)
-    assert_delivered(shared.server, shared.standby, build_udp(shared.server.address, VIRTUAL_ADDRESS, 53, 4000))
+    if owner_sends_first:
+        assert_delivered(shared.standby, shared.server, request)
+    reply = build_udp(shared.server.address, VIRTUAL_ADDRESS, 53, 4000)
+    shared.server.send(reply)
+    check_promise(shared.standby.is_received(reply), "the reply did not reach the standby")
 
 
 def test_a_syn_ack_does_not_reach_a_previous_owner_on_the_previous_release(shared: SharedAddress) -> None:

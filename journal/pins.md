@@ -1,0 +1,61 @@
+# Pins: record a shared address's receiver
+
+**Problem.** Several ports may own one address. A switch inferred which of them had a 5-tuple: it asked the owners' switches, kept hints, compared
+sequence distances and, failing that, sent copies to up to 16 owners. That caused 27 of the bug records and 8 known issues. Two could not be fixed within it.
+After a wipe, a paused owner and a dead one look alike, so a timeout chose the receiver and replies could stay with the wrong VM. And every new UDP flow cost
+a message to each owning switch, while a `0.0.0.0/0` pair makes a port an owner of every address.
+
+**Decision.** A **pin** records the remote port of one port's 5-tuple, and is replicated before it is used. Everything unpinned goes to the active owner,
+which [claims](address-claims.md) select. `docs/connections.md` has the rules.
+
+## Options
+
+| Option | Result |
+| --- | --- |
+| More cases in the inference. | Rejected: each of the last fixes had a twin, and no fix removes the timeout. |
+| One entry for a tuple, whatever its remote port. | Not built. Replacing a blocked flow's entry would let it reopen in reverse, against P3. |
+| Pin every flow at its first packet in either direction. | Fails in the model (`pin_outgoing_flow`, `pin_responses`): a UDP client follows a dead master for as long as it sends. |
+| A pin in a row of its own. | Not built. It would double the rows and records of every ordinary connection. |
+| A flag of one of the tuple's entries, which stays as a tombstone without its connection. | **Chosen.** An ordinary connection costs no further row or record. |
+
+## The model
+
+`tests/model/pins` came first. The design passes 6,000,000 seeds, and each of 21 broken variants fails. Most fail within 2,000 seeds. `keep_own_syn_notes` takes
+205,303, and `two_acknowledgements` 920,396: two acknowledgements miss the read quorum only when a migration lists four holders. The first draft also had a livelock,
+`concurrent_changes`, in which two owners' datagrams undid each other's pin. So changes are serial, and each takes a round trip.
+
+Waiting for holders at every open would add a round trip to every connection. So a sole owner's pin waits only for holders that were sent another port's. That exception is the
+only cause of the limits in `docs/guarantees.md`: without it, 6,000,000 seeds reach none. With it, under the model's very frequent faults:
+
+| Limit | Seeds |
+| --- | --- |
+| A SYN-ACK without a note reaches the sole owner | 85,999 |
+| The owners change after a packet passed during a restore | 8,692 |
+| A lost pin, and then the owners change or another sends first | 4,482 |
+| A repeated SYN reaches a new owner, mostly after a deletion | 985 |
+| A wipe interrupts a restore | 516 |
+
+## Where the switch goes beyond the first design
+
+- During a restore, an unpinned packet awaits all holders only if another port can receive the address. Otherwise one silent holder would stall every established UDP client.
+- A SYN that repeats the pinned handshake goes to the active owner once the pinned port is deleted.
+- Another owner's challenge ACK and its RST pass if the pinned connection is closed or its port cannot receive. Otherwise a stale socket would refuse the tuple for ever.
+  Beside a live connection they are dropped, which 0.3.0 did not do: a SYN from another owner then times out.
+- RSTs, ICMP errors and segments that only a note admits pin nothing.
+- Only a packet that would change a pin waits for the current one's replication. One that follows it does not.
+- A pin without a connection counts as a tombstone. At the quota it is evicted, since `delete-connections` must make room.
+- If an address has no active owner, an unpinned packet uses the tuple's entry, which may have adopted a newer stamp.
+
+## The upgrade
+
+Format 3 marks an entry that another owner has superseded, so every other TCP entry, and every responder's, becomes pinned. Rows keep their slots, and are converted in place.
+A kill during the conversion counts as a wipe. A connection of which 0.3.0 had only a hint has nothing to convert, and is pinned by its owner's next packet.
+That stays a known issue: the only fix is to keep the owner queries for this one case.
+
+## The oracle
+
+`RouteChecker` derives the set of values that each pin may have from the VMs' packets and the clients' edits, and never reads a pin. It judges every delivery; the former check
+covered only required packets with two candidates. Its first version let any empty segment reach any port that had ever sent a SYN on the tuple, and excused every restoring end
+with a shared peer address. A second reader (a model) found both, and they were narrowed.
+
+One older excuse remains: one end's entry may carry a retransmitted SYN-ACK, so that an open leaves no entry at the other. That is documented behaviour.

@@ -4,14 +4,34 @@
 
 namespace epochwall::policy {
 
-Store::Store(Role role) : state_(std::make_unique<State>(role)) {}
+Store::Store(Role role) {
+  state_ = std::make_shared<State>(role);
+  scopes_ = {state_, &state_->scopes};
+}
+
 Store::Store(Store&&) noexcept = default;
 Store& Store::operator=(Store&&) noexcept = default;
 Store::~Store() = default;
 
-const Scope* Store::FindScope(ScopeId id) const {
-  const auto found = state_->scopes.find(id);
-  return found == state_->scopes.end() ? nullptr : found->second.get();
+PolicyView Store::TakeSnapshot() const {
+  for (const auto& [id, scope] : state_->scopes) {
+    if (auto& copy = state_->snapshot_scopes[id]; !copy) copy = std::make_shared<Scope>(*scope);
+  }
+  ports_.MarkShared();
+  PolicyView snapshot = *this;
+  snapshot.scopes_ = std::make_shared<const ScopeMap>(state_->snapshot_scopes);
+  return snapshot;
+}
+
+bool Store::ChangesHostsOrPlacements(const DecodedUpdate& update) {
+  return update.cluster || !update.placements.empty() || !update.unlinked_ports.empty();
+}
+
+const std::vector<PortChange>& Store::GetPortChanges(const DecodedUpdate& update) { return update.port_changes; }
+
+const Scope* PolicyView::FindScope(ScopeId id) const {
+  const auto found = scopes_->find(id);
+  return found == scopes_->end() ? nullptr : found->second.get();
 }
 
 bool Store::HasScope(ScopeId id) const {
@@ -20,21 +40,23 @@ bool Store::HasScope(ScopeId id) const {
 
 bool Store::IsPlacementScope(ScopeId id) const { return state_->placements.HasScope(id); }
 
-std::optional<Placement> Store::FindPlacement(PortId id) const { return state_->placements.FindPlacement(id); }
+std::optional<Placement> PolicyView::FindPlacement(PortId id) const { return state_->placements.FindPlacement(id); }
 
-HostPlacement Store::GetHostPlacement(HostNumber number) const { return state_->placements.GetHostPlacement(number); }
+HostPlacement PolicyView::GetHostPlacement(HostNumber number) const {
+  return state_->placements.GetHostPlacement(number);
+}
 
-std::vector<PortId> Store::ListPlacedPorts() const { return state_->placements.ListPorts(); }
+std::vector<PortId> PolicyView::ListPlacedPorts() const { return state_->placements.ListPorts(); }
 
-const Host* Store::FindHost(HostNumber number) const { return state_->cluster.FindHost(number); }
+const Host* PolicyView::FindHost(HostNumber number) const { return state_->cluster.FindHost(number); }
 
-const Host* Store::FindHostById(std::string_view host_id) const { return state_->cluster.FindHostById(host_id); }
+const Host* PolicyView::FindHostById(std::string_view host_id) const { return state_->cluster.FindHostById(host_id); }
 
 const std::optional<proto::RelaySet>& Store::GetRelaySet() const { return state_->cluster.relay_set(); }
 
-uint32_t Store::GetClusterVersion() const { return state_->cluster.version(); }
+uint32_t PolicyView::GetClusterVersion() const { return state_->cluster.version(); }
 
-std::vector<const Host*> Store::ListHosts() const { return state_->cluster.ListHosts(); }
+std::vector<const Host*> PolicyView::ListHosts() const { return state_->cluster.ListHosts(); }
 
 std::vector<const Port*> Store::ListPortsOnHost(HostNumber host) const {
   std::vector<const Port*> ports;

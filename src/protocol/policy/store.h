@@ -25,7 +25,7 @@
 #include "proto/policy.pb.h"
 #include "protocol/policy/cluster_version.h"
 #include "protocol/policy/model.h"
-#include "protocol/policy/port_index.h"
+#include "protocol/policy/policy_view.h"
 #include "protocol/policy/scope.h"
 #include "protocol/policy/subscriptions.h"
 #include "protocol/policy/verdict.h"
@@ -82,7 +82,7 @@ struct PrepareOptions {
   std::function<void(size_t count, const std::function<void(size_t)>& task)> run_in_parallel;
 };
 
-class Store {
+class Store : public PolicyView {
  public:
   enum class Role {
     kEnforce,     // Compiles classifiers, for ComputeVerdict.
@@ -113,36 +113,24 @@ class Store {
   // The watermark: no epoch up to `epoch` has an unapplied change to a held scope. Never lowers applied_epoch.
   void AdvanceTo(Epoch epoch) { applied_epoch_ = std::max(applied_epoch_, epoch); }
 
-  Epoch applied_epoch() const { return applied_epoch_; }
+  // The ports and scopes as they are now, for other threads to read during later commits. It takes O(scopes), and may
+  // run concurrently with any const method but itself. Snapshots share a Scope until it is in
+  // CommitResult::changed_scopes.
+  PolicyView TakeSnapshot() const;
+  // If so, no snapshot may be read during the update's Commit.
+  static bool ChangesHostsOrPlacements(const DecodedUpdate& update);
+  static const std::vector<PortChange>& GetPortChanges(const DecodedUpdate& update);
 
-  // A Port is valid until a Commit changes it, a Scope until one replaces or removes it, and a Host always.
-  const Port* FindPort(PortId id) const { return ports_.Find(id); }
-  // Starts loading what a verdict reads of the port. Calling it for a whole batch first overlaps the cache misses.
-  void PrefetchPort(PortId id) const {
-    if (const Port* const port = FindPort(id)) {
-      __builtin_prefetch(port);
-      __builtin_prefetch(&port->host_number);
-    }
-  }
-  const Scope* FindScope(ScopeId id) const;
   // Unlike FindScope, also true for the cluster scope and placement scopes.
   bool HasScope(ScopeId id) const;
   bool IsPlacementScope(ScopeId id) const;
-  std::optional<Placement> FindPlacement(PortId id) const;
-  HostPlacement GetHostPlacement(HostNumber number) const;
-  const Host* FindHost(HostNumber number) const;
-  const Host* FindHostById(std::string_view host_id) const;
   size_t GetPortCount() const { return ports_.size(); }
   // Absent until the cluster scope has set one.
   const std::optional<proto::RelaySet>& GetRelaySet() const;
-  uint32_t GetClusterVersion() const;
 
   // All lists are sorted by number.
-  std::vector<const Host*> ListHosts() const;
   // Scans every held port: use it after a load, and CommitResult::port_changes from then on.
   std::vector<const Port*> ListPortsOnHost(HostNumber host) const;
-  // The ports of all held placement scopes.
-  std::vector<PortId> ListPlacedPorts() const;
   // Every held scope, ScopeId::kCluster first.
   std::vector<ScopeId> ListScopes() const;
   std::vector<ScopeId> ListPartialGroups() const;
@@ -161,12 +149,7 @@ class Store {
   void ListHotMemory(PrefetchList& list) const { list.AddMembers(applied_epoch_, state_); }
 
  private:
-  struct State;
   class Committer;
-
-  PortIndex ports_;
-  Epoch applied_epoch_ = 0;
-  std::unique_ptr<State> state_;
 };
 
 }  // namespace epochwall::policy

@@ -50,7 +50,12 @@ class Store::Committer {
     std::ranges::sort(result_.host_changes, {}, &HostChange::host);
   }
 
+  void DiscardSnapshotCopy(ScopeId id) {
+    if (auto copy = state_.snapshot_scopes.extract(id)) result_.garbage.push_back(std::move(copy.mapped()));
+  }
+
   void RecordChange(Scope& scope, const EditReach& reach) {
+    DiscardSnapshotCopy(scope.id());
     scope.RecordChange(epoch_, reach);
     result_.changed_scopes.push_back(scope.id());
   }
@@ -72,6 +77,7 @@ class Store::Committer {
       ReportReach(id, update.reach);
     } else {
       state_.scopes.erase(id);
+      DiscardSnapshotCopy(id);
     }
   }
 

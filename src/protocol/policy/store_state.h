@@ -42,13 +42,14 @@ struct DecodedUpdate {
   std::vector<PortCount> port_counts;  // Role::kDistribute.
 };
 
-struct Store::State {
-  explicit State(Role role) : role(role) {}
+struct PolicyView::State {
+  explicit State(Store::Role role) : role(role) {}
 
-  Role role;
+  Store::Role role;
   Cluster cluster;
   PlacementTable placements;
-  absl::flat_hash_map<ScopeId, std::shared_ptr<Scope>> scopes;
+  ScopeMap scopes;
+  ScopeMap snapshot_scopes;  // Copies of those that have not changed since the last snapshot.
   absl::btree_set<std::pair<ScopeId, TenantId>> referrers;  // Role::kEnforce: each shared group's tenants.
   Subscriptions subscriptions;                              // Role::kDistribute.
 };

@@ -71,6 +71,27 @@ TEST_F(StoreTest, VerdictNamesBothRules) {
   EXPECT_EQ(GetReasonName(GetVerdict(99).reason), "port_missing");
 }
 
+TEST_F(StoreTest, EachSnapshotKeepsTheVerdictOfItsEpoch) {
+  std::vector<std::pair<PolicyView, Verdict>> snapshots;
+  const auto take_snapshot = [&] { snapshots.emplace_back(store_.TakeSnapshot(), GetVerdict()); };
+  take_snapshot();
+  Apply(kSharedGroup, {UpdateGroup(kSharedGroup, {}, {"10.0.0.0/24"})});
+  take_snapshot();
+  Apply(kTenant, {PutRule(23, 5, proto::Rule::INGRESS)});
+  take_snapshot();
+  ReloadScope(kTenant);
+  Apply(kTenant, {PutPort(11, 4, 7, {"10.0.0.9"}, {5})});
+  take_snapshot();
+  Verdict previous;
+  for (const auto& [snapshot, expected] : snapshots) {
+    EXPECT_NE(std::exchange(previous, expected), expected);
+    EXPECT_EQ(ComputeVerdictInScope(*snapshot.FindScope(ScopeId{kTenant}), snapshot.FindPort(PortId{11}),
+                                    snapshot.FindPort(PortId{12}),
+                                    {ParseAddress("10.0.0.1"), ParseAddress("10.0.0.2"), 6, 80}),
+              expected);
+  }
+}
+
 TEST_F(StoreTest, SharedGroupEditInvalidatesOnlyItsReferrers) {
   Apply(kSharedGroup, {UpdateGroup(kSharedGroup, {}, {"10.0.0.0/24"})});
   EXPECT_TRUE(IsInvalidated());

@@ -1,0 +1,55 @@
+// What a packet's path reads of the policy at one epoch: a Store itself, or a snapshot of it.
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "protocol/policy/port_index.h"
+#include "protocol/policy/scope.h"
+#include "protocol/policy/verdict.h"
+
+namespace epochwall::policy {
+
+class PolicyView {
+ public:
+  Epoch applied_epoch() const { return applied_epoch_; }
+
+  // In a Store, a Port is valid until a Commit changes it, and a Scope until one replaces or removes it.
+  const Port* FindPort(PortId id) const { return ports_.Find(id); }
+  // Starts loading what a verdict reads of the port. Calling it for a whole batch first overlaps the cache misses.
+  void PrefetchPort(PortId id) const {
+    if (const Port* const port = FindPort(id)) {
+      __builtin_prefetch(port);
+      __builtin_prefetch(&port->host_number);
+    }
+  }
+  // Port::tenant is the Store's scope, so the reader of a snapshot must use this instead.
+  const Scope* FindScope(ScopeId id) const;
+
+  // A snapshot shares the rest with its Store; see Store::ChangesHostsOrPlacements. A Host is always valid.
+  const Host* FindHost(HostNumber number) const;
+  const Host* FindHostById(std::string_view host_id) const;
+  uint32_t GetClusterVersion() const;
+  std::optional<Placement> FindPlacement(PortId id) const;
+  HostPlacement GetHostPlacement(HostNumber number) const;
+  // Both lists are sorted by number. The second has the ports of all held placement scopes.
+  std::vector<const Host*> ListHosts() const;
+  std::vector<PortId> ListPlacedPorts() const;
+
+ private:
+  friend class Store;
+
+  using ScopeMap = absl::flat_hash_map<ScopeId, std::shared_ptr<Scope>>;
+  struct State;
+
+  PolicyView() = default;
+
+  PortIndex ports_;
+  Epoch applied_epoch_ = 0;
+  std::shared_ptr<const ScopeMap> scopes_;
+  std::shared_ptr<State> state_;
+};
+
+}  // namespace epochwall::policy

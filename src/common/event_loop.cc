@@ -1,5 +1,6 @@
 #include "common/event_loop.h"
 
+#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
@@ -141,7 +142,9 @@ struct EventLoop::State {
     // A process that is continued after SIGSTOP gets EINTR, and must see its input before its timers.
     const std::span hot_lines = hot_memory.lines();
     int count = 0;
-    while ((count = epoll_wait(epoll.get(), events.data(), kMaxEventCount, blocks ? -1 : 0)) < 0) {
+    const bool sleeps = blocks && deadline <= coalescing_end_time;
+    if (pollfd request{timer.get(), POLLIN}; sleeps) poll(&request, 1, -1);
+    while ((count = epoll_wait(epoll.get(), events.data(), kMaxEventCount, blocks && !sleeps ? -1 : 0)) < 0) {
       if (errno != EINTR) ThrowSystemError("epoll_wait");
     }
     if (blocks) std::ranges::for_each(hot_lines, PrefetchLine);
@@ -239,6 +242,7 @@ struct EventLoop::State {
   std::atomic<bool> has_remote_posts = false;
   Instant turn_time{};
   Instant armed_deadline = Instant::max();
+  Instant coalescing_end_time = Instant::min();
   boost::intrusive::multiset<Timer::State> timers;
   std::vector<Handler> posted;
   std::vector<Handler> due_posts;  // The next one is last.
@@ -311,6 +315,8 @@ void EventLoop::HandleSignal(int signal_number, Handler handler) {
 }
 
 bool EventLoop::WasSignalReceived(int signal_number) { return SignalWatcher::WasReceived(signal_number); }
+
+void EventLoop::CoalesceInputUntil(Instant end_time) { state_->coalescing_end_time = end_time; }
 
 void EventLoop::SetWakeupPrefetch(PrefetchList list) {
   list.AddMembers(state_->epoll, state_->ready_events);

@@ -272,7 +272,8 @@ TEST_P(DelistingTest, SilentExceptionKeepsItsListingUntilAReplacementIsFilled) {
   const std::vector<size_t> holders = ListHolders(client.host_index);
   const size_t healthy_holder = holders[holders[0] == exception ? 1 : 0];
   LoseMessages([&](MessageType type, const TunnelSend& send) {
-    return type >= MessageType::kOpen && send.source == client.host_index && send.destination != healthy_holder &&
+    return type >= MessageType::kOpen && !IsFlowMessage(type) && send.source == client.host_index &&
+           send.destination != healthy_holder &&
            (type == MessageType::kPush || std::ranges::count(holders, send.destination) != 0);
   });
   AttemptReversal(400ms);

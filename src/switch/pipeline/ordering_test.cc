@@ -203,7 +203,7 @@ TEST_P(HeadOfLineTest, SegmentWithoutAnEntryDoesNotOvertakeOneThatAwaitsAVerdict
   fleet.SetRelay(server.host_index, false);
   fleet.Commit(1, {client.PutRule(kIngress)});
   for (int count = 0; count < 30; ++count, fleet.Run(100ms)) ASSERT_TRUE(PassesToServer());
-  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kVerdict; });
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kVerdictAnswer; });
   fleet.SendTunnel(server.host_index, delayed);
   SendPackets(10);
   fleet.Run(10ms);

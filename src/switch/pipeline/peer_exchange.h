@@ -1,6 +1,7 @@
-// What one end of a connection tells the other outside a packet's header. No message creates an entry.
+// The flow messages that confirm entries, keep them listed or blocked, and carry verdicts.
 #pragma once
 
+#include "switch/pipeline/flow_message.h"
 #include "switch/pipeline/hold_queue.h"
 #include "switch/pipeline/tracker.h"
 
@@ -26,16 +27,17 @@ class PeerExchange {
   // Tells the other end, at most once a second, that the local VM still sends on the denied datagram flow in `slot`.
   void ReportBlockedDatagram(const LocalPort& port, Slot slot, Endpoint peer);
 
-  // Returns false if `body` is malformed.
-  bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
+  // Ignores the messages of EntryQueries.
+  void HandleMessage(Endpoint peer, const FlowMessage& message);
 
  private:
-  struct Message;
   using AnswerKey = std::tuple<PortId, PortId, conntrack::Key, bool>;
   static constexpr size_t kMaxAnswerCount = 65536;
 
-  void Send(Endpoint peer, MessageType type, const Message& message);
-  void Process(Endpoint peer, MessageType type, const Message& message);
+  // A port of this shard gets `message` at once.
+  void SendReport(Endpoint peer, const FlowMessage& message);
+  void AnswerVerdictRequest(Endpoint peer, const LocalPort& port, const FlowMessage& request, bool is_initiator);
+  void AdoptVerdictAnswer(Endpoint peer, LocalPort& port, const FlowMessage& message, const FlowSlots& flow);
 
   Context& context_;
   PortTable& ports_;

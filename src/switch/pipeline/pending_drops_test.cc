@@ -38,7 +38,7 @@ TEST_P(PendingDropsTest, UnansweredDatagramsAreDrops) {
 }
 
 TEST_P(PendingDropsTest, LostReportsChangeNoCount) {
-  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kVerdict; });
+  LoseMessages([](MessageType type, const TunnelSend&) { return type >= MessageType::kRefusedOpen; });
   EXPECT_TRUE(PassesToServer());
   EXPECT_FALSE(PassesToServer(packet::kTcpAck, kClientPort + 2));
   fleet.filter = nullptr;

@@ -12,7 +12,7 @@ EPOCHWALL_FLEET_SUITE(RecoveryTest, true);
 
 TEST_P(RecoveryTest, SurvivesTheKillOfEverySwitchWithoutCountingDowntime) {
   ASSERT_TRUE(Connect());
-  LoseMessages([](MessageType type, const TunnelSend&) { return type >= MessageType::kOpen; });
+  LoseMessages([](MessageType type, const TunnelSend&) { return type >= MessageType::kOpen && !IsFlowMessage(type); });
   for (size_t index = 0; index < kHostCount; ++index) fleet.Kill(index);
   fleet.Run(1h);
   for (size_t index = 0; index < kHostCount; ++index) fleet.Start(index);
@@ -63,7 +63,8 @@ class HandshakeWipeTest : public FleetTest {
   // Wipes the switch of `vm` after the SYN-ACK, before it has replicated its entry.
   void WipeAfterSynAck(const Vm& vm) {
     ASSERT_TRUE(PassesToServer(kTcpSyn));
-    LoseMessages([](MessageType type, const TunnelSend&) { return type >= MessageType::kOpen; });
+    LoseMessages(
+        [](MessageType type, const TunnelSend&) { return type >= MessageType::kOpen && !IsFlowMessage(type); });
     ASSERT_TRUE(PassesSynAck(0, 1));
     fleet.Wipe(vm.host_index);
     CutTunnels({});

@@ -473,14 +473,14 @@ class ReusedTupleTest : public SharedAddressTest {
 
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(ReusedTupleTest, scenario.is_tcp && !scenario.is_same_host);
 
-TEST_P(ReusedTupleTest, CurrentOwnerRegainsTheRepliesIfEveryHolderLagged) {
+TEST_P(ReusedTupleTest, CurrentOwnerRegainsTheRepliesAfterAReconnectAndAWipe) {
   ReconnectAndWipe();
   fleet.Run(1s);
   EXPECT_TRUE(PassesFrom(server, 300'000'001) && PassesTo(server, 300'000'001));
   EXPECT_TRUE(PassesFrom(server, 400'000'000) && PassesTo(server, 400'000'000));
 }
 
-TEST_P(ReusedTupleTest, IcmpErrorReachesTheCurrentOwnerIfEveryHolderLagged) {
+TEST_P(ReusedTupleTest, IcmpErrorReachesTheCurrentOwnerAfterAReconnectAndAWipe) {
   ReconnectAndWipe();
   fleet.Run(1s);
   const Bytes segment = Build(server, client, {kServerPort, kClientPort, kTcpAck, 300'000'001, 300'000'001});
@@ -518,7 +518,7 @@ TEST_P(ReusedTupleTest, SegmentWithoutAnEntryReachesItsOwnerDespiteLargeWindows)
   EXPECT_TRUE(PassesTo(server, 150'000'000));
 }
 
-TEST_P(ReusedTupleTest, FirstSegmentReachesTheCurrentOwnerIfEveryHolderLagged) {
+TEST_P(ReusedTupleTest, FirstSegmentReachesTheCurrentOwnerAfterAReconnectAndAWipe) {
   ReconnectAndWipe();
   fleet.Run(1s);
   EXPECT_TRUE(PassesTo(server, 300'000'001) && PassesTo(server, 300'000'001));
@@ -616,7 +616,7 @@ TEST_P(ReusedTupleTest, PreviousPinDoesNotStallTheOnlyOwnerThatCanReceive) {
 TEST_P(ReusedTupleTest, RestoredPinNeedsNoAnswerFromTheOwner) {
   ReconnectAndWipe();
   DeletePreferred();
-  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kVerdict; });
+  LoseMessages([](MessageType type, const TunnelSend&) { return IsFlowMessage(type); });
   fleet.Run(1s);
   EXPECT_TRUE(PassesTo(server, 300'002'000));
 }
@@ -707,7 +707,7 @@ TEST_P(ReusedTupleTest, ResetsAndFragmentsWithoutAnEntryReachTheLastOfManyOwners
   for (const Bytes& fragment : fragments) EXPECT_TRUE(Passes(client, server, fragment));
 }
 
-TEST_P(ReusedTupleTest, ResetReachesTheCurrentOwnerIfEveryHolderLagged) {
+TEST_P(ReusedTupleTest, ResetReachesTheCurrentOwnerAfterAReconnectAndAWipe) {
   ReconnectAndWipe();
   fleet.Run(1s);
   EXPECT_TRUE(

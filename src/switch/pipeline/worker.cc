@@ -15,7 +15,8 @@ PortId ReadPort(packet::ByteSpan bytes) {
 
 // Such a body starts with the number of the port whose state it concerns.
 bool ConcernsPort(MessageType type) {
-  return (type >= MessageType::kConfirmation && type <= MessageType::kVerdict) || type >= MessageType::kOpen;
+  return (type >= MessageType::kPreviousConfirmation && type <= MessageType::kPreviousVerdict) ||
+         type >= MessageType::kOpen;
 }
 
 }  // namespace

@@ -13,9 +13,10 @@ namespace epochwall::replica {
 enum class MessageType : uint8_t {
   kLeaseRequest = 1,
   kLeaseGrant = 2,
-  kConfirmation = 3,
-  kVerdictRequest = 4,
-  kVerdict = 5,
+  // Release 0.3.0's forms of the flow messages below.
+  kPreviousConfirmation = 3,
+  kPreviousVerdictRequest = 4,
+  kPreviousVerdict = 5,
   kAnnouncement = 6,
   kAnnouncementAck = 7,
   kPing = 8,
@@ -34,6 +35,17 @@ enum class MessageType : uint8_t {
   kLookupAnswer = 27,
   kReject = 28,
   kFillRequest = 29,
+  // From one end of a connection to the other. See pipeline/flow_message.h.
+  kConfirmation = 48,
+  kMissingEntry,
+  kBlockedDatagram,
+  kVerdictRequest,
+  kVerdictAnswer,
+  kListingQuery,
+  kListingAnswer,
+  kRefusedOpen,
+  kRetentionQuery,
+  kRetentionAnswer,
 };
 
 // A base class, so that it exists before the Writer that points into it.

@@ -336,7 +336,8 @@ void FanOut::SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update) {
   CountUpdate(now, stream, update.size());
   if (LeafTransport::IsChannel(stream.link)) transport_.AnnounceUpdate(stream.link);
   sender_.SendUpdate(stream.link, std::move(update));
-  if (stream.state.preloader().HasWork() && !std::exchange(stream.is_in_preload_queue, true)) {
+  if (stream.state.has_started() && stream.state.preloader().HasWork() &&
+      !std::exchange(stream.is_in_preload_queue, true)) {
     preload_queue_.push_back(stream.link);
   }
 }

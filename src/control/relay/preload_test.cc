@@ -93,7 +93,7 @@ TEST_F(PreloadTest, TenantThatLeavesAndReturnsWhileUpdatesAreMergedIsWhole) {
   }
   switches[1]->is_slow = false;
   switches[1]->FinishUpdate(now());
-  EXPECT_EQ(switches[1]->preloaded_scopes.size(), 1);
+  EXPECT_EQ(switches[1]->prepare_options.preloaded_scopes.size(), 1);
   EXPECT_TRUE(HasExpectedPolicy(1));
 }
 

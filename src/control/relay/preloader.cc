@@ -1,6 +1,7 @@
 #include "control/relay/preloader.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "protocol/replication/messages.h"
 
@@ -13,6 +14,8 @@ constexpr size_t kPieceBytes = 250'000;
 constexpr size_t kMaxLastPieceBytes = size_t{16} << 10;
 // Ends a preload whose scope is edited as fast as the link carries it.
 constexpr size_t kMaxExtensionCount = 8;
+// About the mean in a snapshot.
+constexpr size_t kBytesPerItem = 16;
 
 size_t GetItemCount(const policy::Store& store, ScopeId id) {
   const policy::Scope* const scope = store.FindScope(id);
@@ -26,6 +29,14 @@ bool NamesAnyGroup(const policy::Store& store, ScopeId tenant, const std::vector
 }
 
 }  // namespace
+
+Preloader::Preloader(const proto::Subscription& subscription)
+    : min_item_count_(subscription.min_preload_item_count()),
+      min_lag_size_(subscription.min_lag_bytes() == 0 ? SIZE_MAX : subscription.min_lag_bytes()) {
+  for (const proto::LaggingTenant& tenant : subscription.lagging_tenants()) {
+    lagging_tenants_[TenantId{tenant.scope()}] = tenant.max_epoch();
+  }
+}
 
 Preloader::Selection Preloader::SelectPendingScopes(const replication::PolicyHistory& policy,
                                                     const std::vector<ScopeId>& held_scopes,
@@ -69,21 +80,66 @@ Preloader::Selection Preloader::SelectPendingScopes(const replication::PolicyHis
 
 void Preloader::SetPendingScopes(std::vector<ScopeId> scopes) {
   pending_scopes_ = std::move(scopes);
-  std::erase_if(transfers_,
-                [&](const auto& entry) { return !std::ranges::binary_search(pending_scopes_, entry.first); });
+  std::erase_if(transfers_, [&](const auto& entry) {
+    return !std::ranges::binary_search(pending_scopes_, entry.first) && !lagging_tenants_.contains(entry.first);
+  });
+}
+
+void Preloader::SetLaggingTenants(LaggingTenants tenants) {
+  for (const auto& [tenant, epoch] : lagging_tenants_) {
+    if (const auto kept = tenants.find(tenant); kept == tenants.end() || kept->second != epoch)
+      transfers_.erase(tenant);
+  }
+  lagging_tenants_ = std::move(tenants);
+}
+
+// A tenant does not begin to lag behind the build of a new one, which may take seconds.
+bool Preloader::IsWorthLagging(const policy::Store& store, ScopeId scope, const absl::Cord* deltas) const {
+  const auto is_building = [&](const auto& entry) {
+    return entry.second.base_epoch == 0 && entry.second.unsent.empty();
+  };
+  return (deltas != nullptr ? deltas->size() : kBytesPerItem * GetItemCount(store, scope)) >= min_lag_size_ &&
+         (lagging_tenants_.contains(scope) || std::ranges::none_of(transfers_, is_building));
 }
 
 // The switch builds and installs one scope at a time.
 bool Preloader::HasWork() const {
-  return !pending_scopes_.empty() &&
-         std::ranges::none_of(transfers_, [](const auto& entry) { return entry.second.unsent.empty(); });
+  return !IsIdle() && std::ranges::none_of(transfers_, [](const auto& entry) { return entry.second.unsent.empty(); });
 }
 
 // A tenant follows its shared groups, which the update that installs it would otherwise have to carry.
-ScopeId Preloader::SelectNextScope(const policy::Store& store) const {
-  return std::ranges::min(pending_scopes_, {}, [&](ScopeId scope) {
-    return std::pair(NamesAnyGroup(store, scope, pending_scopes_), GetItemCount(store, scope));
-  });
+ScopeId Preloader::SelectNextScope(const replication::PolicyHistory& policy) const {
+  const policy::Store& store = policy.store();
+  std::vector<std::tuple<bool, size_t, ScopeId>> ranks;
+  ranks.reserve(pending_scopes_.size() + lagging_tenants_.size());
+  for (const ScopeId scope : pending_scopes_) {
+    ranks.emplace_back(NamesAnyGroup(store, scope, pending_scopes_), kBytesPerItem * GetItemCount(store, scope), scope);
+  }
+  for (const auto& [tenant, epoch] : lagging_tenants_) {
+    absl::Cord deltas;
+    const auto transfer = transfers_.find(tenant);
+    const size_t size = transfer != transfers_.end()                 ? transfer->second.unsent.size()
+                        : policy.AppendDeltas(tenant, epoch, deltas) ? deltas.size()
+                                                                     : kBytesPerItem * GetItemCount(store, tenant);
+    ranks.emplace_back(false, size, tenant);
+  }
+  return std::get<ScopeId>(std::ranges::min(ranks));
+}
+
+bool Preloader::StartTransfer(replication::PolicyHistory& policy, ScopeId scope) {
+  Transfer transfer{.id = last_id_ + 1, .epoch = policy.store().applied_epoch()};
+  const auto lagging = lagging_tenants_.find(scope);
+  if (lagging != lagging_tenants_.end() && policy.AppendDeltas(scope, lagging->second, transfer.unsent)) {
+    transfer.base_epoch = lagging->second;
+    // If later edits are large too, the update that installs these leaves the tenant lagging.
+    transfer.extension_count = kMaxExtensionCount;
+  } else {
+    if (!policy.CacheSnapshots({&scope, 1})) return false;
+    transfer.unsent = *policy.FindSnapshot(scope);
+  }
+  ++last_id_;
+  transfers_[scope] = std::move(transfer);
+  return true;
 }
 
 void Preloader::ExtendTransfer(const replication::PolicyHistory& policy, ScopeId scope, Transfer& transfer) {
@@ -96,12 +152,9 @@ void Preloader::ExtendTransfer(const replication::PolicyHistory& policy, ScopeId
 }
 
 absl::Cord Preloader::BuildPiece(replication::PolicyHistory& policy) {
-  const ScopeId scope = SelectNextScope(policy.store());
+  const ScopeId scope = SelectNextScope(policy);
   const bool is_first = !transfers_.contains(scope);
-  if (is_first) {
-    if (!policy.CacheSnapshots({&scope, 1})) return {};
-    transfers_[scope] = {++last_id_, policy.store().applied_epoch(), *policy.FindSnapshot(scope)};
-  }
+  if (is_first && !StartTransfer(policy, scope)) return {};
   absl::Cord& unsent = transfers_.at(scope).unsent;
   if (unsent.size() <= kMaxLastPieceBytes) ExtendTransfer(policy, scope, transfers_.at(scope));
   const size_t byte_count = unsent.size() - (unsent.size() > kMaxLastPieceBytes ? 1 : 0);
@@ -114,6 +167,8 @@ absl::Cord Preloader::BuildPiece(replication::PolicyHistory& policy) {
   absl::CopyCordToString(unsent.Subcord(0, std::min(byte_count, kPieceBytes)), piece.mutable_data());
   unsent.RemovePrefix(piece.data().size());
   piece.set_is_first(is_first);
+  piece.set_scope(ToNumber(scope));
+  piece.set_base_epoch(transfers_.at(scope).base_epoch);
   piece.set_is_last(unsent.empty());
   return replication::SerializeToCord(message);
 }

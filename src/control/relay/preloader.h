@@ -1,5 +1,6 @@
 // Decides which of a switch's new scopes it loads beside its updates (protocol/replication/preload.h), and cuts their
-// snapshots into pieces. The smallest scope goes first, and suspends the transfer of a larger one.
+// snapshots into pieces. The deltas of lagging tenants (lagging_tenants.h) travel in the same way. The smallest
+// transfer goes first, and suspends a larger one.
 #pragma once
 
 #include <map>
@@ -19,23 +20,32 @@ class Preloader {
     PartialGroups partial_groups;         // Among `pending_scopes`.
   };
 
-  explicit Preloader(const proto::Subscription& subscription)
-      : min_item_count_(subscription.min_preload_item_count()) {}
+  // The `max_epoch` of each.
+  using LaggingTenants = std::map<TenantId, Epoch>;
+
+  explicit Preloader(const proto::Subscription& subscription);
 
   // Of the scopes that the switch must hold, those that the next update leaves out or sends in part. Both lists are
   // sorted. A tenant is never held without the shared groups that its rules name, whole or partial.
   Selection SelectPendingScopes(const replication::PolicyHistory& policy, const std::vector<ScopeId>& held_scopes,
                                 const std::vector<ScopeId>& required_scopes, OverlapCache& overlaps) const;
-  // Follows the update, and ends the preload of a scope that is no longer pending.
+  // These two follow the update, and end the transfers that it has made obsolete.
   void SetPendingScopes(std::vector<ScopeId> scopes);
+  void SetLaggingTenants(LaggingTenants tenants);
   const std::vector<ScopeId>& pending_scopes() const { return pending_scopes_; }
+  const LaggingTenants& lagging_tenants() const { return lagging_tenants_; }
+  bool IsIdle() const { return pending_scopes_.empty() && lagging_tenants_.empty(); }
+  // Whether a held scope is worth a transfer if it lacks `deltas`, or else needs its snapshot.
+  bool IsWorthLagging(const policy::Store& store, ScopeId scope, const absl::Cord* deltas) const;
+  // In bytes. Smaller deltas never lag.
+  size_t min_lag_size() const { return min_lag_size_; }
 
   bool HasWork() const;
   // Does a bounded slice of work. Returns a serialized ControlMessage, empty while the snapshot is being exported.
   absl::Cord BuildPiece(replication::PolicyHistory& policy);
   // Returns true if the switch has just finished building a scope.
   bool HandleReport(const proto::SwitchReport& report);
-  // If the switch has built `scope`, the epoch of its snapshot.
+  // If the switch has built `scope`, the epoch that the transfer has taken it to.
   std::optional<Epoch> FindBuiltEpoch(ScopeId scope) const;
   uint64_t GetPreloadId(ScopeId scope) const { return transfers_.at(scope).id; }
 
@@ -46,14 +56,19 @@ class Preloader {
     absl::Cord unsent;
     bool is_built = false;
     size_t extension_count = 0;
+    Epoch base_epoch = 0;  // 0 for a snapshot.
   };
 
-  ScopeId SelectNextScope(const policy::Store& store) const;
+  ScopeId SelectNextScope(const replication::PolicyHistory& policy) const;
+  // Returns false while the snapshot is being exported.
+  bool StartTransfer(replication::PolicyHistory& policy, ScopeId scope);
   // Appends the deltas since `transfer`.epoch, if they would make the installing update large.
   static void ExtendTransfer(const replication::PolicyHistory& policy, ScopeId scope, Transfer& transfer);
 
   size_t min_item_count_;  // 0 never preloads.
+  size_t min_lag_size_;
   std::vector<ScopeId> pending_scopes_;
+  LaggingTenants lagging_tenants_;
   std::map<ScopeId, Transfer> transfers_;
   uint64_t last_id_ = 0;
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "control/relay/lagging_tenants.h"
 #include "control/relay/pending_deltas.h"
 #include "protocol/replication/messages.h"
 #include "protocol/replication/preload.h"
@@ -28,9 +29,35 @@ SwitchStream::SwitchStream(const proto::Subscription& subscription, OverlapCache
 
 bool SwitchStream::CanSend(const replication::Replica& replica) const {
   if (has_started_) return !awaited_epoch_;
-  return !replica.LacksPosition(start_position_) ||
+  return !replica.LacksPosition(start_position_) || !ListTenantsBehind(replica).empty() ||
          (pending_deltas_.scopes_size() > 0 &&
           !ListLoadableScopes(replica.GetPolicy(), pending_deltas_, ListScopes(replica)).empty());
+}
+
+// A restore may have abandoned the end of the relay's generation.
+std::vector<TenantId> SwitchStream::ListTenantsBehind(const replication::Replica& replica) const {
+  std::vector<TenantId> tenants;
+  const Epoch head_epoch = replica.head().epoch;
+  if (head_epoch >= sent_epoch_ || GetGeneration(head_epoch) != GetGeneration(sent_epoch_)) return tenants;
+  for (const auto& [tenant, epoch] : preloader_.lagging_tenants()) {
+    std::vector<const replication::PolicyHistory::Delta*> deltas;
+    if (epoch < head_epoch && std::ranges::binary_search(ListScopes(replica), tenant) &&
+        replica.GetPolicy().AppendDeltas(tenant, epoch, deltas)) {
+      tenants.push_back(tenant);
+    }
+  }
+  return tenants;
+}
+
+absl::Cord SwitchStream::BuildLagUpdate(const replication::Replica& replica) {
+  absl::Cord message;
+  Preloader::LaggingTenants lagging_tenants = preloader_.lagging_tenants();
+  for (const TenantId tenant : ListTenantsBehind(replica)) {
+    replica.GetPolicy().AppendDeltas(tenant, std::exchange(lagging_tenants.at(tenant), replica.head().epoch), message);
+    AppendMaxEpoch(tenant, replica.head().epoch, message);
+  }
+  preloader_.SetLaggingTenants(std::move(lagging_tenants));
+  return message;
 }
 
 // No later epoch can wait behind this update while the relay lags, so it needs no preload.
@@ -39,9 +66,10 @@ std::optional<absl::Cord> SwitchStream::BuildLoadingUpdate(const replication::Re
   const std::vector<ScopeId> loaded_scopes =
       ListLoadableScopes(replica.GetPolicy(), pending_deltas_, ListScopes(replica));
   absl::Cord message;
-  if (loaded_scopes.empty()) return message;
   if (!AppendLoadableScopes(replica.GetPolicy(), loaded_scopes, pending_deltas_, message, missing_scopes))
     return std::nullopt;
+  message.Append(BuildLagUpdate(replica));
+  if (loaded_scopes.empty() && message.empty()) return message;
   std::vector<ScopeId> held_scopes;
   std::ranges::set_union(scopes_, loaded_scopes, std::back_inserter(held_scopes));
   scopes_ = std::move(held_scopes);
@@ -50,8 +78,10 @@ std::optional<absl::Cord> SwitchStream::BuildLoadingUpdate(const replication::Re
   proto::PolicyUpdate& update = *trailer.mutable_update();
   *update.mutable_position() = replication::EncodePosition(start_position_);
   update.set_base_epoch(sent_epoch_);
-  for (const ScopeId scope : scopes_) update.mutable_scope_list()->add_scopes(ToNumber(scope));
-  *update.mutable_scope_list()->mutable_pending_scopes() = pending_deltas_.scopes();
+  if (!loaded_scopes.empty()) {
+    for (const ScopeId scope : scopes_) update.mutable_scope_list()->add_scopes(ToNumber(scope));
+    *update.mutable_scope_list()->mutable_pending_scopes() = pending_deltas_.scopes();
+  }
   if (pending_deltas_.scopes_size() > 0) {
     *update.mutable_pending_deltas() = pending_deltas_;
     update.mutable_pending_deltas()->clear_deltas();
@@ -81,8 +111,13 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
                                                        selection.partial_groups != partial_groups_);
   proto::PolicyUpdate update;
   absl::Cord message;
-  if (!AppendScopes(replica, has_new_scopes ? listed_scopes : scopes_, message, update, missing_scopes))
+  Preloader::LaggingTenants lagging_tenants;
+  if (!AppendScopes(replica, has_new_scopes ? listed_scopes : scopes_, message, update, lagging_tenants,
+                    missing_scopes))
     return std::nullopt;
+  // A controller may be waiting for an epoch that one of them lacked.
+  if (!std::ranges::includes(lagging_tenants, preloader_.lagging_tenants())) needs_report_ = true;
+  preloader_.SetLaggingTenants(std::move(lagging_tenants));
   has_current_scopes_ = true;
   changed_scopes_.clear();
   const bool has_watermark = sends_watermark && sent_epoch_ < replica.head().epoch;
@@ -139,9 +174,7 @@ void SwitchStream::AddPendingDeltas(const replication::Replica& replica, Epoch c
 
 SwitchStream::Listing SwitchStream::ListDeltas(const replication::Replica& replica, bool sends_watermark,
                                                DeltaUpdate& update) {
-  if (!has_current_scopes_ || !preloader_.pending_scopes().empty()) {
-    return Listing::kNeedsBuildUpdate;
-  }
+  if (!has_current_scopes_ || !preloader_.IsIdle()) return Listing::kNeedsBuildUpdate;
   update.deltas.clear();
   const auto append = [&](ScopeId scope) {
     return replica.GetPolicy().AppendDeltas(scope, sent_epoch_, update.deltas);
@@ -149,7 +182,8 @@ SwitchStream::Listing SwitchStream::ListDeltas(const replication::Replica& repli
   if (!append(ScopeId::kCluster) || !std::ranges::all_of(changed_scopes_, append)) return Listing::kNeedsBuildUpdate;
   update.byte_count = 0;
   for (const replication::PolicyHistory::Delta* delta : update.deltas) update.byte_count += delta->message.size();
-  if (update.byte_count > replication::kFragmentBytes) return Listing::kNeedsBuildUpdate;
+  if (update.byte_count > std::min(replication::kFragmentBytes, preloader_.min_lag_size() - 1))
+    return Listing::kNeedsBuildUpdate;
   changed_scopes_.clear();
   if (update.deltas.empty() && !sends_watermark && !needs_report_) return Listing::kNothingToSend;
   update.base_epoch = sent_epoch_;
@@ -202,18 +236,35 @@ std::vector<ScopeId> SwitchStream::ListScopes(const replication::Replica& replic
 
 bool SwitchStream::AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes,
                                 absl::Cord& message, proto::PolicyUpdate& trailer,
+                                Preloader::LaggingTenants& lagging_tenants,
                                 std::vector<ScopeId>& missing_scopes) const {
+  const replication::PolicyHistory& policy = replica.GetPolicy();
   for (const ScopeId scope : scopes) {
     const bool is_held = &scopes == &scopes_ || std::ranges::binary_search(scopes_, scope);
-    if (is_held && replica.GetPolicy().AppendDeltas(scope, sent_epoch_, message)) continue;
-    if (const std::optional<Epoch> epoch = preloader_.FindBuiltEpoch(scope);
-        epoch && replica.GetPolicy().AppendDeltas(scope, *epoch, message)) {
-      trailer.set_preload_id(preloader_.GetPreloadId(scope));
-    } else if (const absl::Cord* snapshot = replica.GetPolicy().FindSnapshot(scope)) {
+    const auto lag = preloader_.lagging_tenants().find(scope);
+    const bool was_lagging = lag != preloader_.lagging_tenants().end();
+    const Epoch held_epoch = was_lagging ? lag->second : sent_epoch_;
+    if (is_held && !was_lagging && !policy.HasChangedAfter(scope, held_epoch)) continue;
+    const std::optional<Epoch> built_epoch = preloader_.FindBuiltEpoch(scope);
+    const Epoch base_epoch = built_epoch.value_or(held_epoch);
+    absl::Cord deltas;
+    const bool has_deltas = (is_held || built_epoch) && policy.AppendDeltas(scope, base_epoch, deltas);
+    const policy::Host* const host =
+        is_held && preloader_.IsWorthLagging(policy.store(), scope, has_deltas ? &deltas : nullptr)
+            ? policy.store().FindHostById(host_id_)
+            : nullptr;
+    const bool lags = host != nullptr && CanTenantLag(policy, host->number, scope, base_epoch, scopes_);
+    if (built_epoch && (lags || has_deltas)) trailer.set_preload_id(preloader_.GetPreloadId(scope));
+    if (lags) {
+      lagging_tenants[scope] = base_epoch;
+    } else if (has_deltas) {
+      message.Append(std::move(deltas));
+    } else if (const absl::Cord* snapshot = policy.FindSnapshot(scope)) {
       message.Append(*snapshot);
     } else {
       missing_scopes.push_back(scope);
     }
+    if (lags ? !was_lagging || built_epoch : was_lagging) AppendMaxEpoch(scope, lags ? base_epoch : 0, message);
   }
   return missing_scopes.empty();
 }

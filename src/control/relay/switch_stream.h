@@ -22,7 +22,7 @@ class SwitchStream {
  public:
   SwitchStream(const proto::Subscription& subscription, OverlapCache& overlaps);
 
-  // False while the switch is diverged from `replica`, or ahead of it with no loadable scope, or has yet to report a
+  // False while the switch is diverged from `replica`, or ahead of it with nothing to load, or has yet to report a
   // window's worth of updates.
   bool CanSend(const replication::Replica& replica) const;
   // Returns a serialized ControlMessage, empty if there is nothing to say, and counts it as sent. If snapshots must be
@@ -53,8 +53,12 @@ class SwitchStream {
   std::optional<absl::Cord> BuildLoadingUpdate(const replication::Replica& replica,
                                                std::vector<ScopeId>& missing_scopes);
   std::vector<ScopeId> ListScopes(const replication::Replica& replica) const;
+  // The same for the lagging tenants of such a switch, which it takes to the head of `replica`.
+  absl::Cord BuildLagUpdate(const replication::Replica& replica);
+  std::vector<TenantId> ListTenantsBehind(const replication::Replica& replica) const;
   bool AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes, absl::Cord& message,
-                    proto::PolicyUpdate& trailer, std::vector<ScopeId>& missing_scopes) const;
+                    proto::PolicyUpdate& trailer, Preloader::LaggingTenants& lagging_tenants,
+                    std::vector<ScopeId>& missing_scopes) const;
   std::vector<ScopeId> ListHeldScopes() const;
   // Appends those of `groups` that differ from what the switch holds.
   void AppendPartialGroups(const PartialGroups& groups, absl::Cord& message) const;
@@ -72,7 +76,7 @@ class SwitchStream {
   absl::InlinedVector<ScopeId, 6> changed_scopes_;  // Since sent_epoch_, except the cluster scope.
   Preloader preloader_;
   OverlapCache& overlaps_;
-  std::vector<ScopeId> scopes_;  // Sorted. What the switch holds whole at sent_epoch_.
+  std::vector<ScopeId> scopes_;  // Sorted. What the switch holds whole at sent_epoch_, or as a lagging tenant.
   PartialGroups partial_groups_;
   std::string host_id_;
   replication::Position start_position_;

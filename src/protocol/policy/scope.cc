@@ -75,6 +75,12 @@ void Scope::RecordChange(Epoch epoch, const EditReach& reach) {
   bounded_reach_ = {};
 }
 
+void Scope::CopyChangeEpochs(const Scope& current) {
+  last_change_ = current.last_change_;
+  last_unbounded_change_ = current.last_unbounded_change_;
+  bounded_reach_ = current.bounded_reach_;
+}
+
 std::shared_ptr<const AddressSet> Scope::GetSharedAddresses() const {
   const auto* const found = address_groups_.groups().Find(ToNumber(id_));
   return found ? found->second.addresses : nullptr;

@@ -35,6 +35,8 @@ struct ExportCursor {
 // The number of an empty address group in each partial scope. As content, it survives every copy, export and cache.
 inline constexpr uint64_t kPartialMarkerGroup = UINT64_MAX;
 
+inline constexpr Epoch kNoMaxEpoch = UINT64_MAX;
+
 class Scope {
  public:
   // Without `classifies`, rules and addresses are stored but not indexed.
@@ -47,6 +49,9 @@ class Scope {
   Epoch GetLastChange(const Port& port) const {
     return bounded_reach_.Includes(port) ? last_change_ : last_unbounded_change_;
   }
+  // The tenant lags, and its verdicts are those of this epoch, if it is below the store's applied_epoch.
+  Epoch max_epoch() const { return max_epoch_; }
+  bool IsLagging() const { return max_epoch_ != kNoMaxEpoch; }
   // 0 selects the default.
   uint32_t connections_per_host() const { return connections_per_host_; }
   // The active owner of `address`, or null. See AddressIndex.
@@ -103,6 +108,10 @@ class Scope {
   // discarded.
   EditReach Apply(ScopeEdit& edit, WorkBudget& budget);
   void RecordChange(Epoch epoch, const EditReach& reach);
+  // For a version that was copied from an earlier state of `current`.
+  void CopyChangeEpochs(const Scope& current);
+  // 0 ends the lag.
+  void SetMaxEpoch(Epoch epoch) { max_epoch_ = epoch == 0 ? kNoMaxEpoch : epoch; }
   // The group that has this scope's number, or null.
   std::shared_ptr<const AddressSet> GetSharedAddresses() const;
   // `definition` is the scope of `group`, or null if it is not held.
@@ -122,6 +131,7 @@ class Scope {
   EditReach ApplyRules(ScopeEdit& edit, WorkBudget& budget);
 
   Epoch last_change_ = 0;
+  Epoch max_epoch_ = kNoMaxEpoch;
   ScopeId id_;
   uint32_t connections_per_host_ = 0;
   bool classifies_;

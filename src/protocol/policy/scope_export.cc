@@ -37,6 +37,7 @@ void Scope::Export(ExportCursor& cursor, size_t byte_limit, proto::ScopeDelta& s
   };
 
   if (cursor.section == kStart) {
+    if (IsLagging()) slice.set_max_epoch(max_epoch_);
     if (connections_per_host_ != 0) {
       slice.add_changes()->mutable_put_quota()->set_connections_per_host(connections_per_host_);
     }

@@ -86,6 +86,14 @@ std::vector<ScopeId> Store::ListPartialGroups() const {
   return ids;
 }
 
+std::map<TenantId, Epoch> Store::ListLaggingTenants() const {
+  std::map<TenantId, Epoch> tenants;
+  for (const auto& [id, scope] : state_->scopes) {
+    if (scope->IsLagging()) tenants[id] = scope->max_epoch();
+  }
+  return tenants;
+}
+
 std::vector<ScopeId> Store::ListSharedGroups(TenantId tenant) const {
   const Scope* const scope = FindScope(tenant);
   return scope ? scope->ListSharedGroups() : std::vector<ScopeId>();

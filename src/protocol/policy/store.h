@@ -74,10 +74,18 @@ struct DecodedUpdate;
 // Owns all of its data, and is valid for one Commit on the store that prepared it, with no other Commit in between.
 using PreparedUpdate = std::shared_ptr<DecodedUpdate>;
 
+// The next version of a lagging tenant, whose ports it leaves unchanged.
+struct PrebuiltEdit {
+  Scope version;
+  EditReach reach;
+};
+
 struct PrepareOptions {
   WorkBudget budget;
   // From Store::LoadScope. The update first replaces the scopes of the same numbers with these.
   std::vector<std::shared_ptr<const Scope>> preloaded_scopes;
+  // From Store::BuildEdit. These come before `preloaded_scopes`.
+  std::vector<std::shared_ptr<const PrebuiltEdit>> prebuilt_edits;
   // Calls `task` with each index below `count`, possibly in parallel. With it, `budget` does not limit those tasks.
   std::function<void(size_t count, const std::function<void(size_t)>& task)> run_in_parallel;
 };
@@ -100,6 +108,9 @@ class Store : public PolicyView {
   // Builds a Role::kEnforce scope from a SNAPSHOT and the INCREMENTAL deltas after it. It reads no store, so commits
   // may go on meanwhile. Throws InvalidDelta.
   static std::shared_ptr<Scope> LoadScope(const Deltas& deltas);
+  // The same for INCREMENTAL deltas of a copy of a held scope, which no commit may edit until the result is used.
+  // Returns null if they change a port.
+  static std::shared_ptr<PrebuiltEdit> BuildEdit(Scope base, const Deltas& deltas);
   // Role::kDistribute only. Prepares a large update in parts, each on top of `update`, which is null for the first. No
   // two parts may change one port, and commits in between must leave the parts' scopes alone. Returns null unless
   // `deltas` are valid edits of existing tenants or shared groups.
@@ -134,6 +145,8 @@ class Store : public PolicyView {
   // Every held scope, ScopeId::kCluster first.
   std::vector<ScopeId> ListScopes() const;
   std::vector<ScopeId> ListPartialGroups() const;
+  // The `max_epoch` of each.
+  std::map<TenantId, Epoch> ListLaggingTenants() const;
   // The shared address groups that the tenant's rules reference.
   std::vector<ScopeId> ListSharedGroups(TenantId tenant) const;
   // A SNAPSHOT whose bytes depend only on the scope's content; a REMOVAL if the scope is not held.

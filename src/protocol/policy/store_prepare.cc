@@ -61,7 +61,10 @@ void DecodeDelta(const proto::ScopeDelta& delta, const PlacementTable& placement
 
 void BuildVersion(ScopeUpdate& scope, WorkBudget& budget) {
   RunInScope(scope.version->id(), [&] {
-    for (const proto::ScopeDelta* const delta : std::exchange(scope.deltas, {})) DecodeChanges(*delta, scope.edit);
+    for (const proto::ScopeDelta* const delta : std::exchange(scope.deltas, {})) {
+      DecodeChanges(*delta, scope.edit);
+      if (delta->has_max_epoch()) scope.version->SetMaxEpoch(delta->max_epoch());
+    }
   });
   scope.edits_rules |= !scope.edit.rules.empty();
   scope.edits_address_groups |= !scope.edit.address_groups.empty();
@@ -165,6 +168,14 @@ class PortChangeCollector {
 
 PreparedUpdate Store::Prepare(const Deltas& deltas, PrepareOptions options) const try {
   auto update = std::make_shared<DecodedUpdate>();
+  for (const std::shared_ptr<const PrebuiltEdit>& edit : options.prebuilt_edits) {
+    const Scope* const current = FindScope(edit->version.id());
+    if (current == nullptr || current->max_epoch() != edit->version.max_epoch())
+      throw InvalidDelta(fmt::format("scope {} has changed under its prebuilt edit", ToNumber(edit->version.id())));
+    ScopeUpdate& scope = update->scopes[current->id()];
+    scope = {.version = std::make_shared<Scope>(edit->version), .reach = edit->reach, .edits_rules = true};
+    scope.version->CopyChangeEpochs(*current);
+  }
   for (const std::shared_ptr<const Scope>& scope : options.preloaded_scopes) {
     options.budget.ChargeChanges(scope->ports().size());
     update->scopes[scope->id()] = {.kind = ScopeUpdate::Kind::kReplace, .version = std::make_shared<Scope>(*scope)};
@@ -224,6 +235,18 @@ std::shared_ptr<Scope> Store::LoadScope(const Deltas& deltas) {
   WorkBudget budget;
   BuildVersion(scope, budget);
   return std::move(scope.version);
+}
+
+std::shared_ptr<PrebuiltEdit> Store::BuildEdit(Scope base, const Deltas& deltas) {
+  ScopeEdit edit;
+  for (const proto::ScopeDelta& delta : deltas) {
+    if (ScopeId{delta.scope()} != base.id() || delta.kind() != proto::ScopeDelta::INCREMENTAL) return nullptr;
+    RunInScope(base.id(), [&] { DecodeChanges(delta, edit); });
+  }
+  if (!edit.ports.empty()) return nullptr;
+  WorkBudget budget;
+  EditReach reach = base.Apply(edit, budget);
+  return std::make_shared<PrebuiltEdit>(std::move(base), std::move(reach));
 }
 
 PreparedUpdate Store::PreparePart(const Deltas& deltas, PreparedUpdate update) const try {

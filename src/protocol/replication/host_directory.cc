@@ -234,9 +234,18 @@ bool HostDirectory::IsReachable(Instant now, const std::string& host_id) const {
 }
 
 bool HostDirectory::IsEnforced(const proto::SwitchReport& report, Epoch epoch) const {
-  return report.applied_epoch() >= epoch && std::ranges::none_of(report.pending_scopes(), [&](uint64_t scope) {
-           return replica_.GetPolicy().ChangesScope(epoch, ScopeId{scope});
-         });
+  const auto lacks_epoch = [&](const proto::LaggingTenant& tenant) {
+    return tenant.max_epoch() < epoch && replica_.GetPolicy().ChangesScope(epoch, ScopeId{tenant.scope()});
+  };
+  return report.applied_epoch() >= epoch && !IsPreloading(report, epoch) &&
+         std::ranges::none_of(report.lagging_tenants(), lacks_epoch);
+}
+
+bool HostDirectory::IsPreloading(const proto::SwitchReport& report, Epoch epoch) const {
+  return std::ranges::any_of(report.pending_scopes(), [&](uint64_t scope) {
+    return std::ranges::count(report.lagging_tenants(), scope, &proto::LaggingTenant::scope) == 0 &&
+           replica_.GetPolicy().ChangesScope(epoch, ScopeId{scope});
+  });
 }
 
 Instant HostDirectory::GetFenceTime(Epoch epoch) const {
@@ -244,10 +253,13 @@ Instant HostDirectory::GetFenceTime(Epoch epoch) const {
   return std::ranges::lower_bound(fence_times_, epoch, {}, &std::pair<Epoch, Instant>::first)->second;
 }
 
-// A pending host that has applied the epoch is preloading, and admits connections for as long as it has a lease.
+// A host that has applied the epoch but is preloading admits connections for as long as it has a lease.
 Instant HostDirectory::GetHostFenceTime(const Waiter& waiter, const std::string& host_id) const {
   const auto found = reports_.find(host_id);
-  if (found == reports_.end() || found->second.report.applied_epoch() < waiter.epoch) return waiter.fence_time;
+  if (found == reports_.end() || found->second.report.applied_epoch() < waiter.epoch ||
+      !IsPreloading(found->second.report, waiter.epoch)) {
+    return waiter.fence_time;
+  }
   return std::max(waiter.fence_time, found->second.received_at + lease::kEnforcementDeadline);
 }
 

@@ -115,6 +115,9 @@ class HostDirectory {
 
   bool IsReachable(Instant now, const std::string& host_id) const;
   bool IsEnforced(const proto::SwitchReport& report, Epoch epoch) const;
+  // Whether the host has yet to load a scope that `epoch` has changed. It has no verdicts for that, so no lease ends
+  // them.
+  bool IsPreloading(const proto::SwitchReport& report, Epoch epoch) const;
   // Adds the epochs before `epoch` whose enforcement implies that of all earlier changes of `scope`.
   void AddEarlierEpochs(ScopeId scope, Epoch epoch, std::set<Epoch>& epochs) const;
   Instant GetFenceTime(Epoch epoch) const;

@@ -38,7 +38,18 @@ PolicyHistory::PolicyHistory(Epoch epoch, const policy::Deltas& snapshots) : loa
 policy::CommitResult PolicyHistory::Append(Epoch epoch, const policy::Deltas& deltas, StagedDeltas* staged) {
   policy::PreparedUpdate update = store_.Prepare(deltas);
   if (staged != nullptr) store_.MergeParts(*std::exchange(staged->update, nullptr), *update);
+  absl::InlinedVector<std::pair<ScopeId, std::vector<ScopeId>>, 2> old_references;
+  const auto note_references = [&](ScopeId scope) {
+    old_references.emplace_back(scope, store_.ListSharedGroups(scope));
+  };
+  if (staged != nullptr) std::ranges::for_each(std::views::keys(staged->messages), note_references);
+  for (const proto::ScopeDelta& delta : deltas) {
+    if (!delta.is_placement()) note_references(ScopeId{delta.scope()});
+  }
   policy::CommitResult result = store_.Commit(epoch, std::move(update));
+  for (const auto& [scope, groups] : old_references) {
+    if (groups != store_.ListSharedGroups(scope)) GetHistory(scope).last_reference_epoch = epoch;
+  }
   Entry& entry = entries_.emplace_back(Entry{epoch});
   RecordSubscriptions(result, entry);
   if (staged != nullptr) {
@@ -259,8 +270,35 @@ Epoch PolicyHistory::GetLastRemovalEpoch(HostNumber host) const {
   return found == last_removals_.end() ? loaded_epoch_ : found->second;
 }
 
+Epoch PolicyHistory::GetLastPortChangeEpoch(const policy::Subscription& subscription) const {
+  const auto found = last_port_changes_.find({subscription.host, subscription.scope});
+  return found == last_port_changes_.end() ? loaded_epoch_ : found->second;
+}
+
+Epoch PolicyHistory::GetLastReferenceEpoch(TenantId tenant) const {
+  const auto found = histories_.find(tenant);
+  return found == histories_.end() ? loaded_epoch_ : std::max(loaded_epoch_, found->second.last_reference_epoch);
+}
+
+bool PolicyHistory::HasChangedAfter(ScopeId scope, Epoch epoch) const {
+  const auto found = last_changes_.find(scope);
+  return (found == last_changes_.end() ? loaded_epoch_ : found->second) > epoch;
+}
+
 void PolicyHistory::RecordSubscriptions(const policy::CommitResult& result, Entry& entry) {
-  for (const policy::Subscription& removed : result.removed_subscriptions) last_removals_[removed.host] = entry.epoch;
+  for (const policy::PortChange& change : result.port_changes) {
+    for (const HostNumber host : {change.old_host, change.new_host}) {
+      if (host != HostNumber{}) last_port_changes_[{host, change.tenant}] = entry.epoch;
+    }
+  }
+  for (const policy::Subscription& removed : result.removed_subscriptions) {
+    last_removals_[removed.host] = entry.epoch;
+    last_port_changes_.erase({removed.host, removed.scope});
+  }
+  // The erased epoch may be after that of a switch which still holds the tenant.
+  for (const policy::Subscription& added : result.added_subscriptions) {
+    if (store_.FindScope(added.scope) != nullptr) last_port_changes_[{added.host, added.scope}] = entry.epoch;
+  }
   entry.added_subscriptions = result.added_subscriptions;
   entry.removed_subscriptions = result.removed_subscriptions;
   for (const policy::HostChange& change : result.host_changes) {

@@ -55,6 +55,11 @@ class PolicyHistory {
   Epoch FindSubscriptionEpoch(const policy::Subscription& subscription, Epoch min_epoch) const;
   // No later epoch has taken a scope from `host`.
   Epoch GetLastRemovalEpoch(HostNumber host) const;
+  // No later epoch has added, changed or removed one of the tenant's ports on the host, which holds the tenant.
+  Epoch GetLastPortChangeEpoch(const policy::Subscription& subscription) const;
+  // No later epoch has changed which shared groups the rules of `tenant` name.
+  Epoch GetLastReferenceEpoch(TenantId tenant) const;
+  bool HasChangedAfter(ScopeId scope, Epoch epoch) const;
   // Sorted. The hosts that hold `scope` now.
   const std::vector<HostNumber>& GetHostsOfScope(ScopeId scope);
 
@@ -86,6 +91,7 @@ class PolicyHistory {
   struct ScopeHistory {
     Epoch complete_after = 0;  // `deltas` has every delta after this epoch.
     std::deque<Delta> deltas;
+    Epoch last_reference_epoch = 0;
     std::optional<Snapshot> snapshot;
     std::optional<std::vector<HostNumber>> hosts;  // Absent until needed.
   };
@@ -104,6 +110,7 @@ class PolicyHistory {
   // Most of a switch's scopes are unchanged at each update. This table says so from the processor's cache.
   absl::flat_hash_map<ScopeId, Epoch> last_changes_;
   absl::flat_hash_map<HostNumber, Epoch> last_removals_;
+  absl::flat_hash_map<std::pair<HostNumber, TenantId>, Epoch> last_port_changes_;
 };
 
 }  // namespace epochwall::replication

@@ -16,17 +16,23 @@ void Preload::BuildScope() {
   }
   deltas = std::move(*message.mutable_update()->mutable_deltas());
   try {
-    scope = policy::Store::LoadScope(deltas);
+    if (base_epoch == 0) {
+      scope = policy::Store::LoadScope(deltas);
+    } else if (base != nullptr) {
+      edit = policy::Store::BuildEdit(std::move(*std::exchange(base, nullptr)), deltas);
+    }
   } catch (const policy::InvalidDelta& invalid_delta) {
     error = invalid_delta.what();
   }
 }
 
-std::vector<std::shared_ptr<const policy::Scope>> QueuedUpdate::ListPreloadedScopes() const {
-  std::vector<std::shared_ptr<const policy::Scope>> scopes;
-  scopes.reserve(preloads.size());
-  for (const std::shared_ptr<Preload>& preload : preloads) scopes.push_back(preload->scope);
-  return scopes;
+policy::PrepareOptions QueuedUpdate::MakePrepareOptions() const {
+  policy::PrepareOptions options;
+  for (const std::shared_ptr<Preload>& preload : preloads) {
+    preload->scope ? options.preloaded_scopes.push_back(preload->scope)
+                   : options.prebuilt_edits.push_back(preload->edit);
+  }
+  return options;
 }
 
 proto::PolicyUpdate QueuedUpdate::TakeWholeUpdate() {

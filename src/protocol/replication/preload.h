@@ -5,6 +5,8 @@
 // because a switch has no verdict for a tenant that it does not hold, and sends its snapshot in pieces. Once the switch
 // has built it, an ordinary update installs it together with the tenant's later deltas. See
 // journal/tenant-preloading.md.
+//
+// A held tenant's large edits are loaded in the same way, while it lags (control/relay/lagging_tenants.h).
 #pragma once
 
 #include <memory>
@@ -18,20 +20,25 @@
 namespace epochwall::replication {
 
 struct Preload {
-  // Turns `pieces` into `deltas` and `scope`, or sets `error`. May run on any thread.
+  // Turns `pieces` into `deltas` and `scope` or `edit`, or sets `error`. May run on any thread.
   void BuildScope();
 
   LinkId link = LinkId::kNone;
   uint64_t id = 0;
+  ScopeId scope_id{};
+  Epoch base_epoch = 0;                 // To which the deltas apply. 0 if they begin with a snapshot.
+  std::unique_ptr<policy::Scope> base;  // A copy of the scope at `base_epoch`, if the switch has applied that.
   std::vector<std::string> pieces;
   policy::Deltas deltas;
   std::shared_ptr<const policy::Scope> scope;
+  std::shared_ptr<const policy::PrebuiltEdit> edit;  // Null if the update has to apply `deltas`.
   std::string error;
 };
 
 // An update, and the scopes that it installs before its deltas apply.
 struct QueuedUpdate {
-  std::vector<std::shared_ptr<const policy::Scope>> ListPreloadedScopes() const;
+  // For Store::Prepare of `update`.
+  policy::PrepareOptions MakePrepareOptions() const;
   // The same change without preloads: their deltas, then those of `update`.
   proto::PolicyUpdate TakeWholeUpdate();
 

@@ -31,6 +31,15 @@ const proto::RelaySet* FindLastRelaySet(const proto::PolicyUpdate& update) {
   return relay_set;
 }
 
+void EncodeLaggingTenants(const std::map<TenantId, Epoch>& tenants,
+                          google::protobuf::RepeatedPtrField<proto::LaggingTenant>& encoded_tenants) {
+  for (const auto& [tenant, epoch] : tenants) {
+    proto::LaggingTenant& encoded = *encoded_tenants.Add();
+    encoded.set_scope(ToNumber(tenant));
+    encoded.set_max_epoch(epoch);
+  }
+}
+
 }  // namespace
 
 Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
@@ -40,7 +49,7 @@ Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
       random_(options_.seed),
       nonces_(random_()),
       standby_(options_.cluster_id, transport),
-      updates_({options_.position, options_.scopes, options_.partial_groups}) {
+      updates_({options_.position, options_.scopes, options_.partial_groups, options_.lagging_tenants}) {
   if (options_.relays.empty()) throw std::invalid_argument("relays must not be empty");
   SortByPreference(options_.host_id, options_.leaves);
   options_.leaves.resize(std::min(options_.leaves.size(), kMaxLeafCount));
@@ -355,6 +364,8 @@ void Subscriber::AddSubscription(LinkId link, proto::ControlMessage& message) {
   subscription.set_min_preload_item_count(options_.min_preload_item_count);
   subscription.set_can_suspend_preloads(true);
   subscription.set_reads_partial_groups(true);
+  subscription.set_min_lag_bytes(options_.min_lag_bytes);
+  EncodeLaggingTenants(updates_.received().lagging_tenants, *subscription.mutable_lagging_tenants());
   if (options_.pending_deltas.scopes_size() > 0)
     *subscription.mutable_pending_deltas() = CopyWithoutDeltas(options_.pending_deltas);
   *subscription.mutable_position() = EncodePosition(updates_.received().position);
@@ -378,6 +389,9 @@ void Subscriber::AddReport(proto::ControlMessage& message) {
     if (!std::ranges::binary_search(updates_.applied().scopes, scope))
       message.mutable_report()->add_pending_scopes(ToNumber(scope));
   }
+  for (const auto& [tenant, epoch] : updates_.applied().lagging_tenants)
+    message.mutable_report()->add_pending_scopes(ToNumber(tenant));
+  EncodeLaggingTenants(updates_.applied().lagging_tenants, *message.mutable_report()->mutable_lagging_tenants());
   message.mutable_report()->set_preload_id(GetBuiltPreloadId());
   message.mutable_report()->set_max_cluster_version(policy::kClusterVersion);
   message.mutable_report()->set_process_nonce(static_cast<uint32_t>(options_.seed ^ options_.seed >> 32));
@@ -415,8 +429,8 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
 
   if (link != subscribed_link_) {
     // Rebalancing would restart a preload.
-    const bool is_rebalancing = abandoned_transfer_count_ == 0 && updates_.received().pending_scopes.empty() &&
-                                GetRank(found->second.relay.name()) < GetRank(GetRelayName());
+    const bool is_rebalancing =
+        abandoned_transfer_count_ == 0 && !IsLoading() && GetRank(found->second.relay.name()) < GetRank(GetRelayName());
     const bool is_preferred = (is_rebalancing || IsPreloadStalled()) && !(MayLackTenant() && found->second.is_behind);
     const bool is_better = !was_fresh || (is_preferred && !links_.at(subscribed_link_).decoder.is_between_fragments());
     if (!is_better) return CloseLink(now, link);
@@ -446,7 +460,7 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
 
 void Subscriber::MoveSubscription(Instant now, LinkId link) {
   // The first fragment of a preload may not have arrived yet.
-  const bool abandons_preload = !IsFresh(now) && !updates_.received().pending_scopes.empty();
+  const bool abandons_preload = !IsFresh(now) && IsLoading();
   if (const auto previous = links_.extract(subscribed_link_)) {
     if (abandons_preload || previous.mapped().decoder.is_between_fragments()) ++abandoned_transfer_count_;
     transport_.Close(subscribed_link_);
@@ -472,8 +486,9 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
   const auto is_kept = [&](ScopeId scope) {
     return std::ranges::binary_search(update.scope_list().scopes(), ToNumber(scope));
   };
-  if (update.has_snapshot_epoch() && (!std::ranges::all_of(updates_.received().scopes, is_kept) ||
-                                      !AppendPendingDeltas(options_.pending_deltas, update))) {
+  if (update.has_snapshot_epoch() && update.has_scope_list() &&
+      (!std::ranges::all_of(updates_.received().scopes, is_kept) ||
+       !AppendPendingDeltas(options_.pending_deltas, update))) {
     last_refusal_ = fmt::format("{}: its update from snapshot_epoch {} cannot be completed", GetRelayName(),
                                 update.snapshot_epoch());
     options_.pending_deltas.Clear();
@@ -490,9 +505,13 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
     SetRelays({relay_set->relays().begin(), relay_set->relays().end()});
   }
   QueuedUpdate queued{std::move(update)};
-  if (queued.update.preload_id() != 0) queued.preloads.push_back(std::exchange(preload_, nullptr));
+  if (queued.update.preload_id() != 0) {
+    const bool is_built = preload_->scope != nullptr || preload_->edit != nullptr;
+    queued.preloads.push_back(std::exchange(preload_, nullptr));
+    if (!is_built) queued = {queued.TakeWholeUpdate()};
+  }
   updates_.Add(now, std::move(queued));
-  if (updates_.received().pending_scopes.empty()) {
+  if (!IsLoading()) {
     abandoned_transfer_count_ = 0;
     DiscardPreload(now);
     DiscardSuspendedPreloads(now);
@@ -525,7 +544,8 @@ bool Subscriber::HandlePreloadPiece(Instant now, proto::PreloadPiece& piece) {
       preload_ = std::move(*resumed);
       suspended_preloads_.erase(resumed);
     } else if (piece.is_first()) {
-      preload_ = std::make_shared<Preload>(Preload{subscribed_link_, piece.preload_id()});
+      preload_ = std::make_shared<Preload>(
+          Preload{subscribed_link_, piece.preload_id(), ScopeId{piece.scope()}, piece.base_epoch()});
     }
     DiscardSuspendedPreloads(now, {piece.suspended_ids().data(), static_cast<size_t>(piece.suspended_ids_size())});
     if (!preload_) return true;  // The update that abandons a preload can pass its last piece.
@@ -541,6 +561,10 @@ bool Subscriber::HandlePreloadPiece(Instant now, proto::PreloadPiece& piece) {
   // A count of 1 still prevents rebalancing, which would restart the preload.
   abandoned_transfer_count_ = std::min(abandoned_transfer_count_, 1);
   preload_state_ = PreloadState::kBuilding;
+  if (const auto lag = updates_.applied().lagging_tenants.find(preload_->scope_id);
+      lag != updates_.applied().lagging_tenants.end() && lag->second == preload_->base_epoch) {
+    preload_->base = owner_.CopyScope(preload_->scope_id);
+  }
   owner_.RunPreloadWork(
       now, [preload = preload_] { preload->BuildScope(); },
       [this, built = std::weak_ptr(preload_)](Instant finish_time) {
@@ -550,7 +574,7 @@ bool Subscriber::HandlePreloadPiece(Instant now, proto::PreloadPiece& piece) {
 }
 
 void Subscriber::FinishPreload(Instant now) {
-  if (preload_->scope) {
+  if (preload_->error.empty()) {
     preload_state_ = PreloadState::kBuilt;
     return SendReport();
   }

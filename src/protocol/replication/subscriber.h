@@ -46,6 +46,8 @@ class Subscriber final : public LinkEndpoint {
     virtual void AddLease(Instant now, lease::Lease lease) = 0;
     // Calls SendAnswer, inside this call or later.
     virtual void HandleQuery(Instant now, uint64_t query_id, std::string_view payload) = 0;
+    // A copy of the applied version. Without one, a lagging tenant's deltas are built by ApplyUpdate.
+    virtual std::unique_ptr<policy::Scope> CopyScope(ScopeId /*id*/) { return nullptr; }
     virtual uint64_t GetConnectionCount() = 0;
     virtual void AddPortReport(proto::SwitchReport& /*report*/) {}
     // Called once, if Options::needs_start_epoch. No later epoch was committed when this process started. `epoch` may
@@ -70,9 +72,11 @@ class Subscriber final : public LinkEndpoint {
     bool needs_start_epoch = false;
     size_t min_preload_item_count = 0;  // As in proto::Subscription.
     std::vector<proto::Relay> leaves;
-    proto::PendingDeltas pending_deltas;   // As of `position`.
-    std::vector<ScopeId> partial_groups;   // Among `scopes`.
-    std::vector<std::string> near_relays;  // As in proto::NodeConfig.
+    proto::PendingDeltas pending_deltas;        // As of `position`.
+    std::vector<ScopeId> partial_groups;        // Among `scopes`.
+    size_t min_lag_bytes = 0;                   // As in proto::Subscription.
+    std::map<TenantId, Epoch> lagging_tenants;  // As of `position`.
+    std::vector<std::string> near_relays;       // As in proto::NodeConfig.
   };
 
   Subscriber(Options options, LinkTransport& transport, Owner& owner);
@@ -115,7 +119,10 @@ class Subscriber final : public LinkEndpoint {
   bool IsFresh(Instant now) const;
   Duration GetFailoverTimeout() const;
   // The policy cache does not show whether the previous process was preloading.
-  bool MayLackTenant() const { return !has_received_update_ || !updates_.received().pending_scopes.empty(); }
+  bool MayLackTenant() const { return !has_received_update_ || IsLoading(); }
+  bool IsLoading() const {
+    return !updates_.received().pending_scopes.empty() || !updates_.received().lagging_tenants.empty();
+  }
   bool IsPreloadStalled() const;
   void TryNextRelay(Instant now);
   void ScheduleRebalance(Instant now);

@@ -24,7 +24,7 @@ void MergeUpdate(QueuedUpdate later, QueuedUpdate& merged) {
     // It is installed first, so the earlier deltas of its scope, a REMOVAL among them, must not apply.
     policy::Deltas& deltas = *merged.update.mutable_deltas();
     const auto is_replaced = [&](const proto::ScopeDelta& delta) {
-      return ScopeId{delta.scope()} == preload->scope->id();
+      return preload->scope != nullptr && ScopeId{delta.scope()} == preload->scope->id();
     };
     deltas.erase(std::remove_if(deltas.begin(), deltas.end(), is_replaced), deltas.end());
     merged.preloads.push_back(std::move(preload));
@@ -50,6 +50,13 @@ void UpdateQueue::Add(Instant now, QueuedUpdate queued) {
     for (const uint64_t scope : update.scope_list().pending_scopes())
       received_.pending_scopes.push_back(ScopeId{scope});
   }
+  for (const proto::ScopeDelta& delta : update.deltas()) {
+    if (delta.max_epoch() != 0) {
+      received_.lagging_tenants[TenantId{delta.scope()}] = delta.max_epoch();
+    } else if (delta.has_max_epoch() || delta.kind() != proto::ScopeDelta::INCREMENTAL) {
+      received_.lagging_tenants.erase(TenantId{delta.scope()});
+    }
+  }
   if (waiting_) return MergeUpdate(std::move(queued), *waiting_);
   waiting_ = std::move(queued);
   waiting_since_ = now;
@@ -59,8 +66,10 @@ std::optional<QueuedUpdate> UpdateQueue::StartUpdate() {
   if (started_ || !waiting_) return std::nullopt;
   started_ = {received_.position, std::nullopt, waiting_since_, waiting_->update.needs_report(),
               waiting_->update.deltas_size() > 0};
-  if (waiting_->update.has_scope_list()) {
+  if (waiting_->update.has_scope_list() || received_.lagging_tenants != applied_.lagging_tenants) {
     started_->state = received_;
+  }
+  if (waiting_->update.has_scope_list()) {
     // The relay removes only the scopes that it knows of, and after DiscardUpdates it is told of none.
     AddRemovals(applied_.scopes, received_.scopes, waiting_->update);
   }

@@ -2,6 +2,7 @@
 // meanwhile are merged into the next.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -17,7 +18,8 @@ class UpdateQueue {
   struct PolicyState {
     Position position;
     std::vector<ScopeId> scopes;
-    std::vector<ScopeId> pending_scopes;  // Those that are also in `scopes` are partial groups.
+    std::vector<ScopeId> pending_scopes;        // Those that are also in `scopes` are partial groups.
+    std::map<TenantId, Epoch> lagging_tenants;  // The `max_epoch` of each.
   };
 
   explicit UpdateQueue(const PolicyState& state) : applied_(state), received_(state) {}
@@ -43,7 +45,7 @@ class UpdateQueue {
  private:
   struct StartedUpdate {
     Position position;
-    std::optional<PolicyState> state;  // If the update has a scope list.
+    std::optional<PolicyState> state;  // If more than the position changes.
     Instant received_at;
     bool needs_report = false;
     bool has_deltas = false;

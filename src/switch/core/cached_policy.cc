@@ -52,7 +52,8 @@ void CachedPolicy::RecordUpdate(const proto::PolicyUpdate& update) {
 
 policy::PreparedUpdate CachedPolicy::PrepareDeltas(const replication::QueuedUpdate& queued,
                                                    policy::WorkBudget budget) const {
-  policy::PrepareOptions options{budget, queued.ListPreloadedScopes()};
+  policy::PrepareOptions options = queued.MakePrepareOptions();
+  options.budget = budget;
   if (GetUpdateSize(queued.update) >= kMinParallelUpdateSize) {
     options.run_in_parallel = std::bind_front(&Environment::RunInParallel, &environment);
   }

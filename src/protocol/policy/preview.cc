@@ -38,11 +38,13 @@ bool Preview::IsPortBound(TenantId tenant, PortId id) const {
   return port && port->host_number != HostNumber{};
 }
 
-PortId Preview::FindResponder(TenantId tenant, PortId initiator, const Flow& flow) const {
+PortId Preview::FindResponder(TenantId tenant, PortId initiator, const Flow& flow, PortId pinned_port) const {
   const Scope* const scope = FindScope(tenant);
   const Port* const source = scope ? scope->FindPort(initiator) : nullptr;
-  const Port* const port =
-      source ? FindReceiver({*scope, *source, flow.initiator_address, flow.responder_address}) : nullptr;
+  if (source == nullptr) return {};
+  const ReceiverQuery query{*scope, *source, flow.initiator_address, flow.responder_address};
+  if (CanReceiveFrom(query, scope->FindPort(pinned_port))) return pinned_port;
+  const Port* const port = FindReceiver(query);
   return CanReceive(port, flow.responder_address) ? port->id : PortId{};
 }
 

@@ -17,7 +17,8 @@ class Preview {
   Verdict ComputeVerdict(TenantId tenant, PortId initiator, PortId responder, const Flow& flow) const;
   bool IsPortBound(TenantId tenant, PortId id) const;
   // Where a new connection would go. 0 if that port cannot receive.
-  PortId FindResponder(TenantId tenant, PortId initiator, const Flow& flow) const;
+  // `pinned_port`, which may be 0, takes precedence while it can receive.
+  PortId FindResponder(TenantId tenant, PortId initiator, const Flow& flow, PortId pinned_port = {}) const;
   Epoch base_epoch() const { return base_epoch_; }
 
  private:

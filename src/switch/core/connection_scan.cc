@@ -129,38 +129,37 @@ class DryRunScan final : public ConnectionScan {
   // The verdict after the edit, if that would end the connection.
   std::optional<policy::Verdict> FindDenial(const ConnectionView& connection) const {
     if (!connection.verdict.allowed || connection.state == "closed") return std::nullopt;
-    policy::Verdict verdict = ComputeVerdict(policy_, connection);
-    if (verdict.IsAllowed() && IsMoved(connection)) {
-      verdict = policy_.ComputeVerdict(connection.tenant, connection.initiator_port,
-                                       FindActiveOwner(policy_, connection), connection.flow);
-    }
-    if (verdict.IsAllowed() && (IsBound(policy_, connection) || !IsBound(current_policy_, connection)))
+    const PortId responder = IsMoved(connection) ? FindReceiver(policy_, connection) : connection.responder_port;
+    const policy::Verdict verdict = ComputeVerdict(policy_, connection, responder);
+    if (verdict.IsAllowed() &&
+        (IsBound(policy_, connection, responder) || !IsBound(current_policy_, connection, connection.responder_port)))
       return std::nullopt;
     // The connection's own verdict may depend on ports or rules that are newer than the copies of the policy.
-    if (!ComputeVerdict(current_policy_, connection).IsAllowed()) return std::nullopt;
+    if (!ComputeVerdict(current_policy_, connection, connection.responder_port).IsAllowed()) return std::nullopt;
     return verdict;
   }
 
-  // A flow that was opened to an address follows its active owner, except for TCP.
+  // No edit moves a TCP connection.
   bool IsMoved(const ConnectionView& connection) const {
     if (!connection.verdict.allowed || connection.flow.protocol == IPPROTO_TCP) return false;
-    const PortId new_owner = FindActiveOwner(policy_, connection);
-    return new_owner != PortId{} && new_owner != connection.responder_port &&
-           FindActiveOwner(current_policy_, connection) == connection.responder_port;
+    const PortId new_receiver = FindReceiver(policy_, connection);
+    return new_receiver != PortId{} && new_receiver != connection.responder_port &&
+           FindReceiver(current_policy_, connection) == connection.responder_port;
   }
 
-  static policy::Verdict ComputeVerdict(const policy::Preview& policy, const ConnectionView& connection) {
-    return policy.ComputeVerdict(connection.tenant, connection.initiator_port, connection.responder_port,
-                                 connection.flow);
+  static policy::Verdict ComputeVerdict(const policy::Preview& policy, const ConnectionView& connection,
+                                        PortId responder) {
+    return policy.ComputeVerdict(connection.tenant, connection.initiator_port, responder, connection.flow);
   }
 
-  static PortId FindActiveOwner(const policy::Preview& policy, const ConnectionView& connection) {
-    return policy.FindResponder(connection.tenant, connection.initiator_port, connection.flow);
+  // Of the initiator's next datagram.
+  static PortId FindReceiver(const policy::Preview& policy, const ConnectionView& connection) {
+    return policy.FindResponder(connection.tenant, connection.initiator_port, connection.flow, connection.pinned_port);
   }
 
-  static bool IsBound(const policy::Preview& policy, const ConnectionView& connection) {
+  static bool IsBound(const policy::Preview& policy, const ConnectionView& connection, PortId responder) {
     return policy.IsPortBound(connection.tenant, connection.initiator_port) &&
-           policy.IsPortBound(connection.tenant, connection.responder_port);
+           policy.IsPortBound(connection.tenant, responder);
   }
 
   const policy::Preview current_policy_;

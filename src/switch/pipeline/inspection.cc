@@ -1,5 +1,7 @@
 #include "switch/pipeline/inspection.h"
 
+#include "switch/conntrack/pins.h"
+
 namespace epochwall::datapath {
 namespace {
 
@@ -18,6 +20,11 @@ Slot FindNextEntry(SharedState& shared, const LocalPort& port, ScanPosition& pos
   });
   if (next != kNoSlot) ++position.offset;
   return next;
+}
+
+PortId FindPinnedPort(const conntrack::Table& table, const conntrack::Partition& partition, Slot slot) {
+  const Slot pin = FindPin(table, table.ListKeyEntries(partition, slot));
+  return pin != kNoSlot ? table.GetEntry(pin).remote_port : PortId{};
 }
 
 }  // namespace
@@ -54,6 +61,7 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPo
       .admission = {true, provenance.admission_epoch, RuleId{provenance.egress_rule}, RuleId{provenance.ingress_rule}},
       .verdict = {verdict.IsAllowed(), current->epoch, verdict.egress_rule, verdict.ingress_rule},
       .idle_seconds = core.tracker.GetIdleSeconds(port, slot),
+      .pinned_port = is_initiator ? FindPinnedPort(table, *port.partition, slot) : PortId{},
   };
 }
 

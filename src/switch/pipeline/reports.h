@@ -170,6 +170,7 @@ struct ConnectionView {
   VerdictRecord admission;
   VerdictRecord verdict;  // What the next packet would get.
   uint32_t idle_seconds = 0;
+  PortId pinned_port{};  // Of the initiator's tuple. 0 if that has no pin, or this is the responder's end.
 };
 
 // Whether their initiators' switches list these connections, of which this host has the responders' ends.

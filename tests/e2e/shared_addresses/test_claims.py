@@ -1,11 +1,14 @@
 """Claims, which select the active owner of a shared address."""
 
 import ipaddress
+from typing import Any
+
+import pytest
 
 from support.cli import Cli
 from support.connection import Connection
 from support.packets import build_icmp
-from support.vm import Tenant, Vm
+from support.vm import Tenant, Vm, assert_delivered
 from support.waiting import wait_until
 
 VIRTUAL_ADDRESS = "10.0.200.1"
@@ -52,6 +55,41 @@ def test_a_dry_run_counts_a_flow_that_the_new_owner_would_deny(tenant: Tenant, c
     open_connection(client, primary, "udp")
     dry_run = cli.run_json("port", "claim", standby.id, VIRTUAL_ADDRESS, "--dry-run")
     assert (dry_run["moved_flow_count"], dry_run["denied_connection_count"]) == (0, 1)
+
+
+def count_moved_and_denied_flows(cli: Cli, new_owner: Vm) -> tuple[int, int]:
+    dry_run = cli.run_json("port", "claim", new_owner.id, VIRTUAL_ADDRESS, "--dry-run")
+    return dry_run["moved_flow_count"], dry_run["denied_connection_count"]
+
+
+def test_a_dry_run_counts_no_pinned_flow_and_each_other_flow_once(tenant: Tenant, cli: Cli) -> None:
+    client, primary, standby = create_client_and_owners(tenant, VIRTUAL_ADDRESS)
+    unpinned_flow, pinned_flow = (open_connection(client, primary, "udp") for _ in range(2))
+    for owner in (standby, primary):  # The standby's open pins the tuple, and the primary's reply takes the pin.
+        assert_delivered(owner, client, pinned_flow.build_packet(from_client=False, payload=b"pin"))
+    assert count_moved_and_denied_flows(cli, standby) == (1, 0)
+
+    cli.run("port", "claim", standby.id, VIRTUAL_ADDRESS, "--wait")
+    pinned_flow.assert_flowing()
+    unpinned_flow.server = standby
+    unpinned_flow.open()
+    assert count_moved_and_denied_flows(cli, primary) == (1, 0)
+    assert count_moved_and_denied_flows(cli, standby) == (0, 0)
+
+
+@pytest.mark.parametrize("change", [{"admin_state_up": False}, {"allowed_address_pairs": []}])
+def test_a_dry_run_moves_the_udp_flows_of_an_owner_that_cannot_receive(tenant: Tenant, change: dict[str, Any]) -> None:
+    client, primary, standby = create_client_and_owners(tenant, VIRTUAL_ADDRESS)
+    _, *flows = (open_connection(client, primary, protocol) for protocol in ("tcp", "udp", "udp"))
+    operation = {"method": "PUT", "path": f"/v2.0/ports/{primary.id}", "body": {"port": change}}
+    dry_run = tenant.api.call("POST", "/v1/transactions?dry_run=true", {"operations": [operation]})
+    assert (dry_run["moved_flow_count"], dry_run["denied_connection_count"]) == (2, 1)
+
+    tenant.api.update_resource("port", primary.id, **change)
+    tenant.api.wait_until_enforced()
+    for flow in flows:
+        flow.server = standby
+        flow.open()
 
 
 def test_one_unsolicited_neighbor_advertisement_claims_an_address_of_a_prefix(tenant: Tenant) -> None:

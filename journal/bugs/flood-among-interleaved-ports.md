@@ -13,8 +13,10 @@
 **Second fix.** A flood that itself came from about 1,000 or more non-adjacent ports did not fit either, because each took four of the 4,096 instructions.
 If the ranges do not fit, the program now tests bitmaps: three instructions for 32 consecutive numbers, or one for a solitary key.
 
-**Limit.** By that arithmetic a host isolates about 3,500 flooding ports with arbitrary numbers, and about 20,000 that alternate one by one. More that lie
-between other tenants' cannot be listed in a classic program, whose size is fixed. An eBPF map has no such limit, but needs a privilege that the switch does not have.
+**Third fix.** That still limited a host to about 3,500 flooding ports, and to fewer with Debian's default `net.core.optmem_max`. The program now steers by
+source address, whatever its ports ([worker-independence.md](../worker-independence.md)).
 
-**Test.** `test_flood_among_interleaved_ports_costs_a_neighbour_no_packet`, `SocketGroupTest.FloodingKeysLeaveInOrderIfTheProgramCannotHoldAll`.
-For the second fix, `test_flood_from_thousands_of_ports_costs_a_neighbour_no_packet` and `ThousandsOfAlternatingKeysLeaveWithTheirTenants`.
+**Limit.** A flooder that shares its address with other tenants is listed by ranges of port numbers, of which about 1,000 fit. Beyond that its frames are shed.
+
+**Test.** `test_flood_among_interleaved_ports_costs_a_neighbour_no_packet`, `test_flood_from_thousands_of_ports_costs_a_neighbour_no_packet`,
+`test_flood_from_sparse_port_numbers_costs_a_neighbour_no_packet` and `ThousandsOfAlternatingKeysLeaveWithTheirTenants`.

@@ -16,6 +16,7 @@ packet, packets for other shards go through a queue that all workers share.
 **Cost.** While packets are held, a worker sends once for each shard instead of each batch, and copies packets between shards once more.
 An edit may take effect between two shards of such a batch. Otherwise, two flag tests for each shard of a batch.
 
-**Limits.** A worker that is paused for 100 ms is still overtaken.
+**Second fix.** Tickets timed out after 100 ms, so a paused worker was overtaken. They are gone: a worker that holds or replays a packet
+sends before it unlocks the shard ([worker-independence.md](../worker-independence.md)).
 
-**Test.** `test_backlog_within_one_host_stays_in_order_after_a_crash`.
+**Test.** `test_backlog_within_one_host_stays_in_order_after_a_crash`, `test_a_paused_worker_is_not_overtaken`.

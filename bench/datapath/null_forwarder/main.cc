@@ -4,6 +4,7 @@
 // its UDP address is entry V modulo the length of `--vm-address`.
 #include <CLI/CLI.hpp>
 
+#include "switch/io/flow_class.h"
 #include "switch/io/packet_io.h"
 #include "switch/packet/tunnel.h"
 
@@ -13,6 +14,7 @@ namespace {
 constexpr uint16_t kTunnelPort = 6081;
 constexpr uint16_t kVmLinkPort = 7000;
 constexpr size_t kDestinationOffset = 16;
+constexpr TenantId kTenant{1};
 
 // One worker's.
 class NullForwarder final : public vswitch::PacketProcessor {
@@ -37,8 +39,10 @@ class NullForwarder final : public vswitch::PacketProcessor {
       if (ip_packet.size() < kDestinationOffset + sizeof(uint64_t)) continue;
       const Endpoint peer{first_address_ + packet::Load<uint16_t>(&ip_packet[kDestinationOffset + 1]), kTunnelPort};
       uint8_t* const output =
-          output_->ReserveTunnel({}, peer, packet::kPacketHeaderSize + ip_packet.size(), HashFlow(ip_packet));
+          output_->ReserveTunnel(kTenant, peer, packet::kPacketHeaderSize + ip_packet.size(), HashFlow(ip_packet));
       std::memset(output, 0, packet::kPacketHeaderSize);
+      packet::GenevePrefix::ForPacket(packet::OptionType::kPacket, 0, packet::GetVni(kTenant)).Write(output);
+      output[packet::kFlowHashOffset] = HashFlow(ip_packet) >> 24 & vswitch::kFlowClassMask;
       std::memcpy(output + packet::kPacketHeaderSize, ip_packet.data(), ip_packet.size());
     }
   }
@@ -49,7 +53,7 @@ class NullForwarder final : public vswitch::PacketProcessor {
       if (ip_packet.size() < kDestinationOffset + sizeof(uint64_t)) continue;
       const uint32_t destination = packet::Load<uint32_t>(&ip_packet[kDestinationOffset]);
       uint8_t* const output =
-          output_->ReserveVm({}, vm_addresses_[(destination & 0xff) % vm_addresses_.size()],
+          output_->ReserveVm(kTenant, vm_addresses_[(destination & 0xff) % vm_addresses_.size()],
                              packet::kVmLinkHeaderSize + ip_packet.size(), HashFlow(ip_packet), {0, Instant::max()});
       packet::Store<uint64_t>(output, destination);
       std::memcpy(output + packet::kVmLinkHeaderSize, ip_packet.data(), ip_packet.size());
@@ -83,12 +87,16 @@ int main(int argc, char** argv) {
   vm_addresses.reserve(vm_address_texts.size());
   for (const std::string& text : vm_address_texts) vm_addresses.push_back(Endpoint::ParseField("--vm-address", text));
   const uint32_t first_number = IpAddress::Parse(first_address)->low;
-  std::vector forwarders(worker_count, NullForwarder(first_number, std::move(vm_addresses)));
-  std::vector<vswitch::PacketProcessor*> processors(worker_count);
+  const size_t thread_count = worker_count == 1 ? 1 : worker_count + 1;
+  std::vector forwarders(thread_count, NullForwarder(first_number, vm_addresses));
+  std::vector<vswitch::PacketProcessor*> processors(thread_count);
   std::ranges::transform(forwarders, processors.begin(), [](NullForwarder& forwarder) { return &forwarder; });
   EventLoop loop;
   vswitch::PacketIo io(loop, {{first_number + host_index, kVmLinkPort}, {first_number + host_index, kTunnelPort}},
                        processors, {}, nullptr);
-  for (size_t index = 0; index < worker_count; ++index) forwarders[index].SetOutput(io.GetWorkerOutput(index));
+  for (size_t index = 0; index < thread_count; ++index) forwarders[index].SetOutput(io.GetWorkerOutput(index));
+  for (size_t index = 0; index < vm_addresses.size(); ++index)
+    io.PutPort(PortId{index + 1}, {kTenant, vm_addresses[index]});
+  io.Flush();
   loop.Run();
 }

@@ -97,7 +97,13 @@ void PathQueries::CompleteTrace(Instant now, TenantId tenant, proto::TraceAnswer
 
 void PathQueries::Poll(Instant now) {
   if (now < GetNextDeadline()) return;
-  traces_.remove_if([&](PendingTrace& trace) { return AdvanceTrace(now, trace); });
+  traces_.remove_if([&](PendingTrace& trace) {
+    try {
+      return AdvanceTrace(now, trace);
+    } catch (const datapath::ShardStalled&) {
+      return false;
+    }
+  });
   poll_time_ = now + kPollInterval;
 }
 

@@ -65,22 +65,25 @@ void QueryService::ScheduleQuery(WaitingQuery waiting) {
                      });
 }
 
-bool QueryService::TryStartQuery(Instant now, WaitingQuery& waiting) {
+bool QueryService::TryStartQuery(Instant now, WaitingQuery& waiting) try {
   proto::SwitchQuery& query = *waiting.query;
+  if (!waiting.deadline) waiting.deadline = now + replication::kQueryReadinessTimeout;
   const bool is_behind = ReadsConnections(query) && dependencies_.store.applied_epoch() < query.min_epoch();
   const bool is_restoring = ReadsConnections(query) && !is_behind && IsRestoring(TenantId{query.tenant()});
-  if (!waiting.deadline) waiting.deadline = now + replication::kQueryReadinessTimeout;
   if ((is_behind || is_restoring) && now < *waiting.deadline) return false;
   if (is_behind) {
     SendError(waiting.query_id, fmt::format("it has not applied epoch {}", query.min_epoch()));
     return true;
   }
   try {
-    if (auto answer = Dispatch(now, waiting.query_id, std::move(query), is_restoring))
-      SendAnswer(waiting.query_id, *answer);
+    if (auto answer = Dispatch(now, waiting.query_id, query, is_restoring)) SendAnswer(waiting.query_id, *answer);
   } catch (const std::invalid_argument& error) {
     SendError(waiting.query_id, error.what());
   }
+  return true;
+} catch (const datapath::ShardStalled& error) {
+  if (now < waiting.deadline) return false;
+  SendError(waiting.query_id, error.what());
   return true;
 }
 
@@ -90,13 +93,16 @@ bool QueryService::IsRestoring(TenantId tenant) const {
   const policy::Host* const host = store.FindHostById(host_id_);
   if (host == nullptr) return false;
   const std::vector<PortId> ports = store.ListPlacedPorts();
-  const datapath::Datapath::ExclusiveAccess access(dependencies_.datapath);
   const auto& partitions = dependencies_.datapath.GetTable().partitions();
   return std::ranges::any_of(ports, [&](PortId port) {
     // A port has no partition while the storage is full.
     if (const auto found = partitions.find(port); found != partitions.end()) {
       const conntrack::Partition& partition = found->second;
-      if (!partition.IsTable() || (partition.header->is_restored && store.FindPort(port) != nullptr)) return false;
+      if (!partition.IsTable()) return false;
+      if (const policy::Port* known = store.FindPort(port)) {
+        return (tenant == TenantId{} || known->tenant->id() == tenant) &&
+               !dependencies_.datapath.IsTableRestored(partition);
+      }
     }
     const std::optional<policy::Placement> placement = store.FindPlacement(port);
     return placement && placement->host == host->number && (tenant == TenantId{} || placement->tenant == tenant);
@@ -114,7 +120,7 @@ void QueryService::RunSlice(Instant now) {
   }
 }
 
-std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t query_id, proto::SwitchQuery query,
+std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t query_id, proto::SwitchQuery& query,
                                                           bool is_restoring) {
   if (query.format_version() != kQueryFormatVersion) {
     throw std::invalid_argument(
@@ -255,12 +261,12 @@ void QueryService::FinishLargeQuery(uint64_t query_id, TenantId tenant,
 }
 
 void QueryService::StartRuleHits(uint64_t query_id, TenantId tenant) {
-  AdmitLargeQuery(tenant);
   // The controller omits deleted rules: a switch that the tenant has left cannot tell which they are.
   auto fill_answer = [all_hits = dependencies_.datapath.ListRuleHits(tenant)](proto::SwitchAnswer& answer) {
     auto& counts = *answer.mutable_rule_hits()->mutable_hit_counts();
     for (const datapath::RuleHits& hits : all_hits) counts[ToNumber(hits.rule)] = hits.count;
   };
+  AdmitLargeQuery(tenant);
   FinishLargeQuery(query_id, tenant, std::move(fill_answer));
 }
 
@@ -292,24 +298,32 @@ void QueryService::StartDryRun(RunningScan scan, proto::DryRunQuery query) {
 
 void QueryService::ScheduleScan(const std::shared_ptr<RunningScan>& running) {
   scheduler_.AddTask(running->tenant, [this, running](Instant now, absl::FunctionRef<bool()> has_time) {
-    if (now >= running->deadline) {
-      FailScan(*running, "it restarted, or could not finish the deletion in time");
-      return true;
-    }
-    for (uint32_t slot_count = 1; !running->is_scanned; ++slot_count) {
-      const bool has_visited = ScanNextSlot(now, *running);
-      running->is_scanned = !running->cursor;
-      if (slot_count == kMaxSlotsPerSlice || (has_visited && !has_time())) break;
-    }
-    if (!running->verifier.Poll({now, dependencies_.environment.GetWallTime()}, dependencies_.datapath, *running->scan,
-                                running->is_scanned)) {
-      waiting_scans_.push_back(running);
-      return true;
-    }
-    if (!running->is_scanned) return false;
-    FinishScan(now, running);
-    return true;
+    return RunScanSlice(now, running, has_time);
   });
+}
+
+bool QueryService::RunScanSlice(Instant now, const std::shared_ptr<RunningScan>& running,
+                                absl::FunctionRef<bool()> has_time) try {
+  if (now >= running->deadline) {
+    FailScan(*running, "it restarted, or could not finish the deletion in time");
+    return true;
+  }
+  for (uint32_t slot_count = 1; !running->is_scanned; ++slot_count) {
+    const bool has_visited = ScanNextSlot(now, *running);
+    running->is_scanned = !running->cursor;
+    if (slot_count == kMaxSlotsPerSlice || (has_visited && !has_time())) break;
+  }
+  if (!running->verifier.Poll({now, dependencies_.environment.GetWallTime()}, dependencies_.datapath, *running->scan,
+                              running->is_scanned)) {
+    waiting_scans_.push_back(running);
+    return true;
+  }
+  if (!running->is_scanned) return false;
+  FinishScan(now, running);
+  return true;
+} catch (const datapath::ShardStalled&) {
+  waiting_scans_.push_back(running);
+  return true;
 }
 
 void QueryService::FinishScan(Instant now, const std::shared_ptr<RunningScan>& running) {

@@ -73,8 +73,8 @@ class QueryService {
   bool TryStartQuery(Instant now, WaitingQuery& waiting);
   // Whether a port of `tenant` (0: any) is bound to this host, but lacks its policy or some of its entries.
   bool IsRestoring(TenantId tenant) const;
-  // Returns nothing if the answer follows later. Throws std::invalid_argument.
-  std::optional<proto::SwitchAnswer> Dispatch(Instant now, uint64_t query_id, proto::SwitchQuery query,
+  // Returns nothing if the answer follows later. Throws std::invalid_argument, or ShardStalled to be called again.
+  std::optional<proto::SwitchAnswer> Dispatch(Instant now, uint64_t query_id, proto::SwitchQuery& query,
                                               bool is_restoring);
   proto::TraceAnswer AnswerTrace(Instant now, TenantId tenant, const proto::TraceQuery& query) const;
   proto::DropAnswer AnswerDrops(TenantId tenant, const proto::DropQuery& query) const;
@@ -85,6 +85,8 @@ class QueryService {
   void StartRuleHits(uint64_t query_id, TenantId tenant);
   void AddScan(RunningScan running);
   void ScheduleScan(const std::shared_ptr<RunningScan>& running);
+  // Returns false if it needs another slice at once.
+  bool RunScanSlice(Instant now, const std::shared_ptr<RunningScan>& running, absl::FunctionRef<bool()> has_time);
   void FinishScan(Instant now, const std::shared_ptr<RunningScan>& running);
   void AnswerScan(const std::shared_ptr<RunningScan>& running, bool is_unacknowledged);
   void FailScan(const RunningScan& running, std::string message);
@@ -103,7 +105,7 @@ class QueryService {
   std::map<TenantId, size_t> large_query_counts_;
   std::vector<PendingDeletion> pending_deletions_;
   std::vector<WaitingQuery> waiting_queries_;
-  std::vector<std::shared_ptr<RunningScan>> waiting_scans_;  // For other switches' answers.
+  std::vector<std::shared_ptr<RunningScan>> waiting_scans_;  // For other switches' answers, or a stalled worker.
   Instant next_poll_{};
 };
 

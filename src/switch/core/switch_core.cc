@@ -15,6 +15,16 @@ constexpr Duration kWatermarkCacheInterval = 5s;
 constexpr size_t kBytesPerChange = 32;
 constexpr Duration kBarrierPollInterval = 100us;
 
+std::vector<TenantId> ListEditedTenants(const policy::CommitResult& result) {
+  std::vector<TenantId> tenants = result.changed_scopes;
+  // Only `port_changes` names a tenant that the update removes.
+  for (const policy::PortChange& change : result.port_changes) {
+    if (tenants.empty() || tenants.back() != change.tenant) tenants.push_back(change.tenant);
+  }
+  std::ranges::sort(tenants);
+  return tenants;
+}
+
 }  // namespace
 
 struct SwitchCore::PendingUpdate {
@@ -68,6 +78,7 @@ replication::Position SwitchCore::ReplayUpdateLog(Instant now) {
     PendingUpdate pending{{std::move(update)}};
     if (pending.queued.update.deltas().empty()) {
       store_.AdvanceTo(epoch);
+      datapath_.HandleWatermark(MakeTime(now));
     } else {
       pending.Prepare(*this, policy::WorkBudget());
       if (pending.error) return false;
@@ -119,6 +130,7 @@ void SwitchCore::HandleClose(Instant now, replication::LinkId link) { subscriber
 
 Instant SwitchCore::Poll(Instant now) {
   if (partly_logged_update_) LogAndCommitUpdate(now, std::exchange(partly_logged_update_, nullptr));
+  if (stalled_update_) CommitUpdate(now, std::exchange(stalled_update_, nullptr));
   if (datapath_.GetNextDeadline() <= now) datapath_.Tick(MakeTime(now));
   if (const auto request = datapath_.TakePlacementRequest()) subscriber_.RequestPlacement(*request);
   subscriber_.RequestClaims(datapath_.TakeClaimRequests(now));
@@ -130,6 +142,7 @@ Instant SwitchCore::Poll(Instant now) {
   port_monitor_.SetTime(now);
   subscriber_deadline_ = subscriber_.Poll(now);
   if (!unsent_epochs_.empty()) subscriber_deadline_ = std::min(subscriber_deadline_, now + kBarrierPollInterval);
+  if (stalled_update_) subscriber_deadline_ = std::min(subscriber_deadline_, now + datapath::kStallRetryInterval);
   return std::max(now, GetNextDeadline());
 }
 
@@ -168,8 +181,8 @@ void SwitchCore::ApplyUpdate(Instant now, replication::QueuedUpdate queued) {
 void SwitchCore::ApplyWatermark(Instant now, proto::PolicyUpdate update) {
   const bool advances = update.position().epoch() > store_.applied_epoch();
   if (advances) {
-    const ExclusiveAccess access(datapath_);
     store_.AdvanceTo(update.position().epoch());
+    datapath_.HandleWatermark(MakeTime(now));
   }
   policy_->RecordUpdate(update);
   // The next process needs the epoch that activates the table too, and may not reach a relay.
@@ -183,11 +196,12 @@ void SwitchCore::ApplyWatermark(Instant now, proto::PolicyUpdate update) {
 }
 
 void SwitchCore::LogAndCommitUpdate(Instant now, const std::shared_ptr<PendingUpdate>& pending) {
-  if (pending->error || update_log_.WriteSlice(*pending->encoded)) return CommitUpdate(now, *pending);
+  if (pending->error || update_log_.WriteSlice(*pending->encoded)) return CommitUpdate(now, pending);
   partly_logged_update_ = pending;
 }
 
-void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
+void SwitchCore::CommitUpdate(Instant now, const std::shared_ptr<PendingUpdate>& update) {
+  PendingUpdate& pending = *update;
   const Epoch epoch = pending.queued.update.position().epoch();
   if (pending.error) {
     spdlog::error("cannot apply epoch {}: {}", epoch, *pending.error);
@@ -195,19 +209,18 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
   }
   policy::CommitResult result;
   {
-    const ExclusiveAccess access(datapath_);
+    std::optional<ExclusiveAccess> access;
+    if (datapath_.NeedsExclusiveAccess(*pending.prepared) && !access.emplace(datapath_, std::try_to_lock)) {
+      stalled_update_ = update;
+      return;
+    }
     const Epoch previous_epoch = store_.applied_epoch();
     result = store_.Commit(epoch, std::move(pending.prepared));
-    // Only `port_changes` names a tenant that the update removes.
-    const auto is_affected = [&](TenantId tenant) {
-      return std::ranges::count(result.changed_scopes, tenant) != 0 ||
-             std::ranges::count(result.port_changes, tenant, &policy::PortChange::tenant) != 0;
-    };
-    unsent_epochs_.push_back({output_.StartTenantBarrier(is_affected), previous_epoch});
+    unsent_epochs_.push_back({previous_epoch, epoch, ListEditedTenants(result)});
     if (!result.port_changes.empty()) environment_.CheckAttachedDevices();
-    datapath_.HandlePolicyChange(MakeTime(now), result);
     policy_->RecordUpdate(pending.queued.update);
-    update_log_.FinishRecord(*pending.encoded);  // Before any worker serves a port that the update has added.
+    update_log_.FinishRecord(*pending.encoded);  // Before any worker uses the update.
+    datapath_.HandlePolicyChange(MakeTime(now), result);
   }
   AppendToCache(now, std::move(pending.queued));
   port_monitor_.HandlePolicyChange(result);
@@ -226,9 +239,18 @@ void SwitchCore::CommitUpdate(Instant now, PendingUpdate& pending) {
   subscriber_.FinishUpdate(now);
 }
 
-// Workers send without the lock, so an applied epoch is enforced only once their earlier frames have left.
+// An applied epoch is enforced only once every shard has adopted it, and the frames that were judged before have left.
 void SwitchCore::UpdateReportLimit() {
-  const auto has_passed = [&](const UnsentEpoch& unsent) { return output_.HasPassedBarrier(unsent.barrier); };
+  const Epoch min_shard_epoch = datapath_.GetMinShardEpoch();
+  for (UnsentEpoch& unsent : unsent_epochs_) {
+    if (unsent.barrier) continue;
+    if (min_shard_epoch < unsent.next_epoch) break;
+    unsent.barrier = output_.StartTenantBarrier(
+        [&](TenantId tenant) { return std::ranges::binary_search(unsent.edited_tenants, tenant); });
+  }
+  const auto has_passed = [&](const UnsentEpoch& unsent) {
+    return unsent.barrier && output_.HasPassedBarrier(*unsent.barrier);
+  };
   unsent_epochs_.erase(unsent_epochs_.begin(), std::ranges::find_if_not(unsent_epochs_, has_passed));
   subscriber_.LimitReports(unsent_epochs_.empty() ? lease::kInfiniteEpoch : unsent_epochs_.front().epoch);
 }
@@ -239,7 +261,6 @@ void SwitchCore::AppendToCache(Instant now, replication::QueuedUpdate queued) {
 }
 
 void SwitchCore::AddLease(Instant now, lease::Lease lease) {
-  const ExclusiveAccess access(datapath_);
   leases_.Add(now, lease, lease::Grantor::kRelay);
   datapath_.HandleLease(MakeTime(now));
 }

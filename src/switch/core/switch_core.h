@@ -98,10 +98,12 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
  private:
   using ExclusiveAccess = datapath::Datapath::ExclusiveAccess;
   struct PendingUpdate;
-  // Until `barrier` passes, a worker may still send frames that were judged at `epoch`.
+  // A worker may still send frames that were judged at `epoch`, until every shard has left it and `barrier` has passed.
   struct UnsentEpoch {
-    uint64_t barrier = 0;
     Epoch epoch = 0;
+    Epoch next_epoch = 0;
+    std::vector<TenantId> edited_tenants;  // At `next_epoch`; sorted.
+    std::optional<uint64_t> barrier;
   };
 
   void ApplyUpdate(Instant now, replication::QueuedUpdate queued) override;
@@ -120,7 +122,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   void ApplyWatermark(Instant now, proto::PolicyUpdate update);
   // Writes one slice to the update log, and commits the update after the last.
   void LogAndCommitUpdate(Instant now, const std::shared_ptr<PendingUpdate>& pending);
-  void CommitUpdate(Instant now, PendingUpdate& pending);
+  void CommitUpdate(Instant now, const std::shared_ptr<PendingUpdate>& update);
   void UpdateReportLimit();
   void AppendToCache(Instant now, replication::QueuedUpdate queued);
   bool HasDevice(const policy::Port& port);
@@ -140,6 +142,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   datapath::Datapath datapath_;
   UpdateLog update_log_;
   std::shared_ptr<PendingUpdate> partly_logged_update_;
+  std::shared_ptr<PendingUpdate> stalled_update_;  // Needs exclusive access, which a stalled worker prevented.
   PortMonitor port_monitor_{host_id_, store_, [this](const policy::Port& port) { return HasDevice(port); }};
   replication::Subscriber subscriber_;
   Instant subscriber_deadline_ = Instant::min();

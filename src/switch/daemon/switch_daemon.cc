@@ -13,6 +13,7 @@
 #include "common/process.h"
 #include "common/segment_path.h"
 #include "switch/daemon/switch_metrics.h"
+#include "switch/io/flow_class.h"
 #include "switch/io/tun_backlog.h"
 
 namespace epochwall::vswitch {
@@ -31,6 +32,8 @@ constexpr Duration kMaxCacheStallTime = 10s;
 // Well below the timeouts of the messages between switches, which wait too.
 constexpr uint32_t kMaxCoalescingMicroseconds = 5000;
 constexpr size_t kMaxDefaultWorkerCount = 8;
+// With more on one machine, a source socket for each flow class would cost more than their peers could gain.
+constexpr uint32_t kMaxSwitchCountWithFlowClasses = 16;
 static_assert(kMaxSwitchWorkerCount <= datapath::kMaxWorkerCount);
 
 size_t ChooseWorkerCount(const proto::SwitchConfig& config) {
@@ -61,6 +64,9 @@ SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
       .near_relays = {node.near_relays().begin(), node.near_relays().end()}};
   if (options.datapath.tunnel_address.address == INADDR_ANY)
     throw std::invalid_argument("switch.tunnel_address is 0.0.0.0; expected the address to which other switches send");
+  const bool has_flow_classes =
+      options.datapath.worker_count > 1 || config.switches_on_machine() <= kMaxSwitchCountWithFlowClasses;
+  options.datapath.flow_hash_mask = has_flow_classes ? kFlowClassMask : 0;
   if (config.max_connections() != 0) options.datapath.max_entries = config.max_connections();
   return options;
 }
@@ -259,7 +265,7 @@ void SwitchDaemon::HandlePortChanges(bool includes_local_port) {
 
 void SwitchDaemon::OpenPacketIo(const proto::SwitchSockets& sockets, LocalMessage* message) {
   std::vector<PacketProcessor*> processors{&processors_.emplace_back(core_, 0, [this] { FinishPass(); })};
-  for (size_t index = 1; index < options_.datapath.worker_count; ++index)
+  for (size_t index = 1; index < options_.datapath.GetThreadCount(); ++index)
     processors.push_back(&processors_.emplace_back(core_, index, [this, index] { FinishWorkerPass(index); }));
   io_.emplace(daemon_.loop(), io_options_, processors, sockets, message);
 }
@@ -271,12 +277,7 @@ void SwitchDaemon::FinishPass() {
 
 // On that worker's thread.
 void SwitchDaemon::FinishWorkerPass(size_t worker_index) {
-  if (core_->TakeWorkerDeadline(worker_index) >= poll_deadline_.load() && !io_->HasExportChanged()) return;
-  if (is_finish_posted_.exchange(true)) return;
-  daemon_.loop().Post([this] {
-    is_finish_posted_ = false;
-    FinishPass();
-  });
+  if (core_->TakeWorkerDeadline(worker_index) < poll_deadline_.load()) io_->WakeControlThread();
 }
 
 void SwitchDaemon::HandleMessage(Instant now, replication::LinkId link, std::string_view message) {

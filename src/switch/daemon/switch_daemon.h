@@ -1,6 +1,6 @@
 // Connects a SwitchCore to real sockets, files, threads and clocks.
 //
-// The event loop applies edits and is worker 0. The other workers, and each BackgroundQueue, have a thread. The
+// The event loop is the control thread. Several workers, and each BackgroundQueue, have threads of their own. The
 // loop never waits for a disk: the table is in shared memory, and the storage thread writes the cache and the log.
 #pragma once
 
@@ -102,7 +102,6 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   bool is_offered_segment_current_ = false;
   Timer poll_timer_;
   std::atomic<Instant> poll_deadline_ = Instant::max();
-  std::atomic<bool> is_finish_posted_ = false;
   Instant storage_wake_time_ = Instant::max();
 };
 

@@ -12,7 +12,6 @@
 #include "common/segment_path.h"
 #include "switch/conntrack/prepared_index.h"
 #include "switch/daemon/switch_daemon.h"
-#include "switch/io/flow_class.h"
 #include "switch/io/tun_backlog.h"
 
 namespace epochwall::vswitch {
@@ -68,7 +67,6 @@ bool SwitchDaemon::ExportState(proto::HandoverState& state, DescriptorList& desc
   state.set_lock_descriptor(descriptors.Add(lock_));
   if (keeper_.connection().is_open()) state.set_keeper_descriptor(descriptors.Add(keeper_.connection()));
   io_->ExportSockets(*state.mutable_sockets(), descriptors);
-  state.set_fragment_classes(ExportFragmentClasses());
   for (const TenantId tenant : io_->tun_ports().slow_writers().ListBackloggedTenants())
     state.add_backlog_tenants(ToNumber(tenant));
   attach_server_->ExportState(*state.mutable_attachments(), descriptors);
@@ -133,7 +131,6 @@ void SwitchDaemon::TakeOver() {
   segment_->RefreshSize();
   if (state.has_keeper_descriptor()) keeper_.AdoptConnection(message.TakeDescriptor(state.keeper_descriptor()));
   OpenPacketIo(state.sockets(), &message);
-  ImportFragmentClasses(state.fragment_classes());
   ImportTunBacklog(state.tun_backlog(), io_->tun_ports().slow_writers());
   for (const uint64_t tenant : state.backlog_tenants())
     io_->tun_ports().slow_writers().AwaitInheritedMessages(TenantId{tenant});

@@ -42,6 +42,8 @@ void WriteDatapathMetrics(const datapath::Datapath& datapath, MetricsWriter& wri
   writer.AddGauge("switch_attached_connections", "Entries found in the table at start.", status.attached_entry_count);
   writer.AddGauge("switch_missing_backups", "Replicas that are not listed or not filled.",
                   status.missing_replica_count);
+  writer.AddGauge("switch_stalled_shards", "Shards that a worker has locked without making progress.",
+                  status.stalled_shard_count);
   writer.AddGauge("switch_restoring", "1 while entries are restored from their holders.", status.is_restoring);
 }
 
@@ -57,8 +59,8 @@ void WriteLinkMetrics(const std::string& link, const PacketIo::LinkCounters& cou
                     counters.sent.voided_packet_count, labels);
   writer.AddCounter("switch_receive_drops_total", "Messages lost to a full queue or a bad TUN header.",
                     counters.receive_drop_count, labels);
-  writer.AddGauge("switch_isolated_tenants", "Tenants whose backlog has given them a socket of their own.",
-                  counters.isolated_tenant_count, labels);
+  writer.AddGauge("switch_senders_without_queue", "Tenants or VM addresses that share the default receive queue.",
+                  counters.unqueued_sender_count, labels);
 }
 
 // A series for every pair of hosts would be millions in a fleet. GET /v1/peers has them all.
@@ -101,10 +103,11 @@ void WriteSwitchMetrics(Instant now, const SwitchCore& core, const PacketIo& io,
   writer.AddCounter("switch_delivered_packets_total", "Packets handed to a VM.",
                     io.GetVmLinkCounters().sent.packet_count + io.GetTunCounters().sent.packet_count);
   const std::vector<uint64_t> packet_counts = io.ListWorkerPacketCounts();
-  writer.AddGauge("switch_workers", "Forwarding threads.", packet_counts.size());
+  writer.AddGauge("switch_workers", "Forwarding threads.", std::max<size_t>(packet_counts.size() - 1, 1));
   for (size_t index = 0; index < packet_counts.size(); ++index) {
-    writer.AddCounter("switch_worker_packets_total", "Packets and peer messages that a worker sent.",
-                      packet_counts[index], {{"worker", std::to_string(index)}});
+    writer.AddCounter("switch_worker_packets_total",
+                      "Packets and peer messages that a thread sent; 0 is the control thread.", packet_counts[index],
+                      {{"worker", std::to_string(index)}});
   }
   WritePeerMetrics(core.paths().AnswerPeers(now), writer);
   WriteLinkMetrics("vm", io.GetVmLinkCounters(), writer);

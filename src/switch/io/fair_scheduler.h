@@ -16,7 +16,7 @@
 namespace epochwall::vswitch {
 
 inline constexpr TenantId kPeerMessageAccount{};
-// Of all tenants that have no source of their own.
+// Of the sources that several tenants share.
 inline constexpr TenantId kSharedAccount{ToNumber(datapath::kUnknownTenant) - 1};
 
 struct PacketSource {
@@ -25,8 +25,7 @@ struct PacketSource {
   auto operator<=>(const PacketSource&) const = default;
 
   Link link{};
-  uint64_t index = 0;          // Of a socket in its link's group, or a TUN queue's ID.
-  bool is_lane_queue = false;  // Then `index` is the worker's own, for packets that have been read already.
+  uint64_t index = 0;  // Of a socket in its link's group, or a TUN queue's ID.
 };
 
 class FairScheduler {

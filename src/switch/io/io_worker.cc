@@ -14,14 +14,16 @@ constexpr int kMaxDeferralCount = 2;
 
 }  // namespace
 
-IoWorker::IoWorker(EventLoop& loop, size_t index, Shared& shared, PacketProcessor& processor)
+IoWorker::IoWorker(EventLoop& loop, size_t index, const Shared& shared, PacketProcessor& processor,
+                   std::function<void()> on_pass_end)
     : loop_(loop),
       index_(index),
-      shared_(shared),
-      lanes_(shared.lanes),
       processor_(processor),
-      vm_output_(shared.vm_link.GetSocket(kSharedQueueIndex), shared.tun_ports, scheduler_, processor),
-      tunnel_output_(shared.tunnel.GetSocket(kSharedQueueIndex), shared.source_sockets, scheduler_, processor),
+      tunnel_reader_(MakeReader(Link::kTunnel, shared)),
+      vm_link_reader_(MakeReader(Link::kVmLink, shared)),
+      vm_output_(shared.vm_link_socket, shared.tun_ports, scheduler_, processor),
+      tunnel_output_(shared.tunnel_socket, shared.source_sockets, scheduler_, processor),
+      on_pass_end_(std::move(on_pass_end)),
       moderator_(shared.coalescing_interval),
       poll_timer_(loop),
       busy_poller_(loop, shared.busy_poll_time, shared.polls_adaptively),
@@ -36,16 +38,21 @@ TunReader::Handlers IoWorker::MakeTunHandlers() {
   return {on_readable, on_malformed_message};
 }
 
-void IoWorker::StartReading(Link link) {
-  SocketGroup& sockets = link == Link::kTunnel ? shared_.tunnel : shared_.vm_link;
-  GetReader(link).emplace(loop_, sockets, [this, link](size_t queue_index) {
-    AddSource(GetReader(link)->sockets().GetAccount(queue_index), {link, queue_index});
-  });
+LinkReader IoWorker::MakeReader(Link link, const Shared& shared) {
+  const auto on_readable = [this, link](const ReceiveQueue& queue) { AddSource(queue.account, {link, queue.index}); };
+  const auto on_overflow = [this, link, &has_overflowed = shared.has_overflowed](TenantId tenant,
+                                                                                 uint64_t packet_count) {
+    has_overflowed = true;
+    processor_.RecordIoDrop({.reason = datapath::DropReason::kReceiveOverflow,
+                             .tenant = tenant,
+                             .packet_count = packet_count,
+                             .is_tunnel = link == Link::kTunnel});
+  };
+  return {loop_, receive_buffers_, on_readable, on_overflow, shared.on_flood};
 }
 
 void IoWorker::AddSource(TenantId account, PacketSource source) {
   scheduler_.AddSource(account, source);
-  if (source.link != Link::kTun) ++readable_source_count_;
   if (!is_in_pass_) SchedulePass();
 }
 
@@ -58,18 +65,6 @@ uint8_t* IoWorker::ReserveVm(TenantId tenant, Endpoint udp_address, size_t size,
   return vm_output_.Reserve(tenant, udp_address, size, flow_hash, lease);
 }
 
-// Packets move from the sockets to the lanes, so they are looked for in that order.
-Instant IoWorker::GetTunnelReadTime(Instant now) const {
-  if (lanes_ == nullptr) return std::min(now, readers_[static_cast<size_t>(Link::kTunnel)]->GetMinArrivalTime());
-  now = std::min(now, shared_.min_tunnel_arrival_time.load(std::memory_order_acquire));
-  return std::min(now, lanes_->GetMinTunnelArrivalTime());
-}
-
-void IoWorker::PublishArrivalTime() {
-  if (const auto& reader = GetReader(Link::kTunnel); reader && lanes_ != nullptr)
-    shared_.min_tunnel_arrival_time.store(reader->GetMinArrivalTime(), std::memory_order_release);
-}
-
 template <typename Send>
 Instant IoWorker::RunChargedSend(Instant start_time, Send send) {
   send();
@@ -79,34 +74,22 @@ Instant IoWorker::RunChargedSend(Instant start_time, Send send) {
 }
 
 Instant IoWorker::Flush() {
-  if (lanes_ != nullptr) FollowSendOrder();
   return RunChargedSend(BootClock::now(), [&] {
     vm_output_.Flush();
     tunnel_output_.FlushPromptQueue();
   });
 }
 
-Instant IoWorker::SendAllOutput(Instant now) {
-  return RunChargedSend(now, [&] {
-    vm_output_.Flush();
-    tunnel_output_.FlushPromptQueue();
-    while (tunnel_output_.HasBulk()) tunnel_output_.SendBulkSlice();
-  });
+void IoWorker::SendReserved() {
+  vm_output_.Flush();
+  tunnel_output_.FlushPromptQueue();
+  while (tunnel_output_.HasBulk()) tunnel_output_.SendBulkSlice();
 }
 
 void IoWorker::Drain() {
   while (const auto turn = std::exchange(deferred_turn_, std::nullopt)) ProcessDatagrams(BootClock::now(), *turn);
   while (tun_reader_.ReceivePending(datagrams_)) CallProcessor(BootClock::now(), /*is_tunnel=*/false);
-  ReleaseSentLanes(SendAllOutput(BootClock::now()));
-  while (lanes_ != nullptr) {
-    lanes_->ListReadyQueues(index_, ready_queues_);
-    if (ready_queues_.empty()) break;
-    const LaneScheduler::QueuePointer queue = std::exchange(ready_queues_, {}).front().queue;
-    LaneQueue::Claim claim;
-    lanes_->TakePackets(BootClock::now(), *queue, claim, datagrams_);
-    CallProcessor(BootClock::now(), queue->is_tunnel);
-    lanes_->ReleaseLanes(SendAllOutput(BootClock::now()), *queue, claim);
-  }
+  SendReserved();
   tunnel_output_.CloseSockets();
 }
 
@@ -120,9 +103,8 @@ void IoWorker::ListHotMemory(PrefetchList& list) const {
   list.AddVirtualTable(*this);
   list.AddMembers(datagrams_, busy_poller_);
   scheduler_.ListHotMemory(list);
-  for (const auto& reader : readers_) {
-    if (reader) reader->ListHotMemory(list);
-  }
+  tunnel_reader_.ListHotMemory(list);
+  vm_link_reader_.ListHotMemory(list);
   list.AddBuffers(datagrams_);
   processor_.ListHotMemory(list);
   vm_output_.ListHotMemory(list);
@@ -135,10 +117,6 @@ void IoWorker::SchedulePass() {
 
 void IoWorker::RunPass() {
   is_in_pass_ = true;
-  for (auto& reader : readers_) {
-    if (reader) reader->PollQueues();
-  }
-  PublishArrivalTime();
   const Instant start_time = BootClock::now();
   Instant now = start_time;
   busy_poller_.EndIdlePeriod(now);
@@ -149,60 +127,38 @@ void IoWorker::RunPass() {
     tunnel_output_.FlushPromptQueue();
     if (HasInput() ? tunnel_output_.IsBulkDue(now) : tunnel_output_.HasBulk()) tunnel_output_.SendBulkSlice();
   });
-  if (lanes_ != nullptr && !deferred_turn_) {
-    PublishArrivalTime();
-    if (tun_reader_.HasMovingQueue()) {
-      now = SendAllOutput(now);
-      tun_reader_.MoveQueues();
-    }
-    ReleaseSentLanes(now);
-    ScheduleReadyLanes();
+  if (tun_reader_.HasMovingQueue() && !deferred_turn_) {
+    now = RunChargedSend(now, [&] { SendReserved(); });
+    tun_reader_.MoveQueues();
   }
+  if (on_pass_end_) on_pass_end_();
   processor_.FinishPass();
   is_in_pass_ = false;
   ScheduleNextPass(start_time, now);
-  for (auto& reader : readers_) {
-    if (reader) reader->UpdateWatchers(moderator_.is_polling());
-  }
   tun_reader_.ResumeWatchers();
 }
 
 Instant IoWorker::RunTurn(Instant now) {
-  FairScheduler::Turn turn = scheduler_.TakeTurn(now);
-  const bool shares_packets = lanes_ != nullptr && !turn.source.is_lane_queue && turn.source.link != Link::kTun;
-  turn.is_heavy &= !shares_packets;
+  const FairScheduler::Turn turn = scheduler_.TakeTurn(now);
   if (turn.is_heavy && turn.account != kPeerMessageAccount) {
     if (tunnel_output_.IsBulkDue(now)) {
       scheduler_.AddSource(turn.account, turn.source, /*is_first=*/true);
-      now = RunChargedSend(now, [&] { tunnel_output_.SendBulkSlice(); });
-      if (lanes_ != nullptr && !tunnel_output_.HasBulk()) ReleaseSentLanes(now = Flush());
-      return now;
+      return RunChargedSend(now, [&] { tunnel_output_.SendBulkSlice(); });
     }
     if (turn.account != vm_output_.heavy_account()) {
       now = RunChargedSend(now, [&] { vm_output_.Flush(); });
       vm_output_.SetHeavyAccount(turn.account);
     }
   }
-  if (turn.source.is_lane_queue) {
-    ReadLanes(now, turn);
-  } else if (turn.source.link == Link::kTun) {
-    if (tun_reader_.Receive(turn.source.index, datagrams_)) AddSource(turn.account, turn.source);
-  } else {
-    --readable_source_count_;
-    shares_packets ? ReadAndShare(now, turn) : ReadSource(now, turn);
-  }
+  const auto [link, index] = turn.source;
+  if (link == Link::kTun ? tun_reader_.Receive(index, datagrams_) : GetReader(link).Receive(now, index, datagrams_))
+    AddSource(turn.account, turn.source);
   return ProcessDatagrams(now, turn);
-}
-
-void IoWorker::ReadSource(Instant now, const FairScheduler::Turn& turn) {
-  const PacketSource source = turn.source;
-  if (GetReader(source.link)->Receive(now, source.index, datagrams_)) AddSource(turn.account, source);
 }
 
 void IoWorker::CallProcessor(Instant now, bool is_tunnel) {
   is_tunnel ? processor_.ProcessTunnelDatagrams(now, datagrams_) : processor_.ProcessVmFrames(now, datagrams_);
   datagrams_.clear();
-  if (lanes_ != nullptr) FollowSendOrder();
 }
 
 Instant IoWorker::ProcessDatagrams(Instant start_time, const FairScheduler::Turn& turn) {
@@ -221,19 +177,14 @@ Instant IoWorker::ProcessDatagrams(Instant start_time, const FairScheduler::Turn
   }
   deferral_count_ = 0;
   const Duration earlier_flush_time = vm_output_.EstimateFlushTime();
-  const std::pair earlier_bulk_position(tunnel_output_.bulk_round(), tunnel_output_.GetBulkCount());
   if (turn.is_heavy) tunnel_output_.SetHeavyTenant(turn.account);
   CallProcessor(now, turn.source.link == Link::kTunnel);
   tunnel_output_.SetHeavyTenant({});
   now = BootClock::now();
   scheduler_.ChargeTime(now, turn.account, now - start_time);
-  if (lanes_ != nullptr) {
-    const std::pair bulk_position(tunnel_output_.bulk_round(), tunnel_output_.GetBulkCount());
-    RecordUnsentOutput(turn.source,
-                       /*includes_bulk=*/tunnel_output_.HasBulk() && bulk_position > earlier_bulk_position);
-  } else if (turn.source.link != Link::kTun) {
+  if (turn.source.link != Link::kTun) {
     const Duration flush_time = vm_output_.EstimateFlushTime() - earlier_flush_time;
-    GetReader(turn.source.link)->sockets().RecordBatchTime(turn.source.index, now - start_time + flush_time);
+    GetReader(turn.source.link).GetQueue(turn.source.index).FinishBatch(now - start_time + flush_time);
   }
   if (vm_output_.IsFull()) now = RunChargedSend(now, [&] { vm_output_.Flush(); });
   if (tunnel_output_.IsPromptQueueFull()) now = RunChargedSend(now, [&] { tunnel_output_.FlushPromptQueue(); });
@@ -242,16 +193,17 @@ Instant IoWorker::ProcessDatagrams(Instant start_time, const FairScheduler::Turn
 
 void IoWorker::ScheduleNextPass(Instant start_time, Instant now) {
   if (HasInput() || tunnel_output_.HasBulk()) return SchedulePass();
-  size_t message_count = 0;
-  for (auto& reader : readers_) message_count += reader ? reader->sockets().TakeMessageCount() : 0;
+  const size_t message_count = tunnel_reader_.TakeMessageCount() + vm_link_reader_.TakeMessageCount();
   if (message_count > 0 || moderator_.is_polling()) moderator_.RecordWakeup(start_time, message_count);
-  // Behind a TUN device is a real stack, whose next packet usually waits for a reply. A light load passes only the
-  // tunnel's reader and the device's home.
+  // Behind a TUN device is a real stack, whose next packet usually waits for a reply.
   const uint64_t tun_packet_count = vm_output_.tun_counters().packet_count;
   const bool has_written = std::exchange(last_tun_packet_count_, tun_packet_count) != tun_packet_count;
-  const bool is_closed_loop = (has_written && GetReader(Link::kTunnel)) || tun_reader_.has_read_home_queue();
+  const bool is_closed_loop = has_written || tun_reader_.has_read_home_queue();
   if (is_closed_loop) moderator_.StopPolling();
-  if (moderator_.is_polling()) poll_timer_.StartAt(start_time + moderator_.interval(), [this] { SchedulePass(); });
+  if (moderator_.is_polling()) {
+    poll_timer_.StartAt(start_time + moderator_.interval(), [this] { SchedulePass(); });
+    loop_.CoalesceInputUntil(start_time + moderator_.interval());
+  }
   busy_poller_.StartIdlePeriod(now, is_closed_loop);
 }
 

@@ -4,6 +4,7 @@
 #include <random>
 #include <set>
 
+#include "switch/io/flow_class.h"
 #include "switch/io/packet_io.h"
 #include "switch/packet/builder.h"
 
@@ -15,27 +16,40 @@ constexpr TenantId kTenant{1};
 constexpr PortId kPort{7};
 constexpr uint16_t kFlowCount = 32;
 
-// Sends every frame's packet through the tunnel. It sleeps, so that workers overtake each other even on one core.
+// A tunnel datagram without protection, or a VM-link frame.
+packet::Bytes EncapsulatePacket(packet::ByteSpan ip_packet, bool is_tunnel) {
+  if (!is_tunnel) return packet::BuildVmFrame(kPort, ip_packet);
+  packet::Bytes datagram(packet::kPacketHeaderSize + ip_packet.size());
+  packet::GenevePrefix::ForPacket(packet::OptionType::kPacket, 0, packet::GetVni(kTenant)).Write(datagram.data());
+  datagram[packet::kFlowHashOffset] =
+      packet::ComputeFlowHash(packet::ParseIpPacket(ip_packet).value().tuple) & kFlowClassMask;
+  std::ranges::copy(ip_packet, &datagram[packet::kPacketHeaderSize]);
+  return datagram;
+}
+
+// Sends every packet through the tunnel. It sleeps, so that workers overtake each other even on one core.
 class SlowForwarder : public PacketProcessor {
  public:
   void ProcessVmFrames(Instant /*now*/, std::span<const datapath::Datagram> frames) override {
-    for (const datapath::Datagram& frame : frames) {
-      const packet::ByteSpan ip_packet = frame.bytes.subspan(packet::kVmLinkHeaderSize);
-      uint8_t* const bytes = output->ReserveTunnel(kTenant, peer, packet::kPacketHeaderSize + ip_packet.size(), 0);
-      std::ranges::copy(ip_packet, std::fill_n(bytes, packet::kPacketHeaderSize, 0));
-    }
-    usleep(random_() % (10 * frames.size()));
+    ForwardPackets(frames, packet::kVmLinkHeaderSize);
   }
   void ProcessTunnelDatagrams(Instant /*now*/, std::span<const datapath::Datagram> datagrams) override {
-    tunnel_datagram_count += datagrams.size();
+    ForwardPackets(datagrams, packet::kPacketHeaderSize);
   }
   void FinishPass() override {}
 
-  static inline std::atomic<size_t> tunnel_datagram_count;
   datapath::Output* output = nullptr;
   Endpoint peer;
 
  private:
+  void ForwardPackets(std::span<const datapath::Datagram> input, size_t header_size) {
+    for (const datapath::Datagram& each : input) {
+      const packet::Bytes datagram = EncapsulatePacket(each.bytes.subspan(header_size), /*is_tunnel=*/true);
+      std::ranges::copy(datagram, output->ReserveTunnel(kTenant, peer, datagram.size(), 0));
+    }
+    usleep(random_() % (10 * input.size()));
+  }
+
   std::mt19937 random_{1};
 };
 
@@ -52,7 +66,9 @@ class IoWorkerTest : public testing::TestWithParam<size_t> {
       forwarders_[index].output = &io_->GetWorkerOutput(index);
       forwarders_[index].peer = GetLocalEndpoint(client_);
     }
-    io_->AddPort(kTenant, NetworkId{1}, kPort);
+  }
+  void AddPort() {
+    io_->PutPort(kPort, {kTenant, GetLocalEndpoint(client_)});
     io_->Flush();
   }
   void HandOver(size_t worker_count) {
@@ -63,15 +79,18 @@ class IoWorkerTest : public testing::TestWithParam<size_t> {
     LocalMessage message;
     for (const int number : descriptors.numbers()) message.descriptors.emplace_back(dup(number));
     StartWorkers(worker_count, sockets, &message);
+    AddPort();
   }
-  // A packet's source port is its flow, in which its sequence number is its index.
+  // A packet's source port is its flow, in which its sequence number is its index. Odd flows are from the tunnel.
   void SendBurst(size_t packet_count) {
     const packet::PacketBuilder builder(*IpAddress::Parse("10.0.0.1"), *IpAddress::Parse("10.0.0.2"));
     for (size_t index = 0; index < packet_count; ++index) {
       const uint16_t flow = random_() % kFlowCount;
+      const bool is_tunnel = flow % 2 != 0;
       const packet::Bytes frame =
-          packet::BuildVmFrame(kPort, builder.BuildTcp({.src_port = flow, .sequence = sent_counts_[flow]++}));
-      std::ranges::copy(frame, sender_.Reserve(options_.vm_link_address, frame.size(), 0));
+          EncapsulatePacket(builder.BuildTcp({.src_port = flow, .sequence = sent_counts_[flow]++}), is_tunnel);
+      std::ranges::copy(
+          frame, sender_.Reserve(is_tunnel ? options_.tunnel_address : options_.vm_link_address, frame.size(), 0));
     }
     sender_.Flush();
     outstanding_count_ += packet_count;
@@ -92,7 +111,8 @@ class IoWorkerTest : public testing::TestWithParam<size_t> {
   const FileDescriptor client_ = OpenUdpSocket(kLoopback);
   const PacketIo::Options options_{GetLocalEndpoint(OpenUdpSocket(kLoopback)),
                                    GetLocalEndpoint(OpenUdpSocket({INADDR_LOOPBACK + 1, 0}))};
-  SendQueue sender_{client_, {.max_segment_size = 1472}};
+  SendQueue sender_{client_,
+                    {.max_segment_size = 1472, .select_socket = [this](uint32_t, uint32_t) { return &client_; }}};
   UdpReceiver receiver_;
   std::array<SlowForwarder, 8> forwarders_;
   std::optional<EventLoop> loop_;
@@ -105,17 +125,21 @@ class IoWorkerTest : public testing::TestWithParam<size_t> {
   size_t reordered_count_ = 0;
 };
 
-// Single packets bypass the lanes, and the large bursts move the tenant to a socket of its own.
+// The flows start in the default queues, and get their own during a backlog.
 TEST_P(IoWorkerTest, OneVmUsesSeveralWorkersAndEachFlowKeepsItsOrderAndSourcePort) {
   for (int round = 0; round < 600; ++round) {
     SendBurst(round % 100 == 99 ? 600 : 1 + random_() % (round % 3 == 0 ? 60 : 4));
+    if (round == 99) {
+      AddPort();
+      SendBurst(100);
+    }
     ASSERT_TRUE(WaitUntilOutstanding(random_() % 4 == 0 ? 0 : outstanding_count_ - 1));
   }
   ASSERT_TRUE(WaitUntilOutstanding(0));
   io_->Drain();
   EXPECT_EQ(reordered_count_, 0);
-  EXPECT_EQ(io_->GetVmLinkCounters().isolated_tenant_count, 1);
-  EXPECT_THAT(io_->ListWorkerPacketCounts(), testing::Contains(testing::Gt(0)).Times(testing::Ge(2)));
+  EXPECT_THAT(io_->ListWorkerPacketCounts(),
+              testing::Contains(testing::Gt(0)).Times(testing::Ge(std::min<size_t>(GetParam(), 1 + kFlowClassCount))));
   std::set<uint16_t> source_ports;
   for (const auto& [flow, port] : flow_ports_) source_ports.insert(port);
   EXPECT_EQ(flow_ports_.size(), kFlowCount);
@@ -131,32 +155,6 @@ TEST_P(IoWorkerTest, HandoverToAnotherWorkerCountLosesAndReordersNothing) {
   }
   ASSERT_TRUE(WaitUntilOutstanding(0));
   EXPECT_EQ(reordered_count_, 0);
-}
-
-TEST_P(IoWorkerTest, ReaderDoesNotOvertakeAnotherWorkersReplay) {
-  loop_->Poll();
-  const Instant deadline = BootClock::now() + SendOrder::kDefaultTimeout;
-  io_->RequestOrderedSend();
-  SendBurst(1);
-  const bool has_arrived = WaitUntilReadable(client_, BootClock::now() + 10ms);
-  EXPECT_FALSE(has_arrived && BootClock::now() < deadline);
-  io_->Flush();
-  EXPECT_TRUE(WaitUntilOutstanding(0));
-}
-
-TEST_P(IoWorkerTest, LaterFragmentTakesTheLaneOfAFirstThatBypassedTheLanes) {
-  const packet::PacketBuilder builder(*IpAddress::Parse("10.0.0.1"), *IpAddress::Parse("10.0.0.2"));
-  for (uint16_t flow = 0; flow < kFlowCount; ++flow) {
-    const packet::Bytes datagram = builder.BuildUdp(flow, 1, packet::Bytes(2000));
-    const std::vector<packet::Bytes> fragments = packet::SplitIntoFragments(datagram, 1280, 7);
-    const size_t old_count = SlowForwarder::tunnel_datagram_count;
-    uint8_t* const bytes = sender_.Reserve(options_.tunnel_address, packet::kPacketHeaderSize + fragments[0].size(), 0);
-    std::ranges::copy(fragments[0], std::fill_n(bytes, packet::kPacketHeaderSize, 0));
-    sender_.Flush();
-    const auto has_arrived = [&] { return SlowForwarder::tunnel_datagram_count > old_count; };
-    for (int attempt = 0; attempt < 30'000 && !has_arrived(); ++attempt) loop_->RunUntil(has_arrived, 1ms);
-    ASSERT_EQ(GetFlowClass(fragments[1]), GetFlowClass(datagram));
-  }
 }
 
 INSTANTIATE_TEST_SUITE_P(WorkerCounts, IoWorkerTest, testing::Values(2, 3, 8));

@@ -1,47 +1,56 @@
-// Watches and reads one link's sockets on the loop of the worker that is its reader.
+// Watches and reads one worker's sockets of one link.
 #pragma once
 
-#include <deque>
 #include <optional>
 
 #include "common/event_loop.h"
-#include "switch/io/socket_group.h"
+#include "switch/io/receive_queue.h"
 
 namespace epochwall::vswitch {
 
 class LinkReader {
  public:
+  // Some flows of `source` now arrive in `target`, which is not read until `source` has been drained.
+  struct QueueSplit {
+    ReceiveQueue* source = nullptr;
+    ReceiveQueue* target = nullptr;
+  };
+  struct Assignment {
+    std::vector<ReceiveQueue*> queues;
+    std::shared_ptr<const TenantDirectory> directory;
+    std::vector<QueueSplit> new_splits;
+  };
+
   // `on_readable` is not called again for a queue until Receive has emptied it.
-  LinkReader(EventLoop& loop, SocketGroup& sockets, std::function<void(size_t queue_index)> on_readable);
+  LinkReader(EventLoop& loop, const UdpReceiver::Buffers& buffers, std::function<void(const ReceiveQueue&)> on_readable,
+             ReceiveQueue::OverflowHandler on_overflow, ReceiveQueue::FloodHandler on_flood)
+      : loop_(loop),
+        on_readable_(std::move(on_readable)),
+        context_{UdpReceiver(buffers), std::move(on_overflow), std::move(on_flood)} {}
 
-  // Calls `on_readable` for the queues that are polled instead of watched.
-  void PollQueues();
-  // As SocketGroup::Receive.
+  // A queue that is no longer assigned is still read until it is empty.
+  void SetAssignment(const Assignment& assignment);
+  // As ReceiveQueue::Receive.
   bool Receive(Instant now, size_t queue_index, std::vector<datapath::Datagram>& datagrams);
-  // Must follow Receive before the loop waits.
-  void UpdateWatchers(bool is_polling);
-
-  // When Receive last emptied the queue.
-  Instant GetEmptyTime(size_t queue_index) const { return watches_[queue_index].empty_time; }
-  // The earliest such time of the queues that are known to hold tenants' packets.
-  Instant GetMinArrivalTime() const;
-  SocketGroup& sockets() const { return sockets_; }
+  ReceiveQueue& GetQueue(size_t queue_index) const { return *watches_[queue_index].queue; }
+  // Read since the last call. A GRO message counts once.
+  size_t TakeMessageCount() { return std::exchange(message_count_, 0); }
   void ListHotMemory(PrefetchList& list) const;
 
  private:
   struct Watch {
-    std::optional<ReadWatcher> watcher;  // Absent while the socket is polled, and suspended while `is_readable`.
-    bool is_readable = false;
-    Instant empty_time{};
-    int remaining_poll_count = 0;
+    ReceiveQueue* queue = nullptr;
+    std::unique_ptr<ReadWatcher> watcher;  // Suspended from `on_readable` until the queue is empty.
   };
 
-  void MarkReadable(size_t queue_index);
+  void FinishSplits();
 
   EventLoop& loop_;
-  SocketGroup& sockets_;
-  const std::function<void(size_t)> on_readable_;
-  std::deque<Watch> watches_;  // One for each socket.
+  const std::function<void(const ReceiveQueue&)> on_readable_;
+  std::vector<Watch> watches_;      // By the queue's index.
+  std::vector<QueueSplit> splits_;  // The watchers of their targets are suspended.
+  size_t message_count_ = 0;
+  ReceiveQueue::ReadContext context_;
 };
 
 }  // namespace epochwall::vswitch

@@ -1,5 +1,7 @@
 #include "switch/io/packet_io.h"
 
+#include <sys/eventfd.h>
+
 #include "common/logging.h"
 #include "switch/packet/tunnel.h"
 
@@ -15,10 +17,6 @@ constexpr Duration kDefaultCoalescingInterval = 200us;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kCleanupInterval = 60s;
 
-constexpr LinkLayout kVmLinkLayout{.key_offset = packet::kVmLinkHeaderSize - kPortKeySize};
-constexpr LinkLayout kTunnelLayout{
-    .key_offset = packet::kVniOffset, .has_peer_messages = true, .key_size = kVniKeySize};
-
 Duration GetCoalescingInterval(const PacketIo::Options& options, size_t worker_count) {
   if (options.busy_poll_time > 0us) return 0us;
   return options.coalescing_interval.value_or(worker_count == 1 ? kDefaultCoalescingInterval : 0us);
@@ -33,63 +31,74 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, const std::vector<Pa
       vm_link_(OpenLink(Link::kVmLink, options.vm_link_address, sockets.vm_link(), message)),
       tunnel_(OpenLink(Link::kTunnel, options.tunnel_address, sockets.tunnel(), message)),
       tun_ports_(MakeTunHandlers()),
-      // Several source ports would divide a single worker's GSO batches. Lanes have divided them already.
-      source_sockets_(options.tunnel_address.address, /*separates_flow_classes=*/processors.size() > 1),
-      lanes_(MakeLaneScheduler()),
-      shared_{vm_link_,
-              tunnel_,
-              tun_ports_,
-              source_sockets_,
-              SendOrder(processors.size()),
-              lanes_.get(),
-              GetCoalescingInterval(options, processors.size()),
-              options.busy_poll_time.value_or(0us),
-              processors.size() > 1 && !options.busy_poll_time},
+      source_sockets_(options.tunnel_address.address),
       thread_loops_(processors.size() - 1) {
-  for (size_t index = 0; index < processors.size(); ++index)
-    workers_.push_back(std::make_unique<IoWorker>(GetLoop(index), index, shared_, *processors[index]));
-  first_worker_ = workers_.front().get();
-  for (const Link link : {Link::kTunnel, Link::kVmLink}) workers_[GetReaderIndex(link)]->StartReading(link);
-  for (size_t index = workers_.size(); index-- > 0;) {
-    // Every received byte passes the tunnel's reader, which has no time to spare once there are many workers.
-    if (workers_.size() <= 4 || index != GetReaderIndex(Link::kTunnel))
-      tun_ports_.AddReader(workers_[index]->tun_reader());
+  const auto on_flood = [this](uint32_t queue_index, TenantId tenant) {
+    loop_.Post([this, queue_index, tenant] {
+      vm_link_.HandleFloodReport(queue_index, tenant);
+      Flush();
+    });
+  };
+  for (size_t index = 0; index < processors.size(); ++index) {
+    const bool forwards = index > 0 || processors.size() == 1;
+    const IoWorker::Shared shared{vm_link_.GetSocket(kDefaultQueueIndex),
+                                  tunnel_.GetSocket(kDefaultQueueIndex),
+                                  tun_ports_,
+                                  source_sockets_,
+                                  forwards ? GetCoalescingInterval(options, processors.size()) : 0us,
+                                  forwards ? options.busy_poll_time.value_or(0us) : 0us,
+                                  index > 0 && !options.busy_poll_time,
+                                  has_export_changed_,
+                                  on_flood};
+    workers_.push_back(std::make_unique<IoWorker>(GetLoop(index), index, shared, *processors[index],
+                                                  index == 0 ? [this] { AssignQueues(); } : std::function<void()>()));
+    if (forwards) tun_ports_.AddReader(workers_.back()->tun_reader());
   }
+  first_worker_ = workers_.front().get();
+  if (workers_.size() > 1) WatchWakeups();
+  AssignQueues();
   loop.Post([this] { StartThreads(); });
-  const size_t size = GetReceiveBufferSize(tunnel_.GetSocket(kSharedQueueIndex));
+  const size_t size = GetReceiveBufferSize(tunnel_.GetSocket(kDefaultQueueIndex));
   if (size < kMinReceiveBufferSize) {
     spdlog::warn("net.core.rmem_max is {}, so bursts will lose packets; expected at least {}", size,
                  kMinReceiveBufferSize);
   }
 }
 
-// From three workers on, no socket waits for the edits and queries of worker 0.
-size_t PacketIo::GetReaderIndex(Link link) const { return (link == Link::kVmLink ? 1 : 2) % processors_.size(); }
-
 SocketGroup PacketIo::OpenLink(Link link, Endpoint address, const SocketGroup::QueueList& queues,
                                LocalMessage* message) {
-  const auto on_overflow = [this, link, first_thread = std::this_thread::get_id()](TenantId tenant,
-                                                                                   uint64_t packet_count) {
-    const size_t worker_index = std::this_thread::get_id() == first_thread ? 0 : GetReaderIndex(link);
-    processors_[worker_index]->RecordIoDrop({.reason = DropReason::kReceiveOverflow,
-                                             .tenant = tenant,
-                                             .packet_count = packet_count,
-                                             .is_tunnel = link == Link::kTunnel});
-  };
-  const LinkLayout layout = link == Link::kTunnel ? kTunnelLayout : kVmLinkLayout;
-  const UdpReceiver::Buffers buffers = GetReaderIndex(link) == 0 ? receive_buffers_ : UdpReceiver::AllocateBuffers();
-  if (message != nullptr) return {queues, *message, layout, buffers, on_overflow};
-  return {address, layout, buffers, on_overflow};
+  if (message != nullptr) return {queues, *message, link == Link::kTunnel, processors_.size()};
+  return {address, link == Link::kTunnel, processors_.size()};
 }
 
-std::unique_ptr<LaneScheduler> PacketIo::MakeLaneScheduler() {
-  if (processors_.size() == 1) return nullptr;
-  std::vector<size_t> wake_order;  // Worker 0 and the readers are last.
-  for (size_t count = 1; count <= processors_.size(); ++count)
-    wake_order.push_back((GetReaderIndex(Link::kTunnel) + count) % processors_.size());
-  return std::make_unique<LaneScheduler>(std::move(wake_order), [this](size_t index) {
-    GetLoop(index).Post([worker = workers_[index].get()] { worker->HandleWakeup(); });
+void PacketIo::WatchWakeups() {
+  wakeup_event_ = FileDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!wakeup_event_.is_open()) ThrowSystemError("eventfd");
+  wakeup_watcher_.emplace(loop_, wakeup_event_.get(), [this] {
+    eventfd_t count = 0;
+    eventfd_read(wakeup_event_.get(), &count);
+    is_wakeup_pending_ = false;
+    processors_.front()->FinishPass();
   });
+}
+
+void PacketIo::WakeControlThread() {
+  if (!is_wakeup_pending_.exchange(true)) eventfd_write(wakeup_event_.get(), 1);
+}
+
+void PacketIo::AssignQueues() {
+  for (const Link link : {Link::kTunnel, Link::kVmLink}) {
+    SocketGroup& sockets = link == Link::kTunnel ? tunnel_ : vm_link_;
+    if (!sockets.HasNewAssignments() || first_worker_->HasUnprocessedInput()) continue;
+    first_worker_->SendReserved();
+    std::vector<LinkReader::Assignment> assignments = sockets.TakeAssignments();
+    first_worker_->GetReader(link).SetAssignment(assignments.front());
+    for (size_t index = 1; index < workers_.size(); ++index) {
+      GetLoop(index).Post([reader = &workers_[index]->GetReader(link), assignment = std::move(assignments[index])] {
+        reader->SetAssignment(assignment);
+      });
+    }
+  }
 }
 
 void PacketIo::StartThreads() {
@@ -145,23 +154,27 @@ datapath::Output& PacketIo::GetWorkerOutput(size_t worker_index) {
   return worker_index == 0 ? static_cast<Output&>(*this) : *workers_[worker_index];
 }
 
-void PacketIo::AddPort(TenantId tenant, NetworkId network, PortId port) {
+void PacketIo::UpdateReferences(PortId port, const Port& keys,
+                                void (SocketGroup::*update)(const SocketGroup::Reference&)) {
+  const auto update_vni = [&](uint32_t vni) { (tunnel_.*update)({ToNumber(keys.tenant), vni, vni, keys.tenant}); };
+  update_vni(packet::GetVni(keys.tenant));
+  if (keys.previous_network != NetworkId{}) update_vni(packet::GetPreviousVni(keys.previous_network));
+  if (const uint64_t source = GetSourceKey(keys.udp_address))
+    (vm_link_.*update)({source, source, ToNumber(port), keys.tenant});
+}
+
+void PacketIo::PutPort(PortId port, const datapath::PortQueueKeys& keys) {
   RemovePort(port);
-  ports_[port] = {tenant, network, tun_ports_.IsUp(port)};
-  tun_ports_.SetTenant(port, tenant);
+  UpdateReferences(port, ports_[port] = {keys, tun_ports_.IsUp(port)}, &SocketGroup::AddReference);
+  tun_ports_.SetTenant(port, keys.tenant);
   tun_ports_.SetLocal(port, /*is_local=*/true);
-  vm_link_.AddKey(ToNumber(port), tenant);
-  tunnel_.AddKey(packet::GetVni(tenant), tenant);
-  tunnel_.AddKey(packet::GetPreviousVni(network), tenant);
 }
 
 void PacketIo::RemovePort(PortId port) {
   const auto removed = ports_.extract(port);
   if (!removed) return;
   tun_ports_.SetLocal(port, /*is_local=*/false);
-  vm_link_.RemoveKey(ToNumber(port));
-  tunnel_.RemoveKey(packet::GetVni(removed.mapped().tenant));
-  tunnel_.RemoveKey(packet::GetPreviousVni(removed.mapped().network));
+  UpdateReferences(port, removed.mapped(), &SocketGroup::RemoveReference);
 }
 
 DeviceState PacketIo::GetDeviceState(PortId port, Endpoint udp_address) {
@@ -191,7 +204,10 @@ bool PacketIo::HasPassedBarrier(uint64_t barrier) const {
 
 void PacketIo::Flush() {
   const Instant now = first_worker_->Flush();
-  for (SocketGroup* link : {&tunnel_, &vm_link_}) link->UpdateSteering();
+  for (SocketGroup* link : {&tunnel_, &vm_link_}) {
+    if (link->UpdateSteering(now)) has_export_changed_ = true;
+  }
+  AssignQueues();
   if (now >= maintenance_time_) Maintain(now);
 }
 
@@ -212,19 +228,14 @@ void PacketIo::ExportSockets(proto::SwitchSockets& sockets, DescriptorList& desc
   tunnel_.ExportQueues(*sockets.mutable_tunnel(), descriptors);
 }
 
-bool PacketIo::TakeExportChange() {
-  const bool has_vm_link_changed = vm_link_.TakeExportChange();
-  return tunnel_.TakeExportChange() || has_vm_link_changed;
-}
-
 PacketIo::LinkCounters PacketIo::GetVmLinkCounters() const {
-  LinkCounters total{{}, vm_link_.overflow_count(), vm_link_.GetIsolatedTenantCount()};
+  LinkCounters total{{}, vm_link_.GetOverflowCount(), vm_link_.CountOwnersWithoutQueue()};
   for (const auto& worker : workers_) total.sent.Add(worker->vm_output().udp_counters());
   return total;
 }
 
 PacketIo::LinkCounters PacketIo::GetTunnelCounters() const {
-  LinkCounters total{{}, tunnel_.overflow_count(), tunnel_.GetIsolatedTenantCount()};
+  LinkCounters total{{}, tunnel_.GetOverflowCount(), tunnel_.CountOwnersWithoutQueue()};
   for (const auto& worker : workers_) total.sent.Add(worker->tunnel_output().counters());
   return total;
 }
@@ -255,7 +266,6 @@ std::vector<uint64_t> PacketIo::ListWorkerPacketCounts() const {
 
 void PacketIo::Maintain(Instant now) {
   maintenance_time_ = now + kMaintenanceInterval;
-  for (SocketGroup* link : {&tunnel_, &vm_link_}) link->Maintain(now);
   for (const auto& [port, count] : std::exchange(early_overflow_counts_, {})) tun_ports_.ReportOverflow(port, count);
   tun_ports_.slow_writers().ExpireInheritedMessages(now);
   // A switch that has several cores keeps their caches.
@@ -269,7 +279,6 @@ void PacketIo::Maintain(Instant now) {
   cleanup_time_ = now + kCleanupInterval;
   for (size_t index = 0; index < workers_.size(); ++index)
     GetLoop(index).Post([worker = workers_[index].get()] { worker->FreeIdleResources(); });
-  if (lanes_) lanes_->FreeUnusedBatches();
 }
 
 }  // namespace epochwall::vswitch

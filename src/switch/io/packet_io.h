@@ -1,12 +1,13 @@
 // A switch's sockets and devices, and the IoWorkers that serve them.
 //
-// Worker 0 runs on the caller's loop, and each other one on a thread of its own. Each link has one reader, so neither
-// the sockets nor their export depend on the number of workers. All methods are for worker 0's thread.
+// Worker 0 runs on the caller's loop, the control thread. If there are others, each has a thread and its own sockets,
+// and worker 0 reads only peer messages and datagrams without a queue. Except where stated, methods are for its thread.
 #pragma once
 
 #include <thread>
 
 #include "switch/io/io_worker.h"
+#include "switch/io/socket_group.h"
 
 namespace epochwall::vswitch {
 
@@ -23,7 +24,7 @@ class PacketIo final : public datapath::Output {
   struct LinkCounters {
     SendCounters sent;
     uint64_t receive_drop_count = 0;
-    size_t isolated_tenant_count = 0;
+    size_t unqueued_sender_count = 0;
   };
 
   // Binds both addresses, which queue packets from now on. Processing starts when the loop runs.
@@ -42,17 +43,15 @@ class PacketIo final : public datapath::Output {
                       const datapath::Admission& admission) override {
     return first_worker_->ReserveTun(tenant, size, flow_hash, lease, admission);
   }
-  void RequestOrderedSend() override { first_worker_->RequestOrderedSend(); }
-  bool HasOrderedSend() const override { return first_worker_->HasOrderedSend(); }
-  void FinishOrderedSend() override { first_worker_->FinishOrderedSend(); }
+  void SendReserved() override { first_worker_->SendReserved(); }
   Output& GetWorkerOutput(size_t worker_index) override;
-  void AddPort(TenantId tenant, NetworkId network, PortId port) override;
+  void PutPort(PortId port, const datapath::PortQueueKeys& keys) override;
   void RemovePort(PortId port) override;
   datapath::DeviceState GetDeviceState(PortId port, Endpoint udp_address) override;
   uint64_t StartDeliveryBarrier() override;
   uint64_t StartTenantBarrier(absl::FunctionRef<bool(TenantId)> is_affected) override;
   bool HasPassedBarrier(uint64_t barrier) const override;
-  Instant GetTunnelReadTime(Instant now) const override { return first_worker_->GetTunnelReadTime(now); }
+  Instant GetTunnelReadTime(Instant now) const override { return std::min(now, tunnel_.GetMinArrivalTime()); }
   // Sends what was reserved outside a pass, and does periodic work. Call it at least once a second.
   void Flush();
   // Processes and sends every packet that has been read, so that another process can continue. Until the loop runs
@@ -61,9 +60,10 @@ class PacketIo final : public datapath::Output {
   // Must precede the destruction of what the processors use.
   void StopThreads();
   void ExportSockets(proto::SwitchSockets& sockets, DescriptorList& descriptors) const;
-  // Whether an export from before the last TakeExportChange is outdated. Any thread may ask.
-  bool HasExportChanged() const { return vm_link_.HasExportChanged() || tunnel_.HasExportChanged(); }
-  bool TakeExportChange();
+  // Whether an export from before the last call is outdated.
+  bool TakeExportChange() { return has_export_changed_ && has_export_changed_.exchange(false); }
+  // Makes the control thread call its processor's FinishPass. Any thread may call it, and it takes no lock.
+  void WakeControlThread();
 
   LinkCounters GetVmLinkCounters() const;
   LinkCounters GetTunnelCounters() const;
@@ -75,31 +75,31 @@ class PacketIo final : public datapath::Output {
   TunPorts& tun_ports() { return tun_ports_; }
 
  private:
-  struct Port {
-    TenantId tenant{};
-    NetworkId network{};
+  struct Port : datapath::PortQueueKeys {
     bool was_attached = false;
   };
 
-  size_t GetReaderIndex(PacketSource::Link link) const;
   EventLoop& GetLoop(size_t worker_index) { return worker_index == 0 ? loop_ : thread_loops_[worker_index - 1]; }
   SocketGroup OpenLink(PacketSource::Link link, Endpoint address, const SocketGroup::QueueList& queues,
                        LocalMessage* message);
   TunPorts::Handlers MakeTunHandlers();
-  std::unique_ptr<LaneScheduler> MakeLaneScheduler();
+  void WatchWakeups();
+  void UpdateReferences(PortId port, const Port& keys, void (SocketGroup::*update)(const SocketGroup::Reference&));
+  void AssignQueues();
   void StartThreads();
   void Maintain(Instant now);
 
   IoWorker* first_worker_ = nullptr;
   EventLoop& loop_;
   const std::vector<PacketProcessor*> processors_;
-  UdpReceiver::Buffers receive_buffers_ = UdpReceiver::AllocateBuffers();  // Worker 0's.
   SocketGroup vm_link_;
   SocketGroup tunnel_;
   TunPorts tun_ports_;
   SourceSockets source_sockets_;
-  const std::unique_ptr<LaneScheduler> lanes_;
-  IoWorker::Shared shared_;
+  std::atomic<bool> has_export_changed_ = false;
+  std::atomic<bool> is_wakeup_pending_ = false;
+  FileDescriptor wakeup_event_;
+  std::optional<ReadWatcher> wakeup_watcher_;
   std::vector<EventLoop> thread_loops_;
   std::vector<std::unique_ptr<IoWorker>> workers_;
   std::vector<std::jthread> threads_;

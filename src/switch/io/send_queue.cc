@@ -52,7 +52,6 @@ void SendQueue::FlushUntil(Instant end_time) {
 uint32_t SendQueue::GetSocketKey(const Packet& packet) const {
   if (!options_.select_socket) return 0;
   const uint32_t key = packet.tag * kFlowClassCount;
-  if (!options_.separates_flow_classes) return key;
   const packet::ByteSpan datagram(packet.data, packet.size);
   return key + (packet::HasInnerPacket(datagram) ? GetTunnelFlowClass(datagram) : 0);
 }

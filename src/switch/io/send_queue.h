@@ -30,7 +30,6 @@ class SendQueue {
     // If set, packets for a destination that it rejects are still sent, but reported as SendResult::kNoDevice.
     std::function<bool(Endpoint destination)> has_receiver;
     bool copies_ecn = false;  // The packets are tunnel datagrams, and leave with their inner packets' ECN field.
-    bool separates_flow_classes = false;  // Also for tunnel datagrams. Otherwise all are of class 0.
   };
 
   SendQueue(const FileDescriptor& socket, Options options);

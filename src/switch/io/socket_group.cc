@@ -1,416 +1,382 @@
 #include "switch/io/socket_group.h"
 
-#include <algorithm>
-#include <cmath>
+#include <poll.h>
 
-#include "common/apportion.h"
+#include <algorithm>
+
 #include "common/logging.h"
-#include "switch/packet/tunnel.h"
+#include "switch/io/flow_class.h"
 
 namespace epochwall::vswitch {
 namespace {
 
-using datapath::Datagram;
-using datapath::kUnknownTenant;
+constexpr Duration kMaintenanceInterval = 1s;
+constexpr Duration kAllocationRetryDelay = 60s;
+// Keeps the copying of the directory to about 1% of the control thread's time.
+constexpr Duration kDirectoryDelayPerKey = 5us;
 
-// Less than the smallest receive buffer holds, so no overflow comes without such a backlog.
-constexpr uint64_t kMinBacklog = 128;
-constexpr uint64_t kBacklogPerOverflowCheck = 4096;
-constexpr uint64_t kMaxMixedBacklog = 4096;
-// A tenant floods the shared queue if it sends this many times as much as another there.
-constexpr uint64_t kFloodRatio = 16;
-// The kernel charges a message more than this besides its bytes: its sk_buff and skb_shared_info.
-constexpr int64_t kMinMessageOverhead = 256;
-constexpr Duration kMaxBatchTime = 500us;
-constexpr Duration kRetryDelay = 10s;
-constexpr uint64_t kKeyMask = (uint64_t{1} << 8 * kPortKeySize) - 1;
-
-uint64_t GetBacklogUnits(const Datagram& datagram) { return 1 + datagram.bytes.size() / 1024; }
-
-bool IsEmpty(const FileDescriptor& socket) { return recv(socket.get(), nullptr, 0, MSG_PEEK | MSG_DONTWAIT) < 0; }
-
-bool TryAttachProgram(const FileDescriptor& socket, std::vector<sock_filter> program) {
-  const sock_fprog header{static_cast<uint16_t>(std::min<size_t>(program.size(), BPF_MAXINSNS + 1)), program.data()};
-  return setsockopt(socket.get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &header, sizeof header) == 0;
+uint32_t GetMinQueuesPerOwner(bool is_tunnel, size_t thread_count) {
+  return is_tunnel && thread_count > 1 ? kFlowClassCount : 1;
 }
 
 }  // namespace
 
 // SO_REUSEPORT would share the address with another process of this user, so an ordinary socket checks that it is free.
-SocketGroup::SocketGroup(Endpoint address, LinkLayout layout, UdpReceiver::Buffers buffers, OverflowHandler on_overflow)
+SocketGroup::SocketGroup(Endpoint address, bool is_tunnel, size_t thread_count)
     : address_(GetLocalEndpoint(OpenUdpSocket(address))),
-      layout_(layout),
-      buffers_(std::move(buffers)),
-      on_overflow_(std::move(on_overflow)) {
-  AddQueue();
+      is_tunnel_(is_tunnel),
+      thread_count_(thread_count),
+      queues_per_owner_(GetMinQueuesPerOwner(is_tunnel, thread_count)),
+      unowned_indexes_{kDefaultQueueIndex},
+      active_indexes_{kDefaultQueueIndex} {
+  AddQueue(OpenUdpSocket(address_, SocketRole::kGroupMember));
+  StartSteering();
 }
 
-// The attached program stays until the keys have been added again.
-SocketGroup::SocketGroup(const QueueList& queues, LocalMessage& message, LinkLayout layout,
-                         UdpReceiver::Buffers buffers, OverflowHandler on_overflow)
-    : layout_(layout), buffers_(std::move(buffers)), on_overflow_(std::move(on_overflow)) {
-  for (const proto::ReceiveQueue& encoded : queues) AddQueue(message.TakeDescriptor(encoded.socket_descriptor()));
-  address_ = GetLocalEndpoint(queues_.at(kSharedQueueIndex)->socket);
-  for (uint32_t index = 0; index < queues_.size(); ++index) {
-    const proto::ReceiveQueue& encoded = queues[static_cast<int>(index)];
-    Queue& queue = *queues_[index];
+SocketGroup::SocketGroup(const QueueList& queues, LocalMessage& message, bool is_tunnel, size_t thread_count)
+    : is_tunnel_(is_tunnel),
+      thread_count_(thread_count),
+      queues_per_owner_(GetMinQueuesPerOwner(is_tunnel, thread_count)),
+      is_program_stale_(true) {  // The other process may have been killed between a change and its export.
+  for (const proto::ReceiveQueue& encoded : queues) {
+    ReceiveQueue& queue = AddQueue(message.TakeDescriptor(encoded.socket_descriptor()));
     queue.account = TenantId{encoded.account()};
-    queue.backlog_time = BootClock::now();
     queue.reported_overflow_count = encoded.reported_overflow_count();
-    if (encoded.has_predecessor_index()) queue.predecessor = queues_.at(encoded.predecessor_index()).get();
-    if (encoded.is_isolated()) {
-      isolated_[queue.account] = index;
-    } else if (index > (layout.has_peer_messages ? kPeerMessageQueueIndex : kSharedQueueIndex)) {
-      free_indexes_.push_back(index);
+    queues_per_owner_ = std::max(queues_per_owner_, encoded.queue_count());
+  }
+  address_ = GetLocalEndpoint(queues_.at(kDefaultQueueIndex).socket);
+  ImportOwners(queues);
+  if (queues_.size() == 1) StartSteering();
+}
+
+void SocketGroup::ImportOwners(const QueueList& queues) {
+  std::vector<uint32_t> successors;
+  std::vector<uint32_t> owned_indexes;
+  for (int index = 0; index < queues.size();) {
+    const proto::ReceiveQueue& encoded = queues[index];
+    if (encoded.has_shared_address()) {
+      owners_[encoded.shared_address()].flooder_queues[TenantId{encoded.account()}] = {
+          static_cast<uint32_t>(index), {encoded.steering_keys().begin(), encoded.steering_keys().end()}};
+      owned_indexes.push_back(index++);
+      continue;
+    }
+    const bool is_usable = encoded.queue_count() == queues_per_owner_;
+    if (encoded.has_owner()) {
+      Owner& owner = owners_[encoded.owner()];
+      owner.first_index = is_usable ? index : kDefaultQueueIndex;
+      owner.steering_keys = {encoded.steering_keys().begin(), encoded.steering_keys().end()};
+    }
+    if (!is_usable) {
+      unowned_indexes_.push_back(index);
+      if (encoded.has_owner() || encoded.has_predecessor_index()) {
+        successors.push_back(index++);
+      } else {
+        active_indexes_.insert(index++);
+      }
+      continue;
+    }
+    if (!encoded.has_owner()) free_first_indexes_.push_back(index);
+    for (uint32_t count = 0; count < queues_per_owner_; ++count, ++index) {
+      if (encoded.has_owner()) owned_indexes.push_back(index);
     }
   }
-  // The other process may have been killed between isolating its first tenant and exporting that.
-  is_program_stale_ = isolated_.empty() && queues_.size() > 1;
-  isolates_peer_messages_ = layout.has_peer_messages && queues_.size() > kPeerMessageQueueIndex;
+  waiting_indexes_ = {successors, owned_indexes};
+  StartDrain();
 }
 
 void SocketGroup::ExportQueues(QueueList& queues, DescriptorList& descriptors) const {
-  const std::lock_guard lock(mutex_);
-  for (const auto& queue : queues_) {
+  for (const ReceiveQueue& queue : queues_) {
     proto::ReceiveQueue& encoded = *queues.Add();
-    encoded.set_socket_descriptor(descriptors.Add(queue->socket));
-    encoded.set_account(ToNumber(queue->account));
-    encoded.set_reported_overflow_count(queue->reported_overflow_count);
-    if (queue->predecessor != nullptr) encoded.set_predecessor_index(queue->predecessor->index);
+    encoded.set_socket_descriptor(descriptors.Add(queue.socket));
+    encoded.set_account(ToNumber(TenantId(queue.account)));
+    encoded.set_reported_overflow_count(queue.reported_overflow_count);
   }
-  for (const auto& [tenant, index] : isolated_) queues[static_cast<int>(index)].set_is_isolated(true);
+  for (const uint32_t index : free_first_indexes_) queues[static_cast<int>(index)].set_queue_count(queues_per_owner_);
+  for (const auto& [id, owner] : owners_) {
+    if (owner.first_index == kDefaultQueueIndex) continue;
+    proto::ReceiveQueue& encoded = queues[static_cast<int>(owner.first_index)];
+    encoded.set_queue_count(queues_per_owner_);
+    encoded.set_owner(id);
+    encoded.mutable_steering_keys()->Assign(owner.steering_keys.begin(), owner.steering_keys.end());
+    for (const auto& [tenant, queue] : owner.flooder_queues) {
+      proto::ReceiveQueue& encoded_flooder = queues[static_cast<int>(queue.index)];
+      encoded_flooder.set_shared_address(id);
+      encoded_flooder.mutable_steering_keys()->Assign(queue.ports.begin(), queue.ports.end());
+    }
+  }
 }
 
-SocketGroup::Queue& SocketGroup::AddQueue(FileDescriptor socket) {
-  if (layout_.has_peer_messages) EnableEcnReports(socket);
-  return *queues_.emplace_back(std::make_unique<Queue>(std::move(socket), queues_.size(), buffers_));
+ReceiveQueue& SocketGroup::AddQueue(FileDescriptor socket) {
+  if (is_tunnel_) EnableEcnReports(socket);
+  return queues_.emplace_back(std::move(socket), queues_.size());
 }
 
-void SocketGroup::AddKey(uint64_t key, TenantId tenant) {
-  const std::lock_guard lock(mutex_);
-  if (keys_.try_emplace(key & kKeyMask, Key{tenant}).first->second.reference_count++ == 0 && !isolated_.empty())
-    is_program_stale_ = true;
+// Without a program the kernel would hash datagrams into any further socket.
+void SocketGroup::StartSteering() {
+  if (!TryAttachProgram()) ThrowSystemError("attach a BPF program to " + address_.ToString());
+  if (!is_tunnel_) return;
+  AddQueue(OpenUdpSocket(address_, SocketRole::kGroupMember)).account = kPeerMessageAccount;
+  unowned_indexes_.push_back(kPeerMessageQueueIndex);
+  active_indexes_.insert(kPeerMessageQueueIndex);
 }
 
-void SocketGroup::RemoveKey(uint64_t key) {
-  const std::lock_guard lock(mutex_);
-  if (--keys_.at(key & kKeyMask).reference_count > 0) return;
-  keys_.erase(key & kKeyMask);
-  if (!isolated_.empty()) is_program_stale_ = true;
+void SocketGroup::AddReference(const Reference& reference) {
+  Owner& owner = owners_[reference.owner];
+  owner.expiry = Instant::max();
+  is_program_stale_ |= owner.steering_keys.insert(reference.steering_key).second;
+  ++owner.reference_counts[reference.tenant];
+  const auto found = owner.flooder_queues.find(reference.tenant);
+  if (found != owner.flooder_queues.end() && !queues_[owner.first_index].has_mixed_messages)
+    is_program_stale_ |= found->second.ports.insert(reference.tenant_key).second;
+  UpdateAccounts(owner);
+  TenantKey& key =
+      tenant_keys_.try_emplace(reference.tenant_key, TenantKey{reference.tenant, reference.owner}).first->second;
+  is_directory_stale_ |= key.reference_count++ == 0;
 }
 
-size_t SocketGroup::GetIsolatedTenantCount() const {
-  const std::lock_guard lock(mutex_);
-  return isolated_.size();
+void SocketGroup::RemoveReference(const Reference& reference) {
+  Owner& owner = owners_.at(reference.owner);
+  if (--owner.reference_counts.at(reference.tenant) == 0) owner.reference_counts.erase(reference.tenant);
+  if (const auto found = owner.flooder_queues.find(reference.tenant); found != owner.flooder_queues.end())
+    is_program_stale_ |= found->second.ports.erase(reference.tenant_key) != 0;
+  UpdateAccounts(owner);
+  if (--tenant_keys_.at(reference.tenant_key).reference_count > 0) return;
+  tenant_keys_.erase(reference.tenant_key);
+  is_directory_stale_ = true;
 }
 
-void SocketGroup::UpdateSteering() {
-  if (!is_program_stale_) return;
-  const std::lock_guard lock(mutex_);
-  AttachStaleProgram();
+void SocketGroup::UpdateAccounts(const Owner& owner) {
+  if (owner.first_index == kDefaultQueueIndex) return;
+  const size_t tenant_count = owner.reference_counts.size();
+  for (uint32_t index = owner.first_index; index < owner.first_index + queues_per_owner_; ++index) {
+    queues_[index].tenant_count = tenant_count;
+    queues_[index].is_address_shared = tenant_count > 1;
+    if (tenant_count > 0)
+      queues_[index].account = tenant_count == 1 ? owner.reference_counts.begin()->first : kSharedAccount;
+  }
+  for (const auto& [tenant, queue] : owner.flooder_queues) {
+    queues_[queue.index].account = tenant;
+    queues_[queue.index].tenant_count = 1;
+    queues_[queue.index].is_address_shared = tenant_count > 1;
+  }
 }
 
-void SocketGroup::AttachStaleProgram() try {
-  if (is_program_stale_.exchange(false)) AttachProgram();
-} catch (const std::system_error& error) {
-  spdlog::warn("tenants keep their previous queues: {}", error.what());
+void SocketGroup::HandleFloodReport(uint32_t queue_index, TenantId tenant) {
+  for (auto& [id, owner] : owners_) {
+    const auto is_reporter = [&](const auto& entry) { return entry.second.index == queue_index; };
+    if (owner.first_index == kDefaultQueueIndex) continue;
+    if (owner.first_index != queue_index && std::ranges::none_of(owner.flooder_queues, is_reporter)) continue;
+    if (queues_[queue_index].has_mixed_messages) {
+      queues_[owner.first_index].has_mixed_messages = true;
+      for (auto& [flooder, queue] : owner.flooder_queues) queue.ports.clear();
+      is_program_stale_ |= !owner.flooder_queues.empty();
+    } else if (owner.reference_counts.contains(tenant) && !owner.flooder_queues.contains(tenant)) {
+      AddFlooderQueue(id, owner, tenant);
+    }
+  }
 }
 
-void SocketGroup::AttachProgram() {
-  has_export_changed_ = true;
-  const auto find_index = [&](TenantId tenant) {
-    const auto found = isolated_.find(tenant);
-    return found != isolated_.end() ? found->second : kSharedQueueIndex;
+// It has the same reader as the address's queue, which alone can tell when that has been drained.
+void SocketGroup::AddFlooderQueue(uint64_t address, Owner& owner, TenantId tenant) {
+  if (BootClock::now() < flooder_retry_time_) return;
+  const auto has_same_reader = [&](uint32_t index) {
+    return GetReaderIndex(index) == GetReaderIndex(owner.first_index);
   };
-  std::vector<SteeringRule> rules;
-  rules.reserve(keys_.size());
-  for (const auto& [key, value] : keys_) rules.push_back({key, find_index(value.tenant)});
-  std::ranges::sort(rules, {}, &SteeringRule::key);
-  const LinkLayout layout{layout_.key_offset, isolates_peer_messages_, layout_.key_size};
+  try {
+    while (std::ranges::none_of(free_first_indexes_, has_same_reader)) AddFreeQueues();
+    const auto free_index = std::ranges::find_if(free_first_indexes_, has_same_reader);
+    FlooderQueue& queue = owner.flooder_queues[tenant] = {*free_index};
+    for (const auto& [port, key] : tenant_keys_) {
+      if (key.tenant == tenant && key.owner == address) queue.ports.insert(port);
+    }
+    if (!TryAttachProgram()) {
+      owner.flooder_queues.erase(tenant);
+      throw std::runtime_error("its ports do not fit the BPF program");
+    }
+    free_first_indexes_.erase(free_index);
+    UpdateAccounts(owner);
+    active_indexes_.insert(queue.index);
+    new_splits_.push_back({&queues_[owner.first_index], &queues_[queue.index]});
+    is_program_stale_ = are_assignments_stale_ = true;
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("tenant {} floods a shared queue at {}: {}", ToNumber(tenant), address_.ToString(), error.what());
+    flooder_retry_time_ = BootClock::now() + kAllocationRetryDelay;
+  }
+}
+
+bool SocketGroup::UpdateSteering(Instant now) {
+  if (is_directory_stale_ && now >= directory_time_) {
+    const auto directory = std::make_shared<TenantDirectory>(is_tunnel_);
+    directory->tenants.reserve(tenant_keys_.size());
+    for (const auto& [key, value] : tenant_keys_) directory->tenants[key] = value.tenant;
+    directory_ = directory;
+    directory_time_ = now + kDirectoryDelayPerKey * tenant_keys_.size();
+    is_directory_stale_ = false;
+    are_assignments_stale_ = true;
+  }
+  if (now >= maintenance_time_) {
+    maintenance_time_ = now + kMaintenanceInterval;
+    is_program_stale_ |= ExpireOwners(now) || (now >= allocation_time_ && CountOwnersWithoutQueue() > 0);
+  }
+  if (!std::exchange(is_program_stale_, false)) return false;
+
+  std::vector<Owner*> new_owners = AllocateQueues(now);
   // The kernel limits a program by BPF_MAXINSNS and net.core.optmem_max.
-  const FileDescriptor& socket = GetSharedQueue().socket;
-  const bool lists_all_keys =
-      TryAttachProgram(socket, BuildSteeringProgram(layout, rules, find_index(kUnknownTenant))) ||
-      TryAttachProgram(socket, BuildSteeringProgram(layout, rules, std::nullopt)) ||
-      TryAttachProgram(socket, BuildBitmapSteeringProgram(layout, rules, find_index(kUnknownTenant)));
-  if (!lists_all_keys) {
-    std::erase_if(rules, [&](const SteeringRule& rule) { return !keys_.at(rule.key).has_backlog; });
-    if (!TryAttachProgram(socket, BuildSteeringProgram(layout, rules, kSharedQueueIndex)) &&
-        !TryAttachProgram(socket, BuildBitmapSteeringProgram(layout, rules, kSharedQueueIndex)))
-      ThrowSystemError(fmt::format("attach a BPF program for {} keys to {}", rules.size(), address_.ToString()));
-  }
-  lists_all_keys_ = lists_all_keys;
-  has_program_ = true;
-}
-
-bool SocketGroup::Receive(Instant now, size_t queue_index, std::vector<Datagram>& datagrams) {
-  std::unique_lock lock(mutex_);
-  Queue* successor = nullptr;
-  Queue* queue = queues_[queue_index].get();
-  const size_t message_limit = queue->message_limit;
-  while (queue->predecessor != nullptr) successor = std::exchange(queue, queue->predecessor);
-  const size_t old_size = datagrams.size();
-  queue->receiver.SetBuffers(buffers_);
-  const bool has_more = queue->receiver.Receive(
-      queue->socket,
-      [&](Endpoint source, packet::ByteSpan bytes) { datagrams.push_back({source, bytes, queue->receiver.ecn()}); },
-      message_limit);
-  message_count_ += queue->receiver.message_count();
-  const std::span received = std::span(datagrams).subspan(old_size);
-  last_read_ = {queue->index, successor != nullptr && AdvancePredecessor(*successor, received, has_more)};
-  if (last_read_.has_emptied_predecessor) successor->predecessor = nullptr;
-  // Other switches never mix tenants.
-  if (!layout_.has_peer_messages && received.size() > queue->receiver.message_count()) FindMixedTenants(now, received);
-  TrackBacklog(now, *queue, received, has_more);
-  if (has_more && queue == &GetSharedQueue()) {
-    ShedSharedBacklog(datagrams, old_size);
-    ShedUnisolatedFloods(datagrams, old_size);
-  }
-  CallOverflowHandler(std::move(lock));
-  return has_more || successor != nullptr;
-}
-
-// Returns true once all that the predecessor held at its first read has been read. A flood may never let it run empty.
-bool SocketGroup::AdvancePredecessor(Queue& successor, std::span<const Datagram> datagrams, bool has_more) {
-  if (!has_more) return true;
-  std::optional<int64_t>& byte_count = successor.predecessor_byte_count;
-  if (!byte_count) {
-    byte_count = GetReceiveQueueSize(successor.predecessor->socket);
-    return false;
-  }
-  *byte_count -= kMinMessageOverhead * static_cast<int64_t>(successor.predecessor->receiver.message_count());
-  for (const Datagram& datagram : datagrams) *byte_count -= std::ssize(datagram.bytes);
-  return *byte_count <= 0;
-}
-
-void SocketGroup::CallOverflowHandler(std::unique_lock<AdaptiveMutex> lock) {
-  const auto overflows = std::exchange(overflows_, {});
-  lock.unlock();
-  for (const auto& [tenant, packet_count] : overflows) on_overflow_(tenant, packet_count);
-}
-
-// What a flood has put in the shared queue before its isolation delays the others. Once its own queue overflows, its
-// tenant loses datagrams anyway, so it loses these too. Reading them costs far less than forwarding them.
-void SocketGroup::ShedSharedBacklog(std::vector<Datagram>& datagrams, size_t first_index) {
-  for (const auto& queue : queues_) {
-    if (queue->predecessor != &GetSharedQueue() ||
-        GetReceiveDropCount(queue->socket) == queue->reported_overflow_count) {
-      continue;
+  if (!TryAttachProgram()) {  // Addresses take precedence over flooders.
+    for (auto& [id, owner] : owners_) {
+      for (auto& [tenant, queue] : owner.flooder_queues) queue.ports.clear();
     }
-    ShedTenant(queue->account, datagrams, first_index);
+  } else if (new_owners.empty()) {
+    return true;
   }
-}
-
-// For a flooder that shares GSO messages, or whose keys do not fit the program. A queue that only shrinks, as after a
-// pause, needs no drops, so they start once it has grown by three quarters of the room that it had.
-void SocketGroup::ShedUnisolatedFloods(std::vector<Datagram>& datagrams, size_t first_index) {
-  const auto has_left = [&](TenantId tenant) { return lists_all_keys_ && isolated_.contains(tenant); };
-  uint64_t min_backlog = UINT64_MAX;
-  uint64_t max_backlog = 0;
-  for (const auto& [tenant, backlog] : shared_backlogs_) {
-    if (has_left(tenant)) continue;
-    min_backlog = std::min(min_backlog, backlog);
-    max_backlog = std::max(max_backlog, backlog);
+  while (!TryAttachProgram()) {
+    if (std::exchange(allocation_time_, now + kAllocationRetryDelay) <= now)
+      spdlog::warn("some senders share a queue at {}: net.core.optmem_max limits its BPF program", address_.ToString());
+    if (new_owners.empty()) break;
+    for (const size_t kept_count = new_owners.size() * 3 / 4; new_owners.size() > kept_count; new_owners.pop_back())
+      FreeQueues(*new_owners.back());
   }
-  // A light tenant's first datagram may still be far back in the queue.
-  const auto has_backlog = [&](const auto& entry) { return shared_backlogs_.contains(entry.first); };
-  if (max_backlog < kIsolationBacklog ||
-      (max_backlog / kFloodRatio < min_backlog && std::ranges::all_of(mixed_times_, has_backlog))) {
-    return;
+  if (new_owners.empty()) return true;
+  std::vector<uint32_t>& indexes = waiting_indexes_.emplace_back();
+  for (const Owner* owner : new_owners) {
+    UpdateAccounts(*owner);
+    for (uint32_t offset = 0; offset < queues_per_owner_; ++offset) indexes.push_back(owner->first_index + offset);
   }
-  const double usage = GetReceiveBufferUsage(GetSharedQueue().socket);
-  min_shared_usage_ = std::min(min_shared_usage_, usage);
-  if (usage < (3 + min_shared_usage_) / 4) return;
-  for (const auto& [tenant, backlog] : shared_backlogs_) {
-    if (backlog > max_backlog / 2 && !has_left(tenant)) ShedTenant(tenant, datagrams, first_index);
+  if (waiting_indexes_.size() == 1) StartDrain();
+  return true;
+}
+
+bool SocketGroup::ExpireOwners(Instant now) {
+  size_t freed_count = 0;
+  for (auto& [id, owner] : owners_) {
+    freed_count += std::erase_if(owner.flooder_queues, [&](const auto& entry) {
+      const auto& [index, ports] = entry.second;
+      if (!ports.empty() || GetReceiveQueueSize(GetSocket(index)) > 0) return false;
+      FreeQueue(index);
+      return true;
+    });
+    if (owner.reference_counts.empty()) owner.expiry = std::min(owner.expiry, now + kRetentionTime);
+    if (owner.expiry <= now && owner.first_index != kDefaultQueueIndex) FreeQueues(owner);
   }
+  return std::erase_if(owners_, [&](const auto& entry) { return entry.second.expiry <= now; }) + freed_count > 0;
 }
 
-void SocketGroup::ShedTenant(TenantId tenant, std::vector<Datagram>& datagrams, size_t first_index) {
-  const auto is_shed = [&](const Datagram& datagram) { return FindTenant(datagram.bytes) == tenant; };
-  const auto end = std::remove_if(datagrams.begin() + static_cast<ptrdiff_t>(first_index), datagrams.end(), is_shed);
-  if (end != datagrams.end()) overflows_.emplace_back(tenant, datagrams.end() - end);
-  datagrams.erase(end, datagrams.end());
-}
-
-void SocketGroup::RecordBatchTime(size_t queue_index, Duration time) {
-  Queue& queue = *queues_[queue_index];
-  const size_t limit = time > kMaxBatchTime ? queue.receiver.message_count() * kMaxBatchTime.count() / time.count()
-                                            : queue.message_limit + 1;
-  queue.message_limit = std::clamp<size_t>(limit, 1, UdpReceiver::kMaxMessageCount);
-}
-
-void SocketGroup::TrackBacklog(Instant now, Queue& queue, std::span<const Datagram> datagrams, bool has_more) {
-  for (const Datagram& datagram : datagrams) queue.backlog += GetBacklogUnits(datagram);
-  queue.datagram_count += datagrams.size();
-  queue.message_count += queue.receiver.message_count();
-  const bool is_shared = &queue == &GetSharedQueue();
-  if (is_shared && queue.backlog >= kIsolationBacklog) IsolatePeerMessages(now);
-  if (is_shared && (has_more || queue.backlog >= kMinBacklog)) AttributeSharedBacklog(now, datagrams);
-  if (queue.backlog >= (has_more ? kBacklogPerOverflowCheck : kMinBacklog)) {
-    queue.backlog_time = now;
-    queue.backlog = kMinBacklog;  // So that the end of the backlog is checked too.
-    ReportOverflow(queue);
-  }
-  if (has_more) return;
-  queue.backlog = 0;
-  if (!is_shared) return;
-  shared_backlogs_.clear();
-  mixed_backlog_ = 0;
-  min_shared_usage_ = 1;
-}
-
-// `datagram` is long enough for a key.
-uint64_t SocketGroup::ReadKey(packet::ByteSpan datagram) const {
-  if (layout_.key_size == kVniKeySize)
-    return packet::Load<uint32_t>(&datagram[layout_.key_offset - 1]) & packet::kVniMask;
-  return packet::Load<uint64_t>(&datagram[layout_.key_offset + layout_.key_size - sizeof(uint64_t)]) & kKeyMask;
-}
-
-TenantId SocketGroup::FindTenant(packet::ByteSpan datagram) const {
-  if (datagram.size() < layout_.key_offset + layout_.key_size) return kUnknownTenant;
-  if (layout_.has_peer_messages && (datagram[packet::kGeneveFlagsOffset] & packet::kGeneveControl) != 0)
-    return kPeerMessageAccount;
-  const auto found = keys_.find(ReadKey(datagram));
-  return found != keys_.end() ? found->second.tenant : kUnknownTenant;
-}
-
-// The segments of one message are adjacent in memory. A frame of a port that has just left does not count.
-void SocketGroup::FindMixedTenants(Instant now, std::span<const Datagram> datagrams) {
-  TenantId previous = kUnknownTenant;
-  const uint8_t* previous_end = nullptr;
-  for (const Datagram& datagram : datagrams) {
-    if (datagram.bytes.data() != std::exchange(previous_end, std::to_address(datagram.bytes.end())))
-      previous = kUnknownTenant;
-    const TenantId tenant = FindTenant(datagram.bytes);
-    if (tenant == previous || tenant == kUnknownTenant) continue;
-    if (previous != kUnknownTenant) {
-      for (const TenantId mixed : {previous, tenant}) {
-        mixed_times_[mixed] = now;
-        ReleaseTenant(mixed);
-      }
+std::vector<SocketGroup::Owner*> SocketGroup::AllocateQueues(Instant now) {
+  std::vector<Owner*> new_owners;
+  const size_t old_owner_count = owners_.size() - CountOwnersWithoutQueue();
+  try {
+    for (auto& [id, owner] : owners_) {
+      if (owner.first_index != kDefaultQueueIndex || now < allocation_time_) continue;
+      if (old_owner_count + new_owners.size() >= kMaxOwnerCount)
+        throw std::runtime_error(fmt::format("the limit is {} tenants or addresses", kMaxOwnerCount));
+      if (free_first_indexes_.empty()) AddFreeQueues();
+      owner.first_index = free_first_indexes_.front();
+      free_first_indexes_.pop_front();
+      new_owners.push_back(&owner);
     }
-    previous = tenant;
+  } catch (const std::runtime_error& error) {
+    spdlog::warn("some senders share a queue at {}: {}", address_.ToString(), error.what());
+    allocation_time_ = now + kAllocationRetryDelay;
+  }
+  return new_owners;
+}
+
+void SocketGroup::AddFreeQueues() {
+  do {
+    CheckDescriptorReserve();
+    AddQueue(OpenUdpSocket(address_, SocketRole::kGroupMember));
+  } while (++added_queue_count_ % queues_per_owner_ != 0);
+  free_first_indexes_.push_back(queues_.size() - queues_per_owner_);
+}
+
+void SocketGroup::FreeQueues(Owner& owner) {
+  for (const auto& [tenant, queue] : std::exchange(owner.flooder_queues, {})) FreeQueue(queue.index);
+  FreeQueue(std::exchange(owner.first_index, kDefaultQueueIndex));
+}
+
+void SocketGroup::FreeQueue(uint32_t first_index) {
+  free_first_indexes_.push_back(first_index);
+  for (uint32_t index = first_index; index < first_index + queues_per_owner_; ++index) {
+    queues_[index].has_mixed_messages = false;
+    are_assignments_stale_ |= active_indexes_.erase(index) != 0;
   }
 }
 
-void SocketGroup::AttributeSharedBacklog(Instant now, std::span<const Datagram> datagrams) {
-  std::vector<TenantId> unlisted_tenants;
-  for (const Datagram& datagram : datagrams) {
-    const TenantId tenant = FindTenant(datagram.bytes);
-    if (tenant == kPeerMessageAccount) continue;
-    uint64_t& backlog = shared_backlogs_[tenant];
-    backlog += GetBacklogUnits(datagram);
-    if (mixed_times_.contains(tenant)) {
-      mixed_backlog_ += GetBacklogUnits(datagram);
-    } else if (backlog >= kIsolationBacklog || mixed_backlog_ >= kMaxMixedBacklog) {
-      IsolateTenant(now, tenant);
-      if (tenant != kUnknownTenant && now >= retry_time_ &&
-          !std::exchange(keys_.at(ReadKey(datagram.bytes)).has_backlog, true))
-        unlisted_tenants.push_back(tenant);
+bool SocketGroup::TryAttachProgram() const {
+  SteeringRules rules;
+  std::map<uint64_t, SteeringRules> port_rules;
+  for (const auto& [id, owner] : owners_) {
+    if (owner.first_index == kDefaultQueueIndex) continue;
+    for (const uint64_t key : owner.steering_keys) rules.emplace(key, owner.first_index);
+    for (const auto& [tenant, queue] : owner.flooder_queues) {
+      for (const uint64_t port : queue.ports) port_rules[id].emplace(port, queue.index);
     }
   }
-  if (!lists_all_keys_ && !unlisted_tenants.empty()) IsolateKeys(now, unlisted_tenants);
+  SteeringProgram program =
+      is_tunnel_ ? BuildTunnelProgram(rules, queues_per_owner_ > 1) : BuildVmLinkProgram(rules, port_rules);
+  const sock_fprog header{static_cast<uint16_t>(std::min<size_t>(program.size(), BPF_MAXINSNS + 1)), program.data()};
+  return setsockopt(GetSocket(kDefaultQueueIndex).get(), SOL_SOCKET, SO_ATTACH_REUSEPORT_CBPF, &header,
+                    sizeof header) == 0;
 }
 
-// Further keys of `tenants` have a backlog.
-void SocketGroup::IsolateKeys(Instant now, std::span<const TenantId> tenants) try {
-  AttachProgram();
-  for (const TenantId tenant : tenants) {
-    const auto found = isolated_.find(tenant);
-    if (found == isolated_.end()) continue;
-    queues_[found->second]->predecessor = &GetSharedQueue();
-    queues_[found->second]->predecessor_byte_count.reset();
+void SocketGroup::StartDrain() {
+  for (const uint32_t index : unowned_indexes_) {
+    if (active_indexes_.contains(index) && queues_[index].account != kPeerMessageAccount) queues_[index].StartDrain();
   }
-} catch (const std::system_error& error) {
-  spdlog::warn("tenant {} stays in the shared queue: {}", ToNumber(tenants.front()), error.what());
-  // A program that has no room must not prevent the isolation of other tenants.
-  for (auto& [number, key] : keys_) key.has_backlog &= std::ranges::count(tenants, key.tenant) == 0;
-  retry_time_ = now + kRetryDelay;
 }
 
-void SocketGroup::IsolatePeerMessages(Instant now) try {
-  if (!layout_.has_peer_messages || now < retry_time_ || std::exchange(isolates_peer_messages_, true)) return;
-  AttachProgram();
-  if (queues_.size() == kPeerMessageQueueIndex) AddQueue().account = kPeerMessageAccount;
-  queues_[kPeerMessageQueueIndex]->backlog_time = now;
-} catch (const std::system_error& error) {
-  spdlog::warn("peer messages stay in the shared queue: {}", error.what());
-  isolates_peer_messages_ = false;
-  retry_time_ = now + kRetryDelay;
+bool SocketGroup::CanActivateQueues() const {
+  return !waiting_indexes_.empty() &&
+         std::ranges::none_of(unowned_indexes_, [&](uint32_t index) { return queues_[index].IsDraining(); });
 }
 
-// Before the switch knows its ports, every tenant is unknown.
-void SocketGroup::IsolateTenant(Instant now, TenantId tenant) try {
-  IsolatePeerMessages(now);  // Their queue has a fixed index.
-  if (keys_.empty() || now < retry_time_ || isolated_.contains(tenant)) return;
-  // Without a program the kernel would hash datagrams into the new socket.
-  if (!has_program_) AttachProgram();
-  if (free_indexes_.empty() || GetSharedQueue().predecessor != nullptr) {
-    AddQueue();
-    free_indexes_.push_back(queues_.size() - 1);
+std::vector<LinkReader::Assignment> SocketGroup::TakeAssignments() {
+  while (CanActivateQueues()) {
+    active_indexes_.insert(waiting_indexes_.front().begin(), waiting_indexes_.front().end());
+    waiting_indexes_.pop_front();
+    if (!waiting_indexes_.empty()) StartDrain();
   }
-  Queue& queue = *queues_[isolated_[tenant] = free_indexes_.back()];
-  AttachProgram();
-  free_indexes_.pop_back();
-  queue.account = tenant;
-  queue.predecessor = &GetSharedQueue();
-  queue.predecessor_byte_count.reset();
-  queue.backlog_time = now;
-} catch (const std::system_error& error) {
-  spdlog::warn("tenant {} stays in the shared queue: {}", ToNumber(tenant), error.what());
-  isolated_.erase(tenant);
-  retry_time_ = now + kRetryDelay;
+  are_assignments_stale_ = false;
+  std::vector<LinkReader::Assignment> assignments(thread_count_, {.directory = directory_});
+  for (const uint32_t index : active_indexes_) assignments[GetReaderIndex(index)].queues.push_back(&queues_[index]);
+  for (const LinkReader::QueueSplit& split : std::exchange(new_splits_, {})) {
+    if (active_indexes_.contains(split.target->index))
+      assignments[GetReaderIndex(split.target->index)].new_splits.push_back(split);
+  }
+  return assignments;
 }
 
-void SocketGroup::Maintain(Instant now) {
-  std::unique_lock lock(mutex_);
-  // After a pause, only the unread datagrams can show whose were dropped.
-  for (const auto& queue : queues_) {
-    if (IsEmpty(queue->socket)) ReportOverflow(*queue);
-  }
-  absl::erase_if(mixed_times_, [&](const auto& entry) { return now - entry.second >= kIsolationTimeout; });
-  const auto is_idle = [&](const auto& queue) { return now - queue->backlog_time >= kIsolationTimeout; };
-  const auto idle = std::ranges::find_if(isolated_, [&](const auto& entry) { return is_idle(queues_[entry.second]); });
-  if (idle != isolated_.end()) ReleaseTenant(idle->first);
-  if (isolates_peer_messages_ && std::ranges::all_of(queues_, is_idle)) {
-    isolates_peer_messages_ = false;
-    is_program_stale_ = true;
-    AttachStaleProgram();
-  }
-  CallOverflowHandler(std::move(lock));
+// It never changes, so two threads never read one queue.
+size_t SocketGroup::GetReaderIndex(uint32_t queue_index) const {
+  if (thread_count_ == 1 || std::ranges::binary_search(unowned_indexes_, queue_index)) return 0;
+  // The two links start at opposite ends of the workers.
+  const size_t position = (queue_index - (is_tunnel_ ? 2 : 1)) % (thread_count_ - 1);
+  return is_tunnel_ ? thread_count_ - 1 - position : 1 + position;
 }
 
-// Does nothing until the queue of the previously released tenant has been emptied.
-void SocketGroup::ReleaseTenant(TenantId tenant) {
-  const auto found = isolated_.find(tenant);
-  if (found == isolated_.end() || GetSharedQueue().predecessor != nullptr) return;
-  Queue& queue = *queues_[found->second];
-  free_indexes_.push_back(found->second);
-  isolated_.erase(found);
-  for (auto& [number, key] : keys_) key.has_backlog &= key.tenant != tenant;
-  is_program_stale_ = true;
-  AttachStaleProgram();
-  queue.predecessor = nullptr;
-  GetSharedQueue().predecessor = &queue;
-  GetSharedQueue().predecessor_byte_count.reset();
+// Packets move from the sockets to the readers, so they are looked for in that order.
+Instant SocketGroup::GetMinArrivalTime() const {
+  std::vector<pollfd> requests(queues_.size());
+  for (const ReceiveQueue& queue : queues_) requests[queue.index] = {queue.socket.get(), POLLIN};
+  poll(requests.data(), requests.size(), 0);
+  Instant time = Instant::max();
+  for (const ReceiveQueue& queue : queues_) {
+    if (queue.account == kPeerMessageAccount) continue;
+    if (requests[queue.index].revents != 0) time = std::min<Instant>(time, queue.empty_time);
+    time = std::min<Instant>(time, queue.unprocessed_time);
+  }
+  return time;
 }
 
-void SocketGroup::ReportOverflow(Queue& queue) {
-  if (queue.message_count > 0) {
-    queue.mean_batch_size = static_cast<double>(std::exchange(queue.datagram_count, 0)) /
-                            static_cast<double>(std::exchange(queue.message_count, 0));
-  }
-  const uint32_t total_count = GetReceiveDropCount(queue.socket);
-  const uint32_t message_count = total_count - std::exchange(queue.reported_overflow_count, total_count);
-  if (message_count == 0) return;
-  overflow_count_ += message_count;
-  has_export_changed_ = true;
-  const uint64_t packet_count = std::llround(message_count * queue.mean_batch_size);
-  const auto add_overflow = [&](TenantId tenant, uint64_t count) { overflows_.emplace_back(tenant, count); };
-  if (&queue != &GetSharedQueue()) return add_overflow(queue.account, packet_count);
-  min_shared_usage_ = 0;  // A flooder loses datagrams anyway, so it may lose more to make room.
-  if (!Apportion(packet_count, shared_backlogs_, add_overflow)) add_overflow(kUnknownTenant, packet_count);
+uint64_t SocketGroup::GetOverflowCount() const {
+  uint64_t count = 0;
+  for (const ReceiveQueue& queue : queues_) count += queue.overflow_count;
+  return count;
+}
+
+size_t SocketGroup::CountOwnersWithoutQueue() const {
+  return std::ranges::count_if(owners_,
+                               [](const auto& entry) { return entry.second.first_index == kDefaultQueueIndex; });
 }
 
 }  // namespace epochwall::vswitch

@@ -1,280 +1,406 @@
 #include "switch/io/socket_group.h"
 
 #include <gmock/gmock.h>
+#include <unistd.h>
 
-#include <random>
-
+#include "switch/io/flow_class.h"
 #include "switch/io/send_queue.h"
-#include "switch/packet/tunnel.h"
 
 namespace epochwall::vswitch {
 namespace {
 
+using testing::ElementsAre;
+using testing::Pair;
+
 constexpr Endpoint kLoopback{INADDR_LOOPBACK, 0};
 constexpr TenantId kFlooder{1};
 constexpr TenantId kNeighbour{2};
-constexpr size_t kFloodSize = SocketGroup::kIsolationBacklog + 100;
+constexpr size_t kThreadCount = 5;
 
-// A datagram is Geneve's first two bytes, 3 unused ones, the key and a sequence number.
 class SocketGroupTest : public testing::Test {
  protected:
-  explicit SocketGroupTest(bool has_peer_messages = false) : layout_{5, has_peer_messages} {
-    group_.AddKey(10, kFlooder);
-    group_.AddKey(11, kNeighbour);
-    group_.AddKey(12, kFlooder);
-  }
+  explicit SocketGroupTest(bool is_tunnel = false) : is_tunnel_(is_tunnel) { group_.emplace(kLoopback, is_tunnel, 1); }
 
-  void Send(uint64_t key, size_t count = 1, uint8_t flags = 0) {
-    const sockaddr_in address = GetLocalEndpoint(group_.GetSocket(0)).ToSocketAddress();
-    for (size_t index = 0; index < count; ++index) {
-      std::array<uint8_t, 16> bytes{0, flags};
-      packet::Store<uint64_t>(&bytes[4], key);
-      packet::Store<uint32_t>(&bytes[12], sent_count_++);
-      ASSERT_GT(sendto(client_.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&address),
-                       sizeof address),
-                0);
-    }
+  void UpdateSteering() {
+    group_->UpdateSteering(now_);
+    assignments_ = group_->TakeAssignments();
+    context_.directory = assignments_.front().directory;
   }
-  void SendGsoMessage(const std::vector<uint32_t>& keys) {
-    SendQueue sender(client_, {.max_segment_size = 100});
-    for (const uint32_t key : keys) {
-      uint8_t* const bytes = sender.Reserve(GetLocalEndpoint(group_.GetSocket(0)), 16, 0);
-      std::fill_n(bytes, 16, 0);
-      packet::Store<uint64_t>(&bytes[4], key);
-    }
+  void HandOver(size_t thread_count) {
+    SocketGroup::QueueList queues;
+    DescriptorList descriptors;
+    group_->ExportQueues(queues, descriptors);
+    LocalMessage message;
+    for (const int number : descriptors.numbers()) message.descriptors.emplace_back(dup(number));
+    group_.emplace(queues, message, is_tunnel_, thread_count);
+    UpdateSteering();
+  }
+  // As one GSO message.
+  void SendDatagrams(const FileDescriptor& socket, const std::vector<packet::Bytes>& datagrams) {
+    SendQueue sender(socket, {.max_segment_size = 100});
+    for (const packet::Bytes& bytes : datagrams)
+      std::ranges::copy(bytes, sender.Reserve(GetLocalEndpoint(group_->GetSocket(0)), bytes.size(), 0));
     sender.Flush();
   }
-  bool ReceiveBatch(size_t queue_index) {
+  size_t DrainQueue(ReceiveQueue& queue) {
     std::vector<datapath::Datagram> datagrams;
-    const bool has_more = group_.Receive(now_, queue_index, datagrams);
-    for (const auto& datagram : datagrams) sequences_.push_back(packet::Load<uint32_t>(&datagram.bytes[12]));
-    return has_more;
-  }
-  size_t DrainQueue(size_t queue_index) {
-    const size_t old_size = sequences_.size();
-    while (ReceiveBatch(queue_index)) {
+    while (queue.Receive(now_, context_, datagrams)) {
     }
-    return sequences_.size() - old_size;
+    return datagrams.size();
   }
-  void Flood(uint64_t key) {
-    Send(key, kFloodSize);
-    DrainQueue(kSharedQueueIndex);
+  // Reads the first queue with a reader and with datagrams. Returns that reader and queue.
+  std::pair<size_t, ReceiveQueue*> DrainFirstQueue() {
+    for (size_t reader = 0; reader < assignments_.size(); ++reader) {
+      for (ReceiveQueue* queue : assignments_[reader].queues) {
+        if (DrainQueue(*queue) > 0) return {reader, queue};
+      }
+    }
+    throw std::logic_error("no assigned queue has a datagram");
   }
-  // Of the queue that receives a datagram with this key.
-  TenantId FindAccount(uint64_t key, uint8_t flags = 0) {
-    Send(key, 1, flags);
-    size_t index = 0;
-    while (index < group_.queue_count() && DrainQueue(index) == 0) ++index;
-    EXPECT_LT(index, group_.queue_count());
-    return group_.GetAccount(index % group_.queue_count());
+  static void SetBufferSize(const ReceiveQueue& queue, int size) {
+    if (setsockopt(queue.socket.get(), SOL_SOCKET, SO_RCVBUFFORCE, &size, sizeof size) == 0) return;
+    ASSERT_EQ(setsockopt(queue.socket.get(), SOL_SOCKET, SO_RCVBUF, &size, sizeof size), 0);
   }
 
-  const LinkLayout layout_;
+  const bool is_tunnel_;
+  std::optional<SocketGroup> group_;
+  std::vector<LinkReader::Assignment> assignments_;
   std::map<TenantId, uint64_t> overflow_counts_;
-  SocketGroup group_{kLoopback, layout_, UdpReceiver::AllocateBuffers(),
-                     [this](TenantId tenant, uint64_t count) { overflow_counts_[tenant] += count; }};
-  const FileDescriptor client_ = OpenUdpSocket(kLoopback);
+  ReceiveQueue::ReadContext context_{
+      UdpReceiver(), [this](TenantId tenant, uint64_t count) { overflow_counts_[tenant] += count; },
+      [this](uint32_t queue_index, TenantId tenant) { group_->HandleFloodReport(queue_index, tenant); }};
   Instant now_ = BootClock::now();
-  uint32_t sent_count_ = 0;
-  std::vector<uint32_t> sequences_;
+  const FileDescriptor client_ = OpenUdpSocket(kLoopback);
 };
 
-class TunnelSocketGroupTest : public SocketGroupTest {
+class VmLinkGroupTest : public SocketGroupTest {
  protected:
-  TunnelSocketGroupTest() : SocketGroupTest(/*has_peer_messages=*/true) {}
+  static SocketGroup::Reference MakeReference(const FileDescriptor& socket, uint64_t port, TenantId tenant) {
+    const uint64_t source = GetSourceKey(GetLocalEndpoint(socket));
+    return {source, source, port, tenant};
+  }
+  static packet::Bytes BuildFrame(uint64_t port) {
+    packet::Bytes frame(16);
+    packet::Store<uint64_t>(frame.data(), port);
+    return frame;
+  }
+  void SendFrames(const FileDescriptor& socket, uint64_t port, size_t count) {
+    while (count-- > 0) SendDatagrams(socket, {BuildFrame(port)});
+  }
+  ReceiveQueue& FindQueue(const FileDescriptor& socket) {
+    SendFrames(socket, 0, 1);
+    return *DrainFirstQueue().second;
+  }
 };
 
-TEST_F(TunnelSocketGroupTest, FlooderGetsOneQueueForAllOfItsKeys) {
-  EXPECT_EQ(FindAccount(10), kSharedAccount);
-  Flood(10);
-  group_.AddKey(UINT32_MAX, kFlooder);
-  group_.RemoveKey(10);
-  group_.UpdateSteering();
-  for (const uint32_t key : {12U, UINT32_MAX}) EXPECT_EQ(FindAccount(key), kFlooder) << key;
-  for (const uint32_t key : {0, 10, 11, 13}) EXPECT_EQ(FindAccount(key), kSharedAccount) << key;
-  EXPECT_EQ(FindAccount(12, packet::kGeneveControl), kPeerMessageAccount);
-}
+// Ports 10 and 12 are the flooder's, and port 11 is its neighbour's.
+class SharedAddressTest : public VmLinkGroupTest {
+ protected:
+  static constexpr size_t kFloodSize = 400;
 
-TEST_F(TunnelSocketGroupTest, PeerMessagesHaveAQueueOnlyAroundABacklog) {
-  for (int round = 0; round < 2; ++round) {
-    EXPECT_EQ(FindAccount(12, packet::kGeneveControl), kSharedAccount);
-    for (const uint32_t key : {10, 11}) Send(key, SocketGroup::kIsolationBacklog / 2);
-    DrainQueue(kSharedQueueIndex);
-    EXPECT_EQ(group_.GetIsolatedTenantCount(), 0);
-    EXPECT_EQ(FindAccount(12, packet::kGeneveControl), kPeerMessageAccount);
-    group_.Maintain(now_ += SocketGroup::kIsolationTimeout);
+  SharedAddressTest() {
+    HandOver(kThreadCount);
+    for (const uint64_t port : {10, 11, 12}) AddPort(port, port == 11 ? kNeighbour : kFlooder);
+    UpdateSteering();
   }
+
+  void AddPort(uint64_t port, TenantId tenant) { group_->AddReference(MakeReference(client_, port, tenant)); }
+  void SendFlood(uint64_t port) {
+    SendFrames(client_, port, kFloodSize);
+    DrainFirstQueue();
+    UpdateSteering();
+  }
+  TenantId FindAccount(uint64_t port) {
+    SendFrames(client_, port, 1);
+    return DrainFirstQueue().second->account;
+  }
+};
+
+class TunnelGroupTest : public SocketGroupTest {
+ protected:
+  TunnelGroupTest() : SocketGroupTest(/*is_tunnel=*/true) {}
+
+  void AddVni(uint32_t vni, TenantId tenant) { group_->AddReference({ToNumber(tenant), vni, vni, tenant}); }
+  void SendPacket(uint32_t vni, uint32_t flow_class = 0, packet::OptionType type = packet::OptionType::kPacket) {
+    packet::Bytes datagram(100);
+    (type == packet::OptionType::kMessages ? packet::GenevePrefix::ForMessages(type, packet::kMessageHeaderSize)
+                                           : packet::GenevePrefix::ForPacket(type, 0, vni))
+        .Write(datagram.data());
+    datagram[packet::kFlowHashOffset] = flow_class << kFlowClassShift;
+    SendDatagrams(client_, {datagram});
+  }
+  TenantId FindAccount(uint32_t vni, packet::OptionType type = packet::OptionType::kPacket) {
+    SendPacket(vni, 0, type);
+    return DrainFirstQueue().second->account;
+  }
+};
+
+TEST_F(TunnelGroupTest, EachTenantHasOneQueueForAllOfItsVnis) {
+  AddVni(10, kFlooder);
+  AddVni(11, kNeighbour);
+  UpdateSteering();
+  AddVni(packet::kVniMask, kFlooder);
+  UpdateSteering();
+  EXPECT_EQ(group_->queue_count(), 4);
+  for (const uint32_t vni : {10U, packet::kVniMask}) EXPECT_EQ(FindAccount(vni), kFlooder) << vni;
+  EXPECT_EQ(FindAccount(11), kNeighbour);
+  for (const uint32_t vni : {0, 9, 12}) EXPECT_EQ(FindAccount(vni), kSharedAccount) << vni;
+  EXPECT_EQ(FindAccount(0, packet::OptionType::kMessages), kPeerMessageAccount);
 }
 
-TEST_F(SocketGroupTest, FloodOfUnknownKeysLeavesTheSharedQueue) {
-  Flood(99);
-  EXPECT_EQ(FindAccount(5), datapath::kUnknownTenant);
-  EXPECT_EQ(FindAccount(11), kSharedAccount);
+TEST_F(TunnelGroupTest, FlowClassesGetTheirWorkersAfterTheBacklogOfASingleWorker) {
+  AddVni(10, kFlooder);
+  UpdateSteering();
+  SendPacket(10, 3);
+  HandOver(kThreadCount);
+  AddVni(10, kFlooder);
+  for (size_t reader = 1; reader < kThreadCount; ++reader) EXPECT_THAT(assignments_[reader].queues, testing::IsEmpty());
+  EXPECT_FALSE(group_->HasNewAssignments());
+  EXPECT_EQ(DrainFirstQueue().first, 0);
+  EXPECT_TRUE(group_->HasNewAssignments());
+  UpdateSteering();
+  std::vector<size_t> readers;
+  for (uint32_t flow_class = 0; flow_class < kFlowClassCount; ++flow_class) {
+    SendPacket(10, flow_class);
+    readers.push_back(DrainFirstQueue().first);
+    // That format has other bytes at the flow hash's offset.
+    SendPacket(10, flow_class, packet::OptionType::kPreviousPacket);
+    EXPECT_EQ(DrainFirstQueue().first, readers.front());
+  }
+  EXPECT_THAT(readers, testing::UnorderedElementsAre(1, 2, 3, 4));
+
+  const size_t queue_count = group_->queue_count();
+  for (const size_t thread_count : {1, 3, 9}) HandOver(thread_count);
+  EXPECT_EQ(group_->queue_count(), queue_count);
+  EXPECT_EQ(FindAccount(10), kFlooder);
 }
 
-TEST_F(SocketGroupTest, KeysOfDifferentGenerationsDoNotCollide) {
-  constexpr uint64_t kGeneration = uint64_t{1} << 44;
-  group_.AddKey(kGeneration + 10, kNeighbour);
-  group_.AddKey(kGeneration + 11, kFlooder);
-  Flood(kGeneration + 11);
-  for (const uint64_t key : {uint64_t{10}, kGeneration + 11}) EXPECT_EQ(FindAccount(key), kFlooder) << key;
-  for (const uint64_t key : {uint64_t{11}, kGeneration + 10, kGeneration + 12, 2 * kGeneration + 10})
-    EXPECT_EQ(FindAccount(key), kSharedAccount) << key;
+TEST_F(TunnelGroupTest, TenantsBeyondTheLimitsShareOnlyTheDefaultQueue) {
+  constexpr uint32_t kTenantCount = SocketGroup::kMaxOwnerCount + 10;
+  for (uint32_t vni = 1; vni <= kTenantCount; ++vni) AddVni(vni, TenantId{vni});
+  UpdateSteering();
+  const size_t owner_count = kTenantCount - group_->CountOwnersWithoutQueue();
+  EXPECT_GE(owner_count, 200);  // Also with a net.core.optmem_max of 20,480.
+  EXPECT_LE(owner_count, SocketGroup::kMaxOwnerCount);
+  for (uint32_t vni = 1; vni <= kTenantCount; ++vni)
+    ASSERT_EQ(FindAccount(vni), vni <= owner_count ? TenantId{vni} : kSharedAccount) << vni;
 }
 
-TEST_F(SocketGroupTest, NoneOfManyInterleavedKeysIsInAnotherTenantsQueue) {
-  std::mt19937 random(1);
-  std::map<uint32_t, TenantId> tenants{{10, kFlooder}};
-  while (tenants.size() < 10'000) tenants[100 + random() % 1'000'000] = tenants.size() < 100 ? kNeighbour : kFlooder;
-  for (const auto& [key, tenant] : tenants) group_.AddKey(key, tenant);
-  Flood(10);
-  for (const auto& [key, tenant] : tenants)
-    ASSERT_EQ(FindAccount(key), tenant == kFlooder ? kFlooder : kSharedAccount) << key;
+TEST_F(VmLinkGroupTest, EachSourceAddressHasAQueue) {
+  const uint16_t port = GetLocalEndpoint(client_).port;
+  const FileDescriptor same_address = OpenUdpSocket(kLoopback);
+  const FileDescriptor same_port = OpenUdpSocket({INADDR_LOOPBACK + 1, port});
+  group_->AddReference(MakeReference(client_, 10, kFlooder));
+  UpdateSteering();
+  for (const auto* socket : {&same_address, &same_port}) EXPECT_EQ(FindQueue(*socket).index, kDefaultQueueIndex);
+  group_->AddReference(MakeReference(same_address, 11, kNeighbour));
+  group_->AddReference(MakeReference(same_port, 12, TenantId{3}));
+  UpdateSteering();
+  EXPECT_EQ(FindQueue(client_).account, kFlooder);
+  EXPECT_EQ(FindQueue(same_address).account, kNeighbour);
+  EXPECT_EQ(FindQueue(same_port).account, TenantId{3});
 }
 
+// The program's size does not depend on the ports, so this also holds with a net.core.optmem_max of 20,480.
 TEST_F(SocketGroupTest, ThousandsOfAlternatingKeysLeaveWithTheirTenants) {
-  constexpr uint64_t kRestoredKey = uint64_t{3} << 40 | 0xf0000000;
-  std::mt19937 random(1);
-  std::map<uint64_t, TenantId> tenants;
-  for (uint64_t key = 100; key < 6000; ++key) tenants[key] = TenantId{1 + random() % 3};
-  while (tenants.size() < 7000) tenants[kRestoredKey + random() % 100'000] = TenantId{1 + random() % 3};
-  for (const auto& [key, tenant] : tenants) group_.AddKey(key, tenant);
-  Flood(10);
-  Flood(11);
-  for (const auto& [key, tenant] : tenants)
-    ASSERT_EQ(FindAccount(key), tenant != TenantId{3} ? tenant : kSharedAccount) << key;
-  EXPECT_EQ(FindAccount(6001), kSharedAccount);
-}
-
-TEST_F(SocketGroupTest, FloodingKeysLeaveInOrderIfTheProgramCannotHoldAll) {
-  for (uint32_t key = 100; key < 100'000; ++key) group_.AddKey(key, key % 2 == 0 ? kFlooder : kNeighbour);
-  for (const uint32_t key : {100, 5000}) {
-    EXPECT_EQ(FindAccount(key), kSharedAccount);
-    Send(key, 4 * kFloodSize);
-    while (sequences_.size() + 2 * kFloodSize < sent_count_) ASSERT_TRUE(ReceiveBatch(kSharedQueueIndex));
-    Send(key, 5);
-    DrainQueue(group_.queue_count() - 1);
-    ASSERT_EQ(FindAccount(key), kFlooder);
-    EXPECT_EQ(FindAccount(key + 1), kSharedAccount);
+  const std::array sockets{OpenUdpSocket(kLoopback), OpenUdpSocket(kLoopback), OpenUdpSocket(kLoopback)};
+  constexpr uint64_t kPortCount = 7000;
+  for (uint64_t port = 0; port < kPortCount; ++port) {
+    const uint64_t source = GetSourceKey(GetLocalEndpoint(sockets[port % 3]));
+    group_->AddReference({source, source, port, TenantId{1 + port % 3}});
   }
-  EXPECT_EQ(FindAccount(100), kFlooder);
-  EXPECT_EQ(sequences_.size(), sent_count_);
-  EXPECT_TRUE(std::ranges::is_sorted(sequences_));
-}
-
-TEST_F(SocketGroupTest, DatagramsStayInOrderWhenATenantChangesQueue) {
-  Send(10, kFloodSize);
-  while (group_.GetIsolatedTenantCount() == 0) ASSERT_TRUE(ReceiveBatch(kSharedQueueIndex));
-  Send(10, 5);
-  DrainQueue(group_.queue_count() - 1);
-  Send(10, 5);
-  group_.Maintain(now_ += SocketGroup::kIsolationTimeout);
-  EXPECT_EQ(FindAccount(10), kSharedAccount);
-  EXPECT_EQ(sequences_.size(), sent_count_);
-  EXPECT_TRUE(std::ranges::is_sorted(sequences_));
-
-  const size_t queue_count = group_.queue_count();
-  Flood(11);
-  EXPECT_EQ(FindAccount(11), kNeighbour);
-  EXPECT_EQ(group_.queue_count(), queue_count);
-}
-
-TEST_F(SocketGroupTest, OverflowingTenantLosesItsBacklogInTheSharedQueue) {
-  Send(10, kFloodSize);
-  const uint32_t neighbour_sequence = sent_count_;
-  Send(11);
-  Send(10, UdpReceiver::kMaxMessageCount);
-  const uint32_t shared_count = sent_count_;
-  while (group_.GetIsolatedTenantCount() == 0) ASSERT_TRUE(ReceiveBatch(kSharedQueueIndex));
-  while (GetReceiveDropCount(group_.GetSocket(group_.queue_count() - 1)) == 0) Send(10, 100);
-  DrainQueue(kSharedQueueIndex);
-  EXPECT_THAT(sequences_, testing::Contains(neighbour_sequence));
-  EXPECT_LT(sequences_.size(), shared_count);
-  EXPECT_THAT(overflow_counts_, testing::ElementsAre(testing::Pair(kFlooder, shared_count - sequences_.size())));
-}
-
-TEST_F(SocketGroupTest, TenantsThatShareGsoMessagesShareAQueueAndTheOthersLeaveIt) {
-  constexpr TenantId kThirdTenant{3};
-  group_.AddKey(13, kThirdTenant);
-  Flood(10);
-  SendGsoMessage({13, 10});
-  ASSERT_EQ(DrainQueue(kSharedQueueIndex), 2);
-  Send(10, UdpReceiver::kMaxMessageCount);
-  for (int round = 0; round < 200; ++round) {
-    Send(10, UdpReceiver::kMaxMessageCount);
-    ReceiveBatch(kSharedQueueIndex);
+  UpdateSteering();
+  for (uint64_t port = 0; port < kPortCount; ++port) {
+    packet::Bytes frame(16);
+    packet::Store<uint64_t>(frame.data(), port);
+    SendDatagrams(sockets[port % 3], {frame});
+    ASSERT_EQ(DrainFirstQueue().second->account, TenantId{1 + port % 3}) << port;
   }
-  Send(11);
-  DrainQueue(kSharedQueueIndex);
-  EXPECT_EQ(FindAccount(10), kSharedAccount);
-  EXPECT_EQ(FindAccount(13), kSharedAccount);
-  EXPECT_EQ(FindAccount(11), kNeighbour);
 }
 
-TEST_F(SocketGroupTest, FlooderThatSharesGsoMessagesLosesOnlyItsOwnDatagrams) {
-  const int buffer_size = 2 << 20;
-  ASSERT_EQ(setsockopt(group_.GetSocket(0).get(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof buffer_size), 0);
-  std::vector<uint32_t> keys(64, 10);
-  keys.back() = 11;
-  size_t message_count = 0;
+TEST_F(VmLinkGroupTest, QueueIsRetainedAfterItsLastPortAndThenReused) {
+  group_->AddReference(MakeReference(client_, 10, kFlooder));
+  UpdateSteering();
+  group_->RemoveReference(MakeReference(client_, 10, kFlooder));
+  now_ += 1s;
+  UpdateSteering();
+  EXPECT_EQ(FindQueue(client_).account, kFlooder);
+  now_ += SocketGroup::kRetentionTime;
+  UpdateSteering();
+  EXPECT_EQ(FindQueue(client_).index, kDefaultQueueIndex);
+  HandOver(1);
+  const FileDescriptor neighbour = OpenUdpSocket(kLoopback);
+  group_->AddReference(MakeReference(neighbour, 11, kNeighbour));
+  UpdateSteering();
+  EXPECT_EQ(FindQueue(neighbour).account, kNeighbour);
+  EXPECT_EQ(group_->queue_count(), 2);
+}
+
+TEST_F(VmLinkGroupTest, NewQueueIsReadAfterItsEarlierDatagramsAlthoughTheDefaultQueueNeverEmpties) {
+  constexpr size_t kEarlierCount = 100;
+  const FileDescriptor stranger = OpenUdpSocket(kLoopback);
+  SendFrames(client_, 10, kEarlierCount);
+  group_->AddReference(MakeReference(client_, 10, kNeighbour));
+  UpdateSteering();
+  ASSERT_EQ(assignments_.front().queues.size(), 1);
   std::vector<datapath::Datagram> datagrams;
+  for (int round = 0; round < 200 && !group_->HasNewAssignments(); ++round) {
+    SendFrames(stranger, 99, UdpReceiver::kMaxMessageCount);
+    ASSERT_TRUE(assignments_.front().queues.front()->Receive(now_, context_, datagrams));
+  }
+  EXPECT_GE(datagrams.size(), kEarlierCount);
+  EXPECT_EQ(group_->TakeAssignments().front().queues.size(), 2);
+}
+
+TEST_F(VmLinkGroupTest, FlooderThatSharesGsoMessagesLosesOnlyItsOwnDatagrams) {
+  group_->AddReference(MakeReference(client_, 10, kFlooder));
+  group_->AddReference(MakeReference(client_, 11, kNeighbour));
+  UpdateSteering();
+  ReceiveQueue& queue = FindQueue(client_);
+  SetBufferSize(queue, 2 << 20);
+  if (GetReceiveBufferSize(queue.socket) < 2 << 20) GTEST_SKIP() << "net.core.rmem_max is under 2 MiB";
+  std::vector frames(64, BuildFrame(10));
+  frames.back() = BuildFrame(11);
+  size_t message_count = 0;
+  size_t forwarded_count = 0;
+  size_t neighbour_count = 0;
+  const auto receive_batch = [&] {
+    std::vector<datapath::Datagram> datagrams;
+    const bool has_more = queue.Receive(now_, context_, datagrams);
+    forwarded_count += datagrams.size();
+    for (const auto& datagram : datagrams)
+      neighbour_count += packet::Load<uint64_t>(datagram.bytes.data()) == 11 ? 1 : 0;
+    return has_more;
+  };
   // Two datagrams arrive for each that is forwarded.
-  while (datagrams.size() < 400'000) {
-    for (; message_count < UdpReceiver::kMaxMessageCount + 2 * datagrams.size() / keys.size(); ++message_count)
-      SendGsoMessage(keys);
-    group_.Receive(now_, kSharedQueueIndex, datagrams);
+  while (forwarded_count < 400'000) {
+    for (; message_count < UdpReceiver::kMaxMessageCount + 2 * forwarded_count / frames.size(); ++message_count)
+      SendDatagrams(client_, frames);
+    receive_batch();
   }
-  while (group_.Receive(now_, kSharedQueueIndex, datagrams)) {
+  while (receive_batch()) {
   }
-  const auto get_key = [](const datapath::Datagram& datagram) { return packet::Load<uint64_t>(&datagram.bytes[4]); };
-  EXPECT_EQ(std::ranges::count(datagrams, 11, get_key), message_count);
-  EXPECT_THAT(overflow_counts_,
-              testing::ElementsAre(testing::Pair(kFlooder, message_count * keys.size() - datagrams.size())));
+  EXPECT_EQ(neighbour_count, message_count);
+  EXPECT_THAT(overflow_counts_, ElementsAre(Pair(kFlooder, message_count * frames.size() - forwarded_count)));
 }
 
-TEST_F(SocketGroupTest, TenantThatLeavesIsReadAlthoughTheSharedQueueNeverEmpties) {
-  group_.AddKey(13, TenantId{3});
-  SendGsoMessage({13, 10});
-  Send(10, kFloodSize);
-  while (group_.GetIsolatedTenantCount() == 0) {
-    Send(11);
-    Send(10, UdpReceiver::kMaxMessageCount - 1);
-    ASSERT_TRUE(ReceiveBatch(kSharedQueueIndex));
+TEST_F(VmLinkGroupTest, OverflowIsChargedToTheFlooderAndSparesItsNeighbour) {
+  const FileDescriptor neighbour = OpenUdpSocket(kLoopback);
+  group_->AddReference(MakeReference(client_, 10, kFlooder));
+  group_->AddReference(MakeReference(neighbour, 11, kNeighbour));
+  UpdateSteering();
+  ReceiveQueue& queue = FindQueue(client_);
+  SetBufferSize(queue, 4096);
+  SendFrames(client_, 10, 1000);
+  SendFrames(neighbour, 11, 1);
+  now_ += 1min;
+  const size_t received_count = DrainQueue(queue);
+  EXPECT_EQ(DrainFirstQueue().second->account, kNeighbour);
+  EXPECT_THAT(overflow_counts_, ElementsAre(Pair(kFlooder, 1000 - received_count)));
+}
+
+TEST_F(VmLinkGroupTest, OverflowOfASharedQueueIsChargedByWhatItHolds) {
+  group_->AddReference(MakeReference(client_, 10, kFlooder));
+  group_->AddReference(MakeReference(client_, 11, kNeighbour));
+  UpdateSteering();
+  ReceiveQueue& queue = FindQueue(client_);
+  SetBufferSize(queue, 200'000);
+  SendFrames(client_, 10, 3000);
+  const size_t received_count = DrainQueue(queue);
+  EXPECT_THAT(overflow_counts_, ElementsAre(Pair(kFlooder, 3000 - received_count)));
+}
+
+TEST_F(SharedAddressTest, FlooderGetsOneQueueForAllOfItsPortsAndKeepsItInAHandover) {
+  constexpr uint64_t kGeneration = uint64_t{1} << 44;
+  AddPort(kGeneration + 10, kNeighbour);
+  EXPECT_EQ(FindAccount(10), kSharedAccount);
+  SendFlood(10);
+  for (const uint64_t port : {uint64_t{13}, uint64_t{UINT32_MAX}, kGeneration + 11}) AddPort(port, kFlooder);
+  group_->RemoveReference(MakeReference(client_, 10, kFlooder));
+  UpdateSteering();
+  for (const size_t thread_count : {3, 1}) {
+    for (const uint64_t port : {uint64_t{12}, uint64_t{13}, uint64_t{UINT32_MAX}, kGeneration + 11})
+      EXPECT_EQ(FindAccount(port), kFlooder) << port;
+    for (const uint64_t port : {uint64_t{10}, uint64_t{11}, uint64_t{14}, kGeneration + 10, kGeneration + 12})
+      EXPECT_EQ(FindAccount(port), kSharedAccount) << port;
+    HandOver(thread_count);
   }
-  const uint32_t neighbour_sequence = sent_count_;
-  Send(11);
-  for (int round = 0; round < 200 && sequences_.back() != neighbour_sequence; ++round) {
-    Send(10, UdpReceiver::kMaxMessageCount);
-    ReceiveBatch(group_.queue_count() - 1);
+}
+
+TEST_F(SharedAddressTest, OverflowIsChargedToTheFlooderAndSparesItsNeighbour) {
+  SendFlood(10);
+  SendFrames(client_, 12, 1);
+  ReceiveQueue& queue = *DrainFirstQueue().second;
+  SetBufferSize(queue, 4096);
+  SendFrames(client_, 12, 1000);
+  SendFrames(client_, 11, 1);
+  now_ += 1min;
+  const size_t received_count = DrainQueue(queue);
+  EXPECT_EQ(DrainFirstQueue().second->account, kSharedAccount);
+  EXPECT_THAT(overflow_counts_, ElementsAre(Pair(kFlooder, 1000 - received_count)));
+}
+
+TEST_F(SharedAddressTest, FlooderQueueIsReadAfterItsEarlierFramesAlthoughTheSharedQueueNeverEmpties) {
+  EventLoop loop;
+  std::deque<uint32_t> readable_indexes;
+  LinkReader reader(
+      loop, UdpReceiver::AllocateBuffers(), [&](const ReceiveQueue& queue) { readable_indexes.push_back(queue.index); },
+      context_.on_overflow, context_.on_flood);
+  reader.SetAssignment(assignments_[1]);
+  uint32_t sent_count = 0;
+  const auto send_numbered_frame = [&] {
+    packet::Bytes frame = BuildFrame(10);
+    packet::Store<uint32_t>(&frame[8], sent_count++);
+    SendDatagrams(client_, {frame});
+  };
+  while (sent_count < 3 * kFloodSize) send_numbered_frame();
+  std::vector<uint32_t> sequences;
+  bool has_read_flooder_queue = false;
+  for (int round = 0; round < 1000 && !has_read_flooder_queue; ++round) {
+    send_numbered_frame();
+    SendFrames(client_, 11, UdpReceiver::kMaxMessageCount);
+    loop.Poll();
+    for (const uint32_t index : std::exchange(readable_indexes, {})) {
+      std::vector<datapath::Datagram> frames;
+      if (reader.Receive(now_, index, frames)) readable_indexes.push_back(index);
+      has_read_flooder_queue |= reader.GetQueue(index).account == kFlooder;
+      for (const auto& frame : frames) {
+        if (packet::Load<uint64_t>(frame.bytes.data()) == 10)
+          sequences.push_back(packet::Load<uint32_t>(&frame.bytes[8]));
+      }
+    }
+    if (group_->HasNewAssignments()) reader.SetAssignment(group_->TakeAssignments()[1]);
   }
-  ASSERT_EQ(sequences_.back(), neighbour_sequence);
-  EXPECT_THAT(sequences_, testing::Contains(neighbour_sequence - 1));
+  EXPECT_TRUE(has_read_flooder_queue);
+  EXPECT_TRUE(std::ranges::is_sorted(sequences));
+  EXPECT_EQ(sequences.back() + 1, sequences.size());
 }
 
-TEST_F(SocketGroupTest, OverflowIsChargedToTheFlooderAndSparesItsNeighbour) {
-  Flood(10);
-  const size_t index = group_.queue_count() - 1;
-  const int buffer_size = 4096;
-  ASSERT_EQ(setsockopt(group_.GetSocket(index).get(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof buffer_size), 0);
-  Send(12, 1000);
-  EXPECT_EQ(FindAccount(11), kSharedAccount);
-  const size_t received_count = DrainQueue(index);
-  group_.Maintain(now_);
-  EXPECT_THAT(overflow_counts_, testing::ElementsAre(testing::Pair(kFlooder, 1000 - received_count)));
+TEST_F(SharedAddressTest, TenantsThatShareGsoMessagesShareAQueue) {
+  SendFlood(10);
+  SendDatagrams(client_, {BuildFrame(10), BuildFrame(12)});
+  EXPECT_EQ(DrainFirstQueue().second->account, kFlooder);
+  SendDatagrams(client_, {BuildFrame(10), BuildFrame(11)});
+  EXPECT_EQ(DrainFirstQueue().second->account, kFlooder);
+  UpdateSteering();
+  for (int round = 0; round < 2; ++round) {
+    EXPECT_EQ(FindAccount(10), kSharedAccount);
+    now_ += 1min;
+    SendFlood(10);
+  }
 }
 
-TEST_F(SocketGroupTest, OverflowDuringAPauseIsChargedByWhatTheSharedQueueHolds) {
-  const int buffer_size = 200'000;
-  ASSERT_EQ(setsockopt(group_.GetSocket(0).get(), SOL_SOCKET, SO_RCVBUF, &buffer_size, sizeof buffer_size), 0);
-  Send(12, 3000);
-  group_.Maintain(now_);
-  const size_t received_count = DrainQueue(kSharedQueueIndex);
-  EXPECT_THAT(overflow_counts_, testing::ElementsAre(testing::Pair(kFlooder, 3000 - received_count)));
+TEST_F(SharedAddressTest, FlooderWhosePortsDoNotFitTheProgramLeavesTheOtherQueuesIntact) {
+  for (uint64_t port = 100; port < 10'000; ++port) AddPort(port, port % 2 == 0 ? kFlooder : kNeighbour);
+  now_ += 1s;
+  UpdateSteering();
+  SendFlood(10);
+  EXPECT_EQ(FindAccount(10), kSharedAccount);
+  EXPECT_NE(FindQueue(client_).index, kDefaultQueueIndex);
 }
 
-TEST_F(SocketGroupTest, SecondGroupCannotShareTheAddress) {
-  EXPECT_THROW(SocketGroup(GetLocalEndpoint(group_.GetSocket(0)), {}, UdpReceiver::AllocateBuffers(), {}),
-               std::system_error);
+TEST_F(VmLinkGroupTest, SecondGroupCannotShareTheAddress) {
+  EXPECT_THROW(SocketGroup(GetLocalEndpoint(group_->GetSocket(0)), false, 1), std::system_error);
 }
 
 }  // namespace

@@ -1,28 +1,17 @@
 #include "switch/io/source_sockets.h"
 
-#include <sys/resource.h>
-
 #include "common/logging.h"
 #include "switch/io/udp_socket.h"
 
 namespace epochwall::vswitch {
 namespace {
 
-// The switch needs its last descriptors for relays and devices. The kernel assigns the lowest number that is free.
-void CheckDescriptorReserve(const FileDescriptor& socket) {
-  rlimit limit{};
-  getrlimit(RLIMIT_NOFILE, &limit);
-  if (static_cast<rlim_t>(socket.get()) >= limit.rlim_cur / 2)
-    throw std::system_error(EMFILE, std::generic_category(), "half of RLIMIT_NOFILE is in use");
-}
-
 // Takes any port if the preferred one is in use.
 FileDescriptor OpenSourceSocket(uint32_t address, uint32_t preferred_port) {
   for (const uint32_t port : {std::min<uint32_t>(preferred_port, UINT16_MAX), 0U}) {
     try {
-      FileDescriptor socket = OpenUdpSocket({address, static_cast<uint16_t>(port)}, SocketRole::kSendOnly);
-      CheckDescriptorReserve(socket);
-      return socket;
+      CheckDescriptorReserve();
+      return OpenUdpSocket({address, static_cast<uint16_t>(port)}, SocketRole::kSendOnly);
     } catch (const std::system_error& error) {
       if (port == 0) spdlog::warn("a tenant shares the tunnel's source port: {}", error.what());
     }

@@ -16,12 +16,10 @@ class SourceSockets {
   // Above Linux's ephemeral range, which many switches on one machine would exhaust.
   static constexpr uint16_t kFirstPort = 61000;
 
-  SourceSockets(uint32_t address, bool separates_flow_classes)
-      : address_(address), separates_flow_classes_(separates_flow_classes) {}
+  explicit SourceSockets(uint32_t address) : address_(address) {}
 
   // The socket is closed with its last reference. It is not open if there is no port or descriptor to spare.
   std::shared_ptr<const FileDescriptor> ShareSocket(TenantId tenant, uint32_t flow_class);
-  bool separates_flow_classes() const { return separates_flow_classes_; }
 
  private:
   struct Slot {
@@ -31,7 +29,6 @@ class SourceSockets {
   };
 
   const uint32_t address_;
-  const bool separates_flow_classes_;
   std::mutex mutex_;
   std::vector<Slot> slots_;  // One for each port from kFirstPort.
 };

@@ -16,7 +16,7 @@ TEST(SourceSocketsTest, TenantsLeaveDescriptorsForTheSwitch) {
   ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &lowered), 0);
   const absl::Cleanup restore_limit = [&] { setrlimit(RLIMIT_NOFILE, &original); };
 
-  SourceSockets source_sockets(INADDR_LOOPBACK, /*separates_flow_classes=*/false);
+  SourceSockets source_sockets(INADDR_LOOPBACK);
   std::vector<std::shared_ptr<const FileDescriptor>> sockets;
   for (uint64_t tenant = 1; tenant <= lowered.rlim_cur; ++tenant)
     sockets.push_back(source_sockets.ShareSocket(TenantId{tenant}, 0));

@@ -1,38 +1,30 @@
-// The classic BPF program with which the kernel chooses a datagram's socket in an SO_REUSEPORT group.
+// The classic BPF programs with which the kernel chooses a datagram's socket in an SO_REUSEPORT group.
 #pragma once
 
 #include <linux/filter.h>
 
 #include <cstdint>
-#include <optional>
-#include <span>
+#include <map>
 #include <vector>
+
+#include "common/ip_address.h"
 
 namespace epochwall::vswitch {
 
-inline constexpr uint32_t kSharedQueueIndex = 0;
+// For every datagram that no rule names.
+inline constexpr uint32_t kDefaultQueueIndex = 0;
+// Of the tunnel.
 inline constexpr uint32_t kPeerMessageQueueIndex = 1;
-inline constexpr uint32_t kPortKeySize = 7;
-inline constexpr uint32_t kVniKeySize = 3;
 
-struct LinkLayout {
-  uint32_t key_offset = 0;         // Of the key, which implies the tenant: a port's number or a VNI.
-  bool has_peer_messages = false;  // Datagrams with Geneve's O bit go to kPeerMessageQueueIndex.
-  uint32_t key_size = kPortKeySize;
-};
+// From a key to a queue's index.
+using SteeringRules = std::map<uint64_t, uint32_t>;
+using SteeringProgram = std::vector<sock_filter>;
 
-struct SteeringRule {
-  uint64_t key = 0;
-  uint32_t queue_index = 0;
-};
+constexpr uint64_t GetSourceKey(Endpoint source) { return uint64_t{source.address} << 16 | source.port; }
 
-// `rules` are sorted by key. Other keys, and datagrams that are too short for one, go to `default_index`. Without it
-// they follow a nearby rule, and the program's size depends only on how often the queue changes from rule to rule.
-std::vector<sock_filter> BuildSteeringProgram(LinkLayout layout, std::span<const SteeringRule> rules,
-                                              std::optional<uint32_t> default_index);
-// The same for keys whose queues alternate. It takes one instruction for each key outside `default_index`, but at most
-// three for 32 consecutive numbers.
-std::vector<sock_filter> BuildBitmapSteeringProgram(LinkLayout layout, std::span<const SteeringRule> rules,
-                                                    uint32_t default_index);
+// The keys are those of GetSourceKey. `port_rules` has a source's exceptions, by the first frame's port number.
+SteeringProgram BuildVmLinkProgram(const SteeringRules& rules, const std::map<uint64_t, SteeringRules>& port_rules);
+// The keys are VNIs. With `adds_flow_class`, a datagram's flow class is added to its rule's index.
+SteeringProgram BuildTunnelProgram(const SteeringRules& rules, bool adds_flow_class);
 
 }  // namespace epochwall::vswitch

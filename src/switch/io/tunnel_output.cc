@@ -25,8 +25,7 @@ SendQueue::Options TunnelOutput::MakeQueueOptions() {
   return {.max_segment_size = packet::kMaxTunnelDatagramSize,
           .listener = this,
           .select_socket = [this](uint32_t tag, uint32_t flow_class) { return SelectSocket(tag, flow_class); },
-          .copies_ecn = true,
-          .separates_flow_classes = source_sockets_.separates_flow_classes()};
+          .copies_ecn = true};
 }
 
 const FileDescriptor* TunnelOutput::SelectSocket(uint32_t tag, uint32_t flow_class) {

@@ -2,7 +2,7 @@
 //
 // The receiving kernel steers a GSO or GRO message whole, and a NIC merges consecutive datagrams of one outer 4-tuple.
 // So each tenant sends from a UDP port of its own, which also gives it its own send buffer and its own RSS and ECMP
-// hash. With several workers it has one for each flow class. Peer messages leave from the tunnel address.
+// hash. It has one for each flow class. Peer messages leave from the tunnel address.
 //
 // A message to each of hundreds of peers takes milliseconds. So the packets of tenants with a heavy load are collected
 // in a second queue, which is sent in slices between the others' turns.
@@ -92,7 +92,7 @@ class TunnelOutput final : private SendListener {
   TenantId selected_tenant_{};
   uint32_t selected_index_ = 0;
   SendQueue* selected_queue_ = nullptr;
-  std::vector<datapath::SentPackets> sent_counts_;  // Reported once for each flush, because that takes a lock.
+  std::vector<datapath::SentPackets> sent_counts_;  // Reported once for each flush.
   SendCounters counters_;
   Relaxed<uint64_t> tenant_packet_count_;
 };

@@ -2,7 +2,9 @@
 
 #include <linux/sock_diag.h>
 #include <netinet/udp.h>
+#include <sys/eventfd.h>
 #include <sys/mman.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 #include <numeric>
@@ -18,7 +20,6 @@ constexpr size_t kBytesPerReceive = 128 << 10;
 // The odd number of cache lines keeps the buffers' first lines out of each other's cache sets.
 constexpr size_t kBufferStride = kMaxMessageBytes + 5 * 64;
 constexpr size_t kBufferSetSize = UdpReceiver::kMaxMessageCount * kBufferStride;
-constexpr size_t kPageSize = 4096;
 
 bool SetOption(const FileDescriptor& socket, int level, int name, int value) {
   return setsockopt(socket.get(), level, name, &value, sizeof value) == 0;
@@ -57,6 +58,15 @@ FileDescriptor OpenUdpSocket(Endpoint address, SocketRole role) {
     ThrowSystemError("bind UDP address " + address.ToString());
   }
   return result;
+}
+
+// The kernel assigns the lowest number that is free.
+void CheckDescriptorReserve() {
+  const FileDescriptor probe(eventfd(0, EFD_CLOEXEC));
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  if (!probe.is_open() || static_cast<rlim_t>(probe.get()) >= limit.rlim_cur / 2)
+    throw std::system_error(EMFILE, std::generic_category(), "half of RLIMIT_NOFILE is in use");
 }
 
 void AllowFragmentation(const FileDescriptor& socket) {
@@ -99,21 +109,9 @@ UdpReceiver::BufferSet::BufferSet()
 
 UdpReceiver::BufferSet::~BufferSet() { munmap(data_, kBufferSetSize); }
 
-void UdpReceiver::BufferSet::RecordMessage(size_t index, uint32_t size) {
-  if (size > kPageSize) max_message_sizes_[index] = std::max(max_message_sizes_[index], size);
-}
-
-size_t UdpReceiver::BufferSet::GetResidentSize() const {
-  return std::reduce(max_message_sizes_.begin(), max_message_sizes_.end(), kMaxMessageCount * kPageSize);
-}
-
 UdpReceiver::Buffers UdpReceiver::AllocateBuffers() { return std::make_shared<BufferSet>(); }
 
-UdpReceiver::UdpReceiver(const Buffers& buffers) { SetBuffers(buffers); }
-
-void UdpReceiver::SetBuffers(const Buffers& buffers) {
-  if (buffers_ == buffers) return;
-  buffers_ = buffers;
+UdpReceiver::UdpReceiver(const Buffers& buffers) : buffers_(buffers) {
   for (size_t index = 0; index < kMaxMessageCount; ++index) {
     slots_[index].buffer = {buffers_->data() + index * kBufferStride, kMaxMessageBytes};
   }
@@ -144,7 +142,6 @@ size_t UdpReceiver::ReceiveMessages(const FileDescriptor& socket, size_t request
   size_t byte_count = 0;
   for (size_t index = 0; index < used_message_count_; ++index) {
     byte_count += messages_[index].msg_len;
-    buffers_->RecordMessage(index, messages_[index].msg_len);
   }
   if (byte_count > 0) {
     message_limit_ = std::clamp<size_t>(kBytesPerReceive * used_message_count_ / byte_count, 2, kMaxMessageCount);

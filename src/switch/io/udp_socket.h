@@ -25,6 +25,8 @@ enum class SocketRole : uint8_t {
 
 // Returns a non-blocking socket with GRO and large buffers. Throws if `address` cannot be bound.
 FileDescriptor OpenUdpSocket(Endpoint address, SocketRole role = SocketRole::kExclusive);
+// Throws if half of RLIMIT_NOFILE is in use. The switch needs its last descriptors for relays and devices.
+void CheckDescriptorReserve();
 // A socket starts by refusing datagrams above the path MTU with EMSGSIZE, which saves the kernel choosing IP IDs.
 void AllowFragmentation(const FileDescriptor& socket);
 // Lets a UdpReceiver report the ECN field of the socket's datagrams.
@@ -50,13 +52,9 @@ class UdpReceiver {
     ~BufferSet();
 
     uint8_t* data() const { return data_; }
-    void RecordMessage(size_t index, uint32_t size);
-    // Approximately the memory of the pages that messages have reached.
-    size_t GetResidentSize() const;
 
    private:
     uint8_t* data_;
-    std::array<uint32_t, kMaxMessageCount> max_message_sizes_{};  // Only of messages larger than a page.
   };
   using Buffers = std::shared_ptr<BufferSet>;
   static Buffers AllocateBuffers();
@@ -64,7 +62,6 @@ class UdpReceiver {
   explicit UdpReceiver(const Buffers& buffers = AllocateBuffers());
   UdpReceiver(const UdpReceiver&) = delete;
 
-  void SetBuffers(const Buffers& buffers);
   // Calls visit(source, bytes) for each datagram, with GRO messages split. The bytes are valid until the next call
   // on the same buffers. Returns true if the socket may hold more.
   template <typename Visitor>
@@ -83,6 +80,9 @@ class UdpReceiver {
     return message_count == requested_count;
   }
 
+  // The limit adapts to the messages' size, so a receiver that reads several sockets keeps one for each.
+  size_t message_limit() const { return message_limit_; }
+  void SetMessageLimit(size_t limit) { message_limit_ = limit; }
   // Of the datagram that is being visited. GRO joins only datagrams that agree in it.
   packet::Ecn ecn() const { return ecn_; }
   // Of the last call. A GRO message counts once.

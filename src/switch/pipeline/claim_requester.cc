@@ -13,23 +13,22 @@ constexpr Duration kRetryInterval = 200ms;
 // older announcement.
 constexpr Duration kAnnouncementLifetime = 3s;
 
-bool NeedsClaim(const policy::Port& port, const IpAddress& address) {
-  const policy::Scope& tenant = *port.tenant;
+bool NeedsClaim(const policy::Scope& tenant, const policy::Port& port, const IpAddress& address) {
   return policy::IsActive(port) && tenant.HasLongestPrefix(port, address) && !tenant.IsSoleOwner(port, address) &&
          tenant.FindLatestClaim(port.network, address).port != port.id;
 }
 
 }  // namespace
 
-void ClaimRequester::HandleAnnouncement(Instant now, const policy::Port& port,
+void ClaimRequester::HandleAnnouncement(Instant now, const policy::Scope& tenant, const policy::Port& port,
                                         const packet::AddressAnnouncement& announcement) {
   for (const IpAddress& address : announcement.addresses) {
-    if (!NeedsClaim(port, address)) continue;
+    if (!NeedsClaim(tenant, port, address)) continue;
     const std::lock_guard lock(mutex_);
     auto& claims = ports_[port.id].claims;
     claims.erase(address);
     if (!announcement.is_withdrawal && claims.size() < policy::kMaxClaimsPerPort) {
-      claims[address] = {port.binding, port.tenant->FindLatestClaim(port.network, address).epoch,
+      claims[address] = {port.binding, tenant.FindLatestClaim(port.network, address).epoch,
                          now + kAnnouncementLifetime};
     }
     if (GetNextDeadline() == Instant::max()) deadline_ = now;
@@ -51,7 +50,8 @@ std::vector<policy::ClaimRequest> ClaimRequester::TakeRequests(Instant now, cons
     const policy::Port* const port = store.FindPort(id);
     std::erase_if(state.claims, [&](const auto& entry) {
       const auto& [address, claim] = entry;
-      return claim.expiry <= now || port == nullptr || port->binding != claim.binding || !NeedsClaim(*port, address) ||
+      return claim.expiry <= now || port == nullptr || port->binding != claim.binding ||
+             !NeedsClaim(*port->tenant, *port, address) ||
              port->tenant->FindLatestClaim(port->network, address).epoch != claim.replaced_epoch;
     });
     if (state.claims.empty() || store.GetClusterVersion() < policy::kClusterVersion) {

@@ -19,7 +19,8 @@ namespace epochwall::datapath {
 class ClaimRequester {
  public:
   // For any worker, and any kind of link. Ignores the addresses for which a claim by `port` would change nothing.
-  void HandleAnnouncement(Instant now, const policy::Port& port, const packet::AddressAnnouncement& announcement);
+  void HandleAnnouncement(Instant now, const policy::Scope& tenant, const policy::Port& port,
+                          const packet::AddressAnnouncement& announcement);
   // For worker 0.
   std::vector<policy::ClaimRequest> TakeRequests(Instant now, const policy::Store& store);
   Instant GetNextDeadline() const { return deadline_.load(std::memory_order_relaxed); }

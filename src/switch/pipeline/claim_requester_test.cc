@@ -47,7 +47,7 @@ class ClaimRequesterTest : public ::testing::Test {
     Apply(kTenant, change);
   }
   void Announce(PortId id, const IpAddress& address, bool is_withdrawal = false) {
-    requester_.HandleAnnouncement(now_, *store_.FindPort(id), {{address}, is_withdrawal});
+    requester_.HandleAnnouncement(now_, *store_.FindPort(id)->tenant, *store_.FindPort(id), {{address}, is_withdrawal});
   }
   std::vector<ClaimRequest> TakeRequestsAfter(Duration delay) { return requester_.TakeRequests(now_ += delay, store_); }
 

@@ -50,7 +50,6 @@ struct Context : replica::Context {
   Endpoint address;  // This switch's tunnel endpoint, as other switches know it.
   Instant start_time;
   mutable TenantClassifier::CostlyTenants costly_tenants;
-  AdaptiveMutex mutex;
   // These two are of the call in progress.
   Worker* worker = nullptr;
   WallTime wall_time;

@@ -24,7 +24,7 @@ struct Core {
 
   // The VM's announcement counts even if its packet is dropped.
   void HandleAnnouncement(const LocalPort& port, const packet::AddressAnnouncement& announcement) const {
-    claims.HandleAnnouncement(context.now, *port.policy, announcement);
+    claims.HandleAnnouncement(context.now, *port.scope, *port.policy, announcement);
     context.worker->deadline = std::min(context.worker->deadline, claims.GetNextDeadline());
   }
 

@@ -14,11 +14,13 @@
 // own VM did, never copies an entry from the other end, and has its entries replicated (replica/replicator.h). A
 // same-host connection has two entries, and takes the same path as any other, less the tunnel.
 //
-// Each worker's thread may call the methods that take a `worker_index`; all others are for worker 0's thread
-// (dispatcher.h). Every method that takes a Time may write to its worker's Output.
+// Each worker's thread may call the methods that take a `worker_index`; all others are for the control thread
+// (dispatcher.h). Every method that takes a Time may write to its worker's Output. The queries that read one tenant's
+// drops, rule hits or connections throw ShardStalled instead of waiting for a paused worker.
 #pragma once
 
 #include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -33,6 +35,7 @@
 #include "switch/pipeline/io.h"
 #include "switch/pipeline/reports.h"
 #include "switch/pipeline/scan_cursor.h"
+#include "switch/pipeline/shard_lock.h"
 
 namespace epochwall::proto {
 class PendingPackets;
@@ -51,16 +54,21 @@ struct TableVersion {
 
 class Datapath {
  public:
-  // Stops the other workers between two batches. Worker 0 needs it to change the store or the leases. It may nest.
+  // Locks every shard, on the control thread. It may nest.
   class ExclusiveAccess {
    public:
+    // These two wait for a stalled worker, so they are only for starting and stopping.
     explicit ExclusiveAccess(const Datapath& datapath);
     ExclusiveAccess(const Datapath& datapath, Time time);
+    ExclusiveAccess(const Datapath& datapath, std::try_to_lock_t /*tag*/);
     ExclusiveAccess(const ExclusiveAccess&) = delete;
     ~ExclusiveAccess();
 
+    explicit operator bool() const { return is_locked_; }
+
    private:
     Dispatcher& dispatcher_;
+    bool is_locked_;
   };
 
   // Attaches to the entries in `storage`, or formats it. All four references must outlive the datapath. `store` may
@@ -86,10 +94,15 @@ class Datapath {
   // The worker's packets and messages since the last call have made Tick due at this time at the earliest.
   Instant TakeWorkerDeadline(size_t worker_index);
 
-  // Must follow each Store::Commit or Store::Apply before any other call, under the same ExclusiveAccess.
-  // Store::AdvanceTo needs none.
+  // False for most edits: those that change no host, placement or port of this host.
+  bool NeedsExclusiveAccess(const policy::DecodedUpdate& update) const;
+  // Must follow each Store::AdvanceTo.
+  void HandleWatermark(Time time);
+  // No worker is judging a packet at an earlier epoch, or will.
+  Epoch GetMinShardEpoch() const;
+  // Must follow each Store::Commit before any other call, and under the same ExclusiveAccess if that is needed.
   void HandlePolicyChange(Time time, const policy::CommitResult& result);
-  // Follows the addition of a relay's lease, for which packets may be waiting.
+  // Must follow each change of the leases.
   void HandleLease(Time time);
   // A switch without a table does nothing until it has applied `epoch`, that of a quorum lease taken after its start.
   bool NeedsStartEpoch() const;
@@ -116,9 +129,11 @@ class Datapath {
 
   Counters GetCounters() const;
   Status GetStatus() const;
-  // Omits `missing_replica_count`, which takes a visit of every port.
+  // Omits `missing_replica_count`, which takes a visit of every port. While a worker is stalled, both repeat
+  // the last known state of the replicas.
   Status GetHealthStatus() const;
-  // With several workers, only GetUsage may be called without ExclusiveAccess.
+  bool IsTableRestored(const conntrack::Partition& partition) const;
+  // With several workers, only the usage and the partitions' roles may be read without ExclusiveAccess.
   const conntrack::Table& GetTable() const;
   conntrack::PageStore& GetPages();
   TunnelTotals GetTunnelTotals() const;
@@ -160,8 +175,13 @@ class Datapath {
   void ListHotMemory(PrefetchList& list) const;
 
  private:
+  void ApplyPendingEpochs(Time time);
+  Status ReadStatus(bool counts_replicas) const;
+
   std::unique_ptr<Dispatcher> dispatcher_;
-  size_t attached_entry_count_ = 0;
+  // As last read.
+  mutable Status status_;
+  mutable std::vector<DropCounts> shard_drop_counts_;
 };
 
 }  // namespace epochwall::datapath

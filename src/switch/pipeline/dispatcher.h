@@ -1,20 +1,26 @@
-// Runs a datapath's shards on its workers.
+// Runs a datapath's shards on its workers, so that no thread depends on another's progress.
 //
 // State is divided by port, because a port is the unit of replication: no format or protocol depends on the number of
-// shards. Work is divided by whichever worker has read a packet, so no packet moves between cores. A worker verifies
-// tags, sorts its batch by shard, and then takes each shard's lock once, starting with those that are free. It signs
-// and sends without a lock, and so one VM's packets can keep several workers busy.
+// shards. Work is divided by whichever worker has read a packet, so no packet moves between cores. A worker decrypts,
+// sorts its batch by shard, and then takes each shard's lock once, starting with those that are free. It encrypts and
+// sends without a lock.
 //
-// The policy, the leases and the set of ports change only under exclusive access, between two batches of every worker.
-// An epoch therefore takes effect on all workers at once. journal/switch-workers.md has the alternatives.
+// A paused worker stalls the flows that it reads, and the one shard that it may have locked. The others leave that
+// shard's input in its backlog and go on.
 //
-// Locks are taken in this order: the WorkerLock, one Context's mutex, the table's page mutexes.
+// A flow has one reader, which keeps it in order. But any worker may replay a held packet or take a backlog. So a
+// worker that adds to or takes from either sends its output first, or before it unlocks the shard.
+//
+// Worker 0 is the control thread. It alone runs the HostServices, to which the others post reports. It publishes leases
+// and policy as snapshots, which a shard adopts when it is next locked. Only a change to the set of ports, replicas or
+// hosts needs exclusive access, which is all shards' locks; it is postponed while a shard is stalled.
+//
+// journal/worker-independence.md has the alternatives.
 #pragma once
 
 #include "switch/pipeline/host_services.h"
 #include "switch/pipeline/shard.h"
 #include "switch/pipeline/table_clock.h"
-#include "switch/pipeline/worker_lock.h"
 
 namespace epochwall::datapath {
 
@@ -26,32 +32,35 @@ class Dispatcher final : private replica::Replicator::Listener {
   // `sort` is one of Worker's.
   void ProcessInput(size_t worker_index, Time time, std::span<const Datagram> input,
                     void (Worker::*sort)(std::span<const Datagram>));
-  // Runs `work` with the lock of `host`, whose time stays as it is.
-  template <typename Function>
-  auto RunOnHost(size_t worker_index, Function work) {
-    const auto shared_lock = lock.LockShared(worker_index);
-    const std::lock_guard host_lock(host.context.mutex);
-    host.context.worker = &workers[worker_index];
-    return work();
-  }
+  // Empties the worker's HostInbox.
+  void ReportToHost(Worker& worker);
+  // For any thread but the owner of exclusive access. `read` must not send. Returns false if the shard is stalled.
+  bool TryReadShard(Shard& shard, absl::FunctionRef<void()> read);
 
-  // The rest are for worker 0's thread.
+  // The rest are for the control thread, and are in dispatcher_control.cc.
   void Tick(Time time);
-  Instant GetNextDeadline();
-  // Runs `work` with the lock of the port's shard, and does not stop the other workers.
+  Instant GetNextDeadline() const;
+  void CollectReports();
+  void PublishLeases();
+  // With exclusive access, the caller must then refresh the shards' ports.
+  void PublishPolicy(const policy::CommitResult& result);
+  // Makes the shards that are not locked adopt their snapshots.
+  void UpdateIdleShards();
+  bool HasExclusiveAccess() const { return exclusive_depth_ > 0; }
+  // These two throw ShardStalled.
+  void ReadShard(Shard& shard, absl::FunctionRef<void()> read);
   void RunOnShard(PortId port, Time time, absl::FunctionRef<void(Shard&)> work);
-  void ListHotMemory(PrefetchList& list) const;
-  void LockExclusive();
+  // They nest. The first returns false, and has locked nothing, if a shard is stalled.
+  bool TryLockExclusive();
   void UnlockExclusive();
-  // These three need exclusive access. FinishCall must follow whatever sends a packet or a message.
+  // Sets the time of the HostServices, and with exclusive access that of the shards.
   void BeginCall(Time time);
-  void RequestReplayOfAll();
+  // Must follow whatever sends a packet or a message.
   void FinishCall(Time time);
+  void ListHotMemory(PrefetchList& list) const;
 
   Shard& GetShard(PortId port) { return shards[shared.table.GetShardIndex(port)]; }
-  std::vector<const DropLog*> ListDropLogs() const;
 
-  WorkerLock lock;
   std::deque<Worker> workers;
   SharedState shared;
   HostServices host;
@@ -62,19 +71,21 @@ class Dispatcher final : private replica::Replicator::Listener {
   void HandleUnbinding(PortId id) override;
   void HandleProgress(PortId id) override { GetShard(id).core.held.RequestReplay(id); }
 
-  void UpdateProgress(Worker& worker, Time time);
-  Shard& LockPendingShard(const Worker& worker);
-  // Unlocks the shard.
-  template <typename Function>
-  void RunOnLockedShard(Worker& worker, Time time, Shard& shard, Function work);
-  void PublishShard(Worker& worker, const Shard& shard);
-  // These two may release `shared_lock` meanwhile. Worker 0 needs none.
-  void FinishOrderedSend(Worker& worker, WorkerLock::SharedLock* shared_lock = nullptr);
-  void ProcessInboxes(Worker& worker, Time time, WorkerLock::SharedLock* shared_lock = nullptr);
+  bool HasExclusiveAccess(const Worker& worker) const { return worker.index == 0 && exclusive_depth_ > 0; }
+  void ProcessInboxes(Worker& worker, Time time);
+  // Returns one of the worker's pending shards, and whether it is locked. Otherwise it is stalled.
+  std::pair<Shard*, bool> LockPendingShard(const Worker& worker);
+  // Work on a locked shard goes between these two. The second unlocks it.
+  void EnterShard(Worker& worker, Shard& shard, Time time);
+  void LeaveShard(Worker& worker, Shard& shard);
+  void PublishShard(Worker& worker, Shard& shard);
+  void FlushOutput(Worker& worker);
+  void AddToBacklog(Worker& worker, Shard& shard, const Inbox& inbox);
   void RunHostWork(Time time, bool ticks);
 
   TableClock clock_;
-  std::vector<std::atomic<Instant>> shard_deadlines_;
+  int exclusive_depth_ = 0;
+  Instant exclusive_retry_time_ = Instant::min();
 };
 
 }  // namespace epochwall::datapath

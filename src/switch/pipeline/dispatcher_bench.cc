@@ -78,10 +78,7 @@ void ForwardOnWorkers(benchmark::State& state) {
   std::atomic<size_t> forwarded_count = 0;
   const auto run_worker = [&](size_t index) {
     for (size_t replay = 0; replay < kReplayCount; ++replay) {
-      if (edits && index == 0) {
-        const Datapath::ExclusiveAccess access(testbed.GetDatapath(0));
-        testbed.EditCoveringRule();
-      }
+      if (edits && index == 0) testbed.EditCoveringRule();
       forwarded_count +=
           ReplayTrace(testbed, traces[index], resealed[index].datagrams().subspan(replay * kPairsPerWorker), index);
     }

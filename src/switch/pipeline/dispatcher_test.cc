@@ -1,6 +1,7 @@
 // Workers on real threads. The other tests run several workers in turn on one thread.
 #include <gtest/gtest.h>
 
+#include <latch>
 #include <thread>
 
 #include "tests/fixtures/pipeline/test_fleet.h"
@@ -21,6 +22,7 @@ class ThreadWorker final : public Output {
     return datagrams_[{running_host_, peer.address - GetTunnelAddress(0).address}].emplace_back(size).data();
   }
   uint8_t* ReserveVm(TenantId, Endpoint, size_t size, uint32_t, lease::Lease) override {
+    if (on_delivery) std::exchange(on_delivery, nullptr)();
     return deliveries_.emplace_back(size).data();
   }
   // Returns the number of delivered frames.
@@ -35,6 +37,8 @@ class ThreadWorker final : public Output {
     }
     return std::exchange(deliveries_, {}).size();
   }
+
+  std::function<void()> on_delivery;  // Called once, with a shard locked.
 
  private:
   static std::vector<Datagram> MakeInput(Endpoint source, const std::vector<Bytes>& payloads) {
@@ -52,8 +56,10 @@ class ThreadWorker final : public Output {
 
 class DispatcherTest : public ::testing::Test {
  protected:
-  void StartFleet() {
-    fleet.config.worker_count = kThreadCount + 1;
+  // By default a worker waits for a descheduled one, so that each delivers the packets that it has sent.
+  void StartFleet(Duration stall_timeout = 1h) {
+    fleet.config.stall_timeout = stall_timeout;
+    fleet.config.worker_count = kThreadCount;
     for (size_t index = 1; index <= kThreadCount; ++index)
       fleet.thread_outputs.push_back(&workers.emplace_back(fleet, index));
     for (size_t index = 0; index < 4; ++index) {
@@ -132,14 +138,15 @@ TEST_F(DispatcherTest, FlowsThatThreadsOpenAreReplicatedAndSurviveAWipe) {
     EXPECT_EQ(fleet.GetDatapath(index).GetStatus().entry_count, kRoundCount * kFlowsPerRound);
 }
 
-TEST_F(DispatcherTest, AnEpochTakesEffectOnAllShardsAndWorkersAtOnce) {
+// A batch during an edit may meet both epochs, but each port's flows in it get one verdict.
+TEST_F(DispatcherTest, APublishedEpochAppliesToEveryLaterBatchOfEveryWorker) {
   StartFleet();
   // Odd during an edit. Every other even value denies.
   std::atomic<size_t> phase = 0;
   const auto run_round = [&](ThreadWorker& worker, uint16_t round) {
     const size_t first_phase = phase;
     const size_t delivered_count = SendRound(worker, round % 16, false);
-    EXPECT_EQ(delivered_count % kFlowsPerRound, 0);
+    EXPECT_EQ(delivered_count % (kFlowsPerRound / kPairCount), 0);
     if (first_phase % 2 != 0 || phase != first_phase) return;
     EXPECT_EQ(delivered_count, first_phase % 4 == 0 ? kFlowsPerRound : 0);
   };
@@ -160,6 +167,89 @@ TEST_F(DispatcherTest, ShardsShareOneQuota) {
   EXPECT_LT(entry_count, kQuota + kThreadCount * kFlowsPerRound);
   EXPECT_EQ(fleet.GetDatapath(0).GetDropCounts(TenantId{1})[static_cast<size_t>(DropReason::kQuotaExceeded)],
             1000 * kFlowsPerRound - entry_count);
+}
+
+// Worker 1 of host 1 is paused in the shard of servers[0].
+class StalledShardTest : public DispatcherTest {
+ protected:
+  StalledShardTest() {
+    StartFleet(Config().stall_timeout);
+    EXPECT_EQ(SendRound(workers[1], 0, false), kFlowsPerRound);
+    fleet.Run(1s);
+    now = fleet.now();
+    workers[0].on_delivery = [this] {
+      pause_.count_down();
+      resumption_.wait();
+    };
+    thread_ = std::jthread([this] {
+      const Bytes frame = packet::BuildVmFrame(PortId{clients[0].port}, clients[0].BuildTo(servers[0]).BuildUdp(0, 0));
+      resumed_count_ = workers[0].SendFrames({now}, 0, {frame});
+    });
+    pause_.wait();
+    const auto get_shard = [&](const Vm& vm) {
+      return conntrack::GetShardIndex(PortId{vm.port}, fleet.config.GetShardCount());
+    };
+    stalled_flow_count = std::ranges::count(servers, get_shard(servers[0]), get_shard) * kFlowsPerRound / kPairCount;
+  }
+  ~StalledShardTest() override {
+    if (thread_.joinable()) ResumeWorker();
+  }
+
+  // Returns the number of frames that the worker has delivered.
+  size_t ResumeWorker() {
+    resumption_.count_down();
+    thread_.join();
+    return resumed_count_;
+  }
+  void RunFleet(Duration duration) {
+    fleet.Run(duration);
+    now = fleet.now();
+  }
+
+  size_t stalled_flow_count = 0;
+
+ private:
+  std::latch pause_{1};
+  std::latch resumption_{1};
+  size_t resumed_count_ = 0;
+  std::jthread thread_;
+};
+
+TEST_F(StalledShardTest, OtherShardsKeepTheirLeasesAndTheBacklogIsDelivered) {
+  constexpr size_t kRoundCount = 30;
+  for (uint16_t round = 1; round <= kRoundCount; ++round) {
+    RunFleet(100ms);
+    ASSERT_EQ(SendRound(workers[1], round, false), kFlowsPerRound - stalled_flow_count);
+  }
+  const Datapath& datapath = fleet.GetDatapath(1);
+  EXPECT_EQ(datapath.GetStatus().stalled_shard_count, 1);
+  EXPECT_EQ(datapath.GetDropCounts(), DropCounts{});
+  EXPECT_THROW(datapath.ListRuleHits(TenantId{1}), ShardStalled);
+  EXPECT_EQ(ResumeWorker(), 1 + kRoundCount * stalled_flow_count);
+  EXPECT_EQ(datapath.GetStatus().stalled_shard_count, 0);
+}
+
+TEST_F(StalledShardTest, EditsApplyToOtherShardsAtOnceAndToTheBacklogLater) {
+  const Epoch stalled_epoch = fleet.GetDatapath(1).GetMinShardEpoch();
+  for (const bool is_allowed : {false, true, false}) {
+    SetAllowed(is_allowed);
+    RunFleet(1s);
+    EXPECT_EQ(SendRound(workers[1], 0, false), is_allowed ? kFlowsPerRound - stalled_flow_count : 0);
+    EXPECT_EQ(fleet.GetDatapath(1).GetMinShardEpoch(), stalled_epoch);
+  }
+  EXPECT_EQ(ResumeWorker(), 1);
+  EXPECT_EQ(fleet.GetDatapath(1).GetMinShardEpoch(), stalled_epoch + 3);
+}
+
+TEST_F(StalledShardTest, FullBacklogIsCountedForItsTenant) {
+  constexpr size_t kRoundCount = 150;
+  const std::vector frames(
+      100, packet::BuildVmFrame(PortId{clients[0].port}, clients[0].BuildTo(servers[0]).BuildUdp(0, 0, Bytes(1300))));
+  for (size_t round = 0; round < kRoundCount; ++round) ASSERT_EQ(workers[1].SendFrames({now}, 0, frames), 0);
+  const size_t drop_count = 1 + kRoundCount * frames.size() - ResumeWorker();
+  EXPECT_GT(drop_count, 0);
+  EXPECT_EQ(fleet.GetDatapath(1).GetDropCounts(TenantId{1})[static_cast<size_t>(DropReason::kReceiveOverflow)],
+            drop_count);
 }
 
 }  // namespace

@@ -72,21 +72,20 @@ DropCounts DropLog::GetCounts(TenantId tenant) const {
   return found != nullptr ? found->shards[context_.shard_index].drop_counts : DropCounts{};
 }
 
-std::vector<DropSample> DropLog::ListSamples(const PortTable& ports, TenantId tenant, uint64_t after_sequence) {
-  std::vector<DropSample> samples;
-  for (const auto& [id, state] : ports.tenants()) {
+void DropLog::AppendSamples(TenantId tenant, std::vector<DropSample>& samples) const {
+  for (const auto& [id, state] : ports_.tenants()) {
     // A query of all tenants cannot say which project has a number now.
-    if (tenant != TenantId{} ? tenant != id : !ports.HasCounters(id, /*project_fingerprint=*/0)) continue;
-    const size_t first_index = samples.size();
-    for (const TenantShard& shard : state.shards) {
-      std::ranges::copy_if(shard.drop_samples, std::back_inserter(samples),
-                           [&](const DropSample& sample) { return sample.sequence > after_sequence; });
-    }
-    std::ranges::sort(std::span(samples).subspan(first_index), std::greater(), &DropSample::sequence);
-    samples.resize(std::min(samples.size(), first_index + kSamplesPerTenant));
+    if (tenant != TenantId{} ? tenant == id : ports_.HasCounters(id, /*project_fingerprint=*/0))
+      std::ranges::copy(state.shards[context_.shard_index].drop_samples, std::back_inserter(samples));
   }
+}
+
+void DropLog::KeepLatestSamples(std::vector<DropSample>& samples) {
   std::ranges::sort(samples, {}, &DropSample::sequence);
-  return samples;
+  absl::flat_hash_map<TenantId, size_t> remaining_counts;
+  for (const DropSample& sample : samples) ++remaining_counts[sample.tenant];
+  std::erase_if(samples,
+                [&](const DropSample& sample) { return remaining_counts[sample.tenant]-- > kSamplesPerTenant; });
 }
 
 }  // namespace epochwall::datapath

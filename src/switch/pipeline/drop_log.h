@@ -30,8 +30,9 @@ class DropLog {
   bool HasRecentTableFullDrop() const { return context_.now < last_table_full_time_ + 1min; }
   // In both, tenant 0 means all tenants.
   DropCounts GetCounts(TenantId tenant) const;
-  // Of all contexts.
-  static std::vector<DropSample> ListSamples(const PortTable& ports, TenantId tenant, uint64_t after_sequence);
+  void AppendSamples(TenantId tenant, std::vector<DropSample>& samples) const;
+  // Sorts `samples`, oldest first, and keeps kSamplesPerTenant of each tenant.
+  static void KeepLatestSamples(std::vector<DropSample>& samples);
 
  private:
   void AddSample(Tenant& tenant, const DropSample& sample);

@@ -59,7 +59,7 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
       disposition.reason = DropReason::kQueueFull;
       return false;
     }
-    context_.worker->output.RequestOrderedSend();
+    context_.worker->needs_flush_under_lock = true;
     port_byte_count += byte_count;
     tenant_byte_count += byte_count;
     queue.items.push_back({packet, {bytes.begin(), bytes.end()}, arrival_time, tenant, disposition.may_be_denied});
@@ -190,7 +190,7 @@ void HoldQueue::ReplayIfDue(Visitor process) {
     for (; budget > 0 && queue.remaining_count > 0 && !is_slice_exhausted(); --budget, --queue.remaining_count) {
       replayed_ = &*queue.cursor;
       process(replayed_->packet, replayed_->bytes);
-      if (!is_held_again_) context_.worker->output.RequestOrderedSend();
+      if (!is_held_again_) context_.worker->needs_flush_under_lock = true;
       replayed_ = nullptr;
       if (std::exchange(is_held_again_, false)) {
         ++queue.cursor;

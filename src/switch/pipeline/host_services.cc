@@ -1,5 +1,6 @@
 #include "switch/pipeline/host_services.h"
 
+#include "switch/pipeline/io_drops.h"
 #include "switch/replica/holder_ranking.h"
 
 namespace epochwall::datapath {
@@ -8,37 +9,44 @@ namespace {
 // Ranking costs O(hosts), so a burst of host edits is handled together.
 constexpr Duration kMinRankingInterval = 200ms;
 // The senders of any others repeat them.
-constexpr size_t kMaxDeferredMessageCount = 65536;
+constexpr size_t kMaxExclusiveMessageCount = 65536;
 
 }  // namespace
 
 void HostServices::ProcessInbox(HostInbox& inbox) {
   for (const ReceivedPackets& packets : inbox.received_counts) paths.RecordReceived(packets);
   if (!inbox.received_counts.empty()) peer_leases_.NoteActivePeer(inbox.received_counts.back().peer);
-  for (const Endpoint peer : inbox.lease_senders) peer_leases_.RequestFromSender(peer);
+  for (const auto& [tenant, peer, packet_count] : inbox.sent_counts) paths.RecordSent(tenant, peer, packet_count);
+  for (const IoDropSample& sample : inbox.drops) RecordIoDrop(*this, sample);
   for (const Endpoint peer : inbox.watched_peers) shared_.outages.WatchPeer(peer);
-  for (const auto& [peer, type, body] : inbox.messages) {
-    if (!HandleMessage(peer, type, packet::Reader(body))) drops.Record({DropReason::kMalformedTunnel});
-  }
-  if (std::exchange(inbox.needs_plan, false)) shared_.replicator.planner().RequestPlan();
-  inbox.received_counts.clear();
-  inbox.lease_senders.clear();
-  inbox.watched_peers.clear();
-  inbox.messages.clear();
-  context.outbox.Flush();
+  std::ranges::copy(inbox.lease_senders, std::back_inserter(lease_senders_));
+  std::ranges::move(inbox.messages, std::back_inserter(queued_messages_));
+  if (inbox.needs_plan) shared_.replicator.planner().RequestPlan();
+  inbox.Clear();
 }
 
-bool HostServices::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
+bool HostServices::HandleQueuedMessages() {
+  for (const Endpoint peer : std::exchange(lease_senders_, {})) peer_leases_.RequestFromSender(peer);
+  bool has_grant = false;
+  for (OwnedMessage& message : std::exchange(queued_messages_, {})) {
+    has_grant |= message.type == MessageType::kLeaseGrant;
+    if (!HandleMessage(message)) drops.Record({DropReason::kMalformedTunnel});
+  }
+  return has_grant;
+}
+
+bool HostServices::HandleMessage(OwnedMessage& message) {
+  const Endpoint peer = message.peer;
+  const MessageType type = message.type;
+  const packet::Reader body(message.body);
   switch (type) {
-    case MessageType::kLeaseGrant:
     case MessageType::kAnnouncement:
     case MessageType::kAnnouncementAck:
     case MessageType::kPong:
     case MessageType::kOpen:
-      if (deferred_messages_.size() == kMaxDeferredMessageCount) return true;
-      deferred_messages_.push_back({peer, type, {body.rest().begin(), body.rest().end()}});
-      has_deferred_messages_ = true;
+      if (exclusive_messages_.size() < kMaxExclusiveMessageCount) exclusive_messages_.push_back(std::move(message));
       return true;
+    case MessageType::kLeaseGrant:
     case MessageType::kLeaseRequest:
       return peer_leases_.HandleMessage(peer, type, body);
     case MessageType::kCountRequest:
@@ -56,10 +64,8 @@ bool HostServices::HandleMessage(Endpoint peer, MessageType type, packet::Reader
   }
 }
 
-bool HostServices::HandleDeferredMessage(Endpoint peer, MessageType type, packet::Reader body) {
+bool HostServices::HandleExclusiveMessage(Endpoint peer, MessageType type, packet::Reader body) {
   switch (type) {
-    case MessageType::kLeaseGrant:
-      return peer_leases_.HandleMessage(peer, type, body);
     case MessageType::kPong:
       shared_.replicator.planner().HandlePong(HostNumber{body.Read<uint64_t>()});
       // Version 0.2.0 omits the epoch.
@@ -72,14 +78,20 @@ bool HostServices::HandleDeferredMessage(Endpoint peer, MessageType type, packet
   }
 }
 
-bool HostServices::HandleDeferredMessages() {
-  bool has_grant = false;
-  for (const auto& [peer, type, bytes] : std::exchange(deferred_messages_, {})) {
-    has_grant |= type == MessageType::kLeaseGrant;
-    if (!HandleDeferredMessage(peer, type, packet::Reader(bytes))) drops.Record({DropReason::kMalformedTunnel});
+void HostServices::HandleExclusiveMessages() {
+  for (const auto& [peer, type, body] : std::exchange(exclusive_messages_, {})) {
+    if (!HandleExclusiveMessage(peer, type, packet::Reader(body))) drops.Record({DropReason::kMalformedTunnel});
   }
-  has_deferred_messages_ = false;
-  return has_grant;
+}
+
+void HostServices::SetCommittedEpoch(Epoch epoch) {
+  if (!shared_.replicator.HasUncommittedPlacements()) return shared_.replicator.SetCommittedEpoch(epoch);
+  pending_committed_epoch_ = std::max(epoch, pending_committed_epoch_.value_or(0));
+}
+
+void HostServices::ApplyPendingEpochs() {
+  if (const auto epoch = std::exchange(pending_committed_epoch_, {})) shared_.replicator.SetCommittedEpoch(*epoch);
+  if (const auto epoch = std::exchange(pending_start_epoch_, {})) shared_.replicator.SetStartEpoch(*epoch);
 }
 
 void HostServices::RefreshHost() {
@@ -108,16 +120,25 @@ void HostServices::RankHoldersIfDue() {
 void HostServices::Tick() {
   RankHoldersIfDue();
   peer_leases_.Tick();
-  shared_.replicator.Tick();
-  shared_.routes.Tick();
-  shared_.outages.Tick(paths);
   paths.Tick();
 }
 
+void HostServices::TickExclusively() {
+  ApplyPendingEpochs();
+  shared_.replicator.Tick();
+  shared_.routes.Tick();
+  shared_.outages.Tick(paths);
+}
+
 Instant HostServices::GetNextDeadline() const {
-  if (HasDeferredMessages()) return context.now;
-  return std::min({ranking_time_, peer_leases_.GetNextDeadline(), shared_.replicator.GetNextDeadline(),
-                   shared_.routes.GetNextDeadline(), shared_.outages.GetNextDeadline(), paths.GetNextDeadline()});
+  if (HasUrgentWork()) return context.now;
+  return std::min({ranking_time_, peer_leases_.GetNextDeadline(), paths.GetNextDeadline()});
+}
+
+Instant HostServices::GetExclusiveDeadline() const {
+  if (HasExclusiveMessages() || HasPendingEpochs()) return context.now;
+  return std::min(
+      {shared_.replicator.GetNextDeadline(), shared_.routes.GetNextDeadline(), shared_.outages.GetNextDeadline()});
 }
 
 }  // namespace epochwall::datapath

@@ -1,5 +1,5 @@
 // The protocols that concern the whole switch and no single port: peer leases, path counts, routes and the choice of
-// holders.
+// holders. Only the control thread runs them.
 #pragma once
 
 #include "common/prefetch_list.h"
@@ -18,18 +18,25 @@ class alignas(64) HostServices {
         shared_(shared),
         host_id_(std::move(host_id)) {}
 
-  // These two need the context's mutex.
-  // Empties `inbox`, but defers the messages that change what shards read.
+  // Empties `inbox`, and queues its messages. It sends nothing, so the Output may call it.
   void ProcessInbox(HostInbox& inbox);
-  Instant GetNextDeadline() const;
-
-  bool HasDeferredMessages() const { return has_deferred_messages_; }
-
-  // These three need exclusive access.
-  // Returns true if a message may have granted a lease.
-  bool HandleDeferredMessages();
-  void RefreshHost();
+  bool HasUrgentWork() const { return !queued_messages_.empty() || !lease_senders_.empty(); }
+  // Leaves those that change what shards read to HandleExclusiveMessages. Returns true if one may have granted a lease.
+  bool HandleQueuedMessages();
   void Tick();
+  Instant GetNextDeadline() const;
+  bool HasExclusiveMessages() const { return !exclusive_messages_.empty(); }
+  // As the Replicator's, but what needs exclusive access waits for ApplyPendingEpochs.
+  void SetStartEpoch(Epoch epoch) { pending_start_epoch_ = pending_start_epoch_.value_or(epoch); }
+  void SetCommittedEpoch(Epoch epoch);
+  bool HasPendingEpochs() const { return pending_start_epoch_ || pending_committed_epoch_; }
+  Instant GetExclusiveDeadline() const;
+
+  // These need exclusive access.
+  void HandleExclusiveMessages();
+  void ApplyPendingEpochs();
+  void TickExclusively();
+  void RefreshHost();
 
   Context& context;
   PortTable& ports;
@@ -38,26 +45,23 @@ class alignas(64) HostServices {
   void ListHotMemory(PrefetchList& list) const {
     list.AddBytes(this, 1);
     list.AddObjects(paths);
-    list.AddMembers(deferred_messages_, ranking_time_);
+    list.AddMembers(queued_messages_, ranking_time_);
     list.AddBytes(&peer_leases_, 1);
   }
 
  private:
-  struct DeferredMessage {
-    Endpoint peer;
-    MessageType type{};
-    packet::Bytes body;
-  };
-
-  bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
-  bool HandleDeferredMessage(Endpoint peer, MessageType type, packet::Reader body);
+  bool HandleMessage(OwnedMessage& message);
+  bool HandleExclusiveMessage(Endpoint peer, MessageType type, packet::Reader body);
   void RankHoldersIfDue();
 
   SharedState& shared_;
   std::string host_id_;
   PeerLeases peer_leases_{context};
-  std::vector<DeferredMessage> deferred_messages_;
-  Relaxed<bool> has_deferred_messages_;
+  std::vector<OwnedMessage> queued_messages_;
+  std::vector<OwnedMessage> exclusive_messages_;
+  std::vector<Endpoint> lease_senders_;
+  std::optional<Epoch> pending_start_epoch_;
+  std::optional<Epoch> pending_committed_epoch_;
   Instant ranking_time_ = Instant::max();
   Instant earliest_ranking_time_ = Instant::min();
 };

@@ -5,10 +5,9 @@
 namespace epochwall::datapath {
 namespace {
 
-// Advances `position` past the port's next entry, or else to the next page, and then returns kNoSlot.
+// Advances `position` to the port's next entry, or else to the next page, and then returns kNoSlot.
 Slot FindNextEntry(SharedState& shared, const LocalPort& port, ScanPosition& position) {
   conntrack::Partition& partition = *port.partition;
-  const std::lock_guard lock(shared.contexts[partition.shard_index].mutex);
   if (position.partition_id != partition.id) {
     position = {port.id, partition.id, 0, partition.scan_pin.lock()};
     if (!position.pin) partition.scan_pin = position.pin = std::make_shared<char>();
@@ -18,7 +17,6 @@ Slot FindNextEntry(SharedState& shared, const LocalPort& port, ScanPosition& pos
     next = slot;
     return false;
   });
-  if (next != kNoSlot) ++position.offset;
   return next;
 }
 
@@ -66,17 +64,22 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPo
 }
 
 // One port at a time, so that the pages of all others can be compacted meanwhile.
-ScanCursor ScanSlots(SharedState& shared, TenantId tenant, ScanCursor cursor, uint32_t slot_count,
+ScanCursor ScanSlots(Dispatcher& dispatcher, TenantId tenant, ScanCursor cursor, uint32_t slot_count,
                      absl::FunctionRef<void(LocalPort&, Slot)> visit) {
   if (!cursor) cursor = std::make_shared<ScanPosition>();
-  std::map<PortId, LocalPort>& ports = shared.ports.ports();
+  std::map<PortId, LocalPort>& ports = dispatcher.shared.ports.ports();
   for (auto position = ports.lower_bound(cursor->port); position != ports.end(); ++position) {
     LocalPort& port = position->second;
     if (tenant != TenantId{} && port.tenant->id != tenant) continue;
     for (;; --slot_count) {
-      const Slot slot = FindNextEntry(shared, port, *cursor);
+      Slot slot = kNoSlot;
+      dispatcher.ReadShard(dispatcher.GetShard(port.id),
+                           [&] { slot = FindNextEntry(dispatcher.shared, port, *cursor); });
       if (cursor->offset == conntrack::Table::kScanEnd) break;
-      if (slot != kNoSlot) visit(port, slot);
+      if (slot != kNoSlot) {
+        visit(port, slot);  // If it throws, the next call visits this slot again.
+        ++cursor->offset;
+      }
       if (slot_count <= 1) return cursor;
     }
   }

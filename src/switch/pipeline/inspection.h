@@ -1,7 +1,7 @@
 // Read-only answers about connections, computed by the functions that forwarding uses.
 #pragma once
 
-#include "switch/pipeline/core.h"
+#include "switch/pipeline/dispatcher.h"
 #include "switch/pipeline/scan_cursor.h"
 
 namespace epochwall::datapath {
@@ -10,7 +10,7 @@ namespace epochwall::datapath {
 std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPort& port, Slot slot);
 
 // As Datapath::ScanConnections, but holds no lock during `visit`, so the slot may be free by then.
-ScanCursor ScanSlots(SharedState& shared, TenantId tenant, ScanCursor cursor, uint32_t slot_count,
+ScanCursor ScanSlots(Dispatcher& dispatcher, TenantId tenant, ScanCursor cursor, uint32_t slot_count,
                      absl::FunctionRef<void(LocalPort&, Slot)> visit);
 
 }  // namespace epochwall::datapath

@@ -36,6 +36,14 @@ enum class DeviceState : uint8_t {
   kUnknown,  // No socket was found at the UDP address, but a NAT rule may lead to one.
 };
 
+struct PortQueueKeys {
+  bool operator==(const PortQueueKeys&) const = default;
+
+  TenantId tenant{};
+  Endpoint udp_address;          // Zero for a TUN port.
+  NetworkId previous_network{};  // Set while peers may send the previous tunnel format, whose VNI is the network's.
+};
+
 // A reserved buffer, never null, is complete when the Datapath call returns, and may be padded on the wire.
 // Datagrams with the same destination and `flow_hash` should stay in order.
 class Output {
@@ -54,16 +62,12 @@ class Output {
     return ReserveVm(tenant, {}, size, flow_hash, lease);
   }
 
-  // Called under a shard's lock when a packet is held or replayed. What this worker has reserved at the end of the call
-  // should leave before what others reserve from now on.
-  virtual void RequestOrderedSend() {}
-  virtual bool HasOrderedSend() const { return false; }
-  // Sends that output, in its turn. Called without any lock, because it may call the Datapath.
-  virtual void FinishOrderedSend() {}
+  // Sends what this worker has reserved, all of which is complete. It may report counts and drops to the Datapath.
+  virtual void SendReserved() {}
   // Each worker reserves its buffers from an Output of its own. The next three are called only on worker 0's.
   virtual Output& GetWorkerOutput(size_t /*worker_index*/) { return *this; }
-  // The ports of this host, whose packets may be queued by tenant.
-  virtual void AddPort(TenantId /*tenant*/, NetworkId /*network*/, PortId /*port*/) {}
+  // The ports of this host, whose packets may be queued by tenant. PutPort adds or replaces one.
+  virtual void PutPort(PortId /*port*/, const PortQueueKeys& /*keys*/) {}
   virtual void RemovePort(PortId /*port*/) {}
   virtual DeviceState GetDeviceState(PortId /*port*/, Endpoint /*udp_address*/) { return DeviceState::kPresent; }
   // A barrier has passed once the VM frames that any worker had reserved at its start are sent or dropped, or will be

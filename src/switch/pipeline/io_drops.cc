@@ -5,8 +5,8 @@
 namespace epochwall::datapath {
 namespace {
 
-void DescribeDatagram(const Context& context, packet::ByteSpan bytes, DropSample& sample) {
-  packet::TunnelCodec& codec = context.worker->codec;
+void DescribeDatagram(Worker& worker, packet::ByteSpan bytes, DropSample& sample) {
+  packet::TunnelCodec& codec = worker.codec;
   packet::Bytes plaintext;
   const packet::TunnelDatagram datagram = codec.InspectDatagram(codec.address(), sample.peer, bytes, plaintext);
   sample.source_port = datagram.header.source_port;
@@ -22,19 +22,25 @@ void DescribeFrame(packet::ByteSpan bytes, DropSample& sample) {
 
 }  // namespace
 
-void RecordIoDrop(HostServices& host, const IoDrop& drop) {
+IoDropSample DescribeIoDrop(Worker& worker, const IoDrop& drop) {
   DropSample sample{.reason = drop.reason,
                     .tenant = drop.tenant,
                     .source_port = drop.source_port,
                     .packet_count = drop.packet_count,
                     .peer = drop.peer};
   if (!drop.bytes.empty())
-    drop.is_tunnel ? DescribeDatagram(host.context, drop.bytes, sample) : DescribeFrame(drop.bytes, sample);
+    drop.is_tunnel ? DescribeDatagram(worker, drop.bytes, sample) : DescribeFrame(drop.bytes, sample);
+  return {sample, drop.is_tunnel};
+}
+
+void RecordIoDrop(HostServices& host, IoDropSample sample) {
+  const PortId local_port = sample.destination_port != PortId{} ? sample.destination_port : sample.source_port;
+  if (sample.tenant == TenantId{}) sample.tenant = host.ports.GetTenant(host.ports.Find(local_port)).id;
   host.drops.RecordSample(sample);
-  if (drop.reason == DropReason::kReceiveOverflow && drop.is_tunnel && drop.tenant != TenantId{}) {
-    host.paths.RecordOverflow(drop.packet_count);
+  if (sample.reason == DropReason::kReceiveOverflow && sample.is_tunnel && sample.tenant != TenantId{}) {
+    host.paths.RecordOverflow(sample.packet_count);
   }
-  if (drop.reason != DropReason::kNoDevice) return;
+  if (sample.reason != DropReason::kNoDevice) return;
   if (LocalPort* port = host.ports.Find(sample.destination_port)) port->no_device_time = host.context.now;
 }
 

@@ -6,7 +6,8 @@
 namespace epochwall::datapath {
 
 // As the Datapath's methods of these names.
-void RecordIoDrop(HostServices& host, const IoDrop& drop);
+IoDropSample DescribeIoDrop(Worker& worker, const IoDrop& drop);
+void RecordIoDrop(HostServices& host, IoDropSample sample);
 std::vector<PortId> ListPortsWithoutDevice(HostServices& host, Instant now);
 
 }  // namespace epochwall::datapath

@@ -38,6 +38,7 @@ class LearnedRoutes {
   // Ignores a route with an earlier binding. If no row can be allocated, only this process has the route.
   void PutRoute(PortId port, Route route);
   void EraseRoutes(Epoch max_binding);
+  bool IsEmpty() const { return routes_.empty(); }
 
  private:
   struct Row {

@@ -19,7 +19,7 @@ class PeerOutages {
   // For shards. On the table's clock, or 0.
   uint32_t GetLastOutage(Endpoint peer) const;
 
-  // These two need the context's mutex.
+  // These two are for the control thread.
   // The peer is probed until the calls for it stop.
   void WatchPeer(Endpoint peer);
   Instant GetNextDeadline() const { return tick_time_; }

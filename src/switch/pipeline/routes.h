@@ -19,6 +19,7 @@ class Routes {
   // `known`, or an announced route that is newer.
   Route Resolve(PortId port, Route known) const { return learned_.ResolveRoute(port, known); }
   bool HasUnsavedRoute(PortId port, Epoch known_binding) const { return learned_.HasUnsavedRoute(port, known_binding); }
+  bool HasLearnedRoutes() const { return !learned_.IsEmpty(); }
   void EraseAppliedRoutes();
 
   // Announces to the port's previous hosts and to every entry's peer, until each has applied the binding.

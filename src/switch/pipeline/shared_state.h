@@ -23,18 +23,23 @@ struct SharedState {
   };
 
   SharedState(const Config& config, const Dependencies& dependencies, Time time)
-      : pages(dependencies.storage, config.GetStorageIdentity()),
+      : store(dependencies.store),
+        pages(dependencies.storage, config.GetStorageIdentity()),
         table(pages, ~config.seed, config.prepared_index, config.GetShardCount()),
         contexts(MakeContexts(config, dependencies, time)),
-        ports(contexts.back(), config.default_tenant_quota),
+        ports(contexts, config.default_tenant_quota),
         routes(contexts.back(), ports),
         replicator(
             contexts.back(), [this](size_t index) -> replica::Context& { return contexts[index]; },
             dependencies.listener, config.imported_entries) {}
   ~SharedState() { port_states.RetainPages(); }
 
+  const policy::Store& store;  // For the control thread.
   conntrack::PageStore pages;
   conntrack::Table table;
+  // With several workers, each shard reads copies.
+  std::deque<lease::LeaseSet> shard_leases;
+  std::deque<policy::PolicyView> shard_policies;
   std::deque<Context> contexts;  // One for each shard, and then that of the HostServices.
   PortStateStore port_states{contexts.back()};
   PortTable ports;
@@ -48,9 +53,12 @@ struct SharedState {
   std::deque<Context> MakeContexts(const Config& config, const Dependencies& dependencies, Time time) {
     std::mt19937_64 seeds(config.seed);
     std::deque<Context> result;
+    const policy::PolicyView& view = store;
     for (size_t index = 0; index <= table.shard_count(); ++index) {
-      result.emplace_back(config, replica::Resources{dependencies.store, pages, table}, dependencies.leases, index,
-                          seeds());
+      const bool has_copy = config.worker_count > 1 && index < table.shard_count();
+      result.emplace_back(
+          config, replica::Resources{has_copy ? shard_policies.emplace_back(store.TakeSnapshot()) : view, pages, table},
+          has_copy ? shard_leases.emplace_back(dependencies.leases) : dependencies.leases, index, seeds());
       result.back().BeginCall(dependencies.first_worker, time);
       result.back().start_time = time.now;
     }

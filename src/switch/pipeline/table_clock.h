@@ -9,9 +9,8 @@ class TableClock {
  public:
   explicit TableClock(Instant now) : update_time_(now), due_time_(now) {}
 
-  // Callable from any thread.
-  bool IsUpdateDue(Instant now) const { return now >= Instant(due_time_); }
-  void Update(const Context& context) {
+  void UpdateIfDue(const Context& context) {
+    if (context.now < due_time_) return;
     const Duration elapsed = context.now - std::exchange(update_time_, context.now);
     if (context.HasLease(context.GetAppliedEpoch())) fraction_ += std::min(elapsed, kMaxStep);
     if (fraction_ >= 1s) context.pages.progress().clock += fraction_ / 1s;
@@ -22,12 +21,11 @@ class TableClock {
  private:
   // A running datapath is called every second, so a longer gap is a pause.
   static constexpr Duration kMaxStep = 2s;
-  // An update takes a lock that all workers share.
   static constexpr Duration kMaxUpdateInterval = 1ms;
 
   Instant update_time_;
   Duration fraction_{};
-  Relaxed<Instant> due_time_;
+  Instant due_time_;
 };
 
 }  // namespace epochwall::datapath

@@ -16,23 +16,26 @@ constexpr size_t kMaxCachedVerdictCount = 7168;  // Fills a table of 8,192 slots
 
 }  // namespace
 
-policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Port* initiator,
-                                                 const policy::Port* responder, const policy::Flow& flow,
-                                                 CostlyTenants& costly_tenants, VerdictUse use) {
+policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Scope& tenant,
+                                                 const policy::Port* initiator, const policy::Port* responder,
+                                                 const policy::Flow& flow, CostlyTenants& costly_tenants,
+                                                 VerdictUse use) {
+  if (initiator == nullptr || responder == nullptr) return {policy::VerdictReason::kPortMissing};
+  if (initiator->tenant != responder->tenant) return {policy::VerdictReason::kNetworkMismatch};
   const auto make_key = [&] {
     return Key(initiator->id, responder->id, flow.initiator_address, flow.responder_address, flow.protocol,
                flow.service);
   };
-  if (!costly_verdicts_.empty() && initiator != nullptr && responder != nullptr) {
+  if (!costly_verdicts_.empty()) {
     const auto found = costly_verdicts_.find(make_key());
-    if (found != costly_verdicts_.end() && found->second.last_change == initiator->tenant->last_change()) {
+    if (found != costly_verdicts_.end() && found->second.last_change == tenant.last_change()) {
       return found->second.verdict;
     }
   }
-  const policy::Verdict verdict = policy::ComputeVerdict(initiator, responder, flow);
-  if (verdict.visit_count < kMinCostlyVisitCount || initiator == nullptr || responder == nullptr) return verdict;
+  const policy::Verdict verdict = policy::ComputeVerdictInScope(tenant, initiator, responder, flow);
+  if (verdict.visit_count < kMinCostlyVisitCount) return verdict;
   if (costly_verdicts_.size() >= kMaxCachedVerdictCount) costly_verdicts_.clear();
-  costly_verdicts_[make_key()] = {verdict, initiator->tenant->last_change()};
+  costly_verdicts_[make_key()] = {verdict, tenant.last_change()};
   if (use == VerdictUse::kQuery) return verdict;
   const Duration cost = kTimePerVisit * verdict.visit_count * costly_tenants.shards_per_worker;
   if (use == VerdictUse::kRevalidation) {
@@ -40,7 +43,7 @@ policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Port
     slice_cost_ += cost;
     return verdict;
   }
-  costly_tenants.last_times[initiator->tenant->id()] = now;
+  costly_tenants.last_times[tenant.id()] = now;
   absl::erase_if(costly_tenants.last_times,
                  [&](const auto& tenant) { return tenant.second + kCostlyTenantTimeout < now; });
   ready_time_ =

@@ -31,8 +31,9 @@ class TenantClassifier {
   };
 
   // As policy::ComputeVerdict.
-  policy::Verdict ComputeVerdict(Instant now, const policy::Port* initiator, const policy::Port* responder,
-                                 const policy::Flow& flow, CostlyTenants& costly_tenants, VerdictUse use);
+  policy::Verdict ComputeVerdict(Instant now, const policy::Scope& tenant, const policy::Port* initiator,
+                                 const policy::Port* responder, const policy::Flow& flow, CostlyTenants& costly_tenants,
+                                 VerdictUse use);
   bool IsThrottled(Instant now) const { return now < ready_time_; }
   bool IsRevalidationThrottled(Instant now) const { return now == slice_time_ && slice_cost_ >= kMaxSliceCost; }
   // Gives held packets a slice of their own, once for each `now`, so that arriving packets cannot starve them.

@@ -28,8 +28,8 @@ inline VersionedVerdict Classify(const Context& context, const LocalPort& port, 
   const policy::Port* initiator = is_initiator ? port.policy : remote;
   const policy::Port* responder = is_initiator ? remote : port.policy;
   const policy::Flow flow = MakeFlow(is_initiator ? tuple : tuple.Reverse());
-  VersionedVerdict result{port.tenant_shard->classifier.ComputeVerdict(context.now, initiator, responder, flow,
-                                                                       context.costly_tenants, use),
+  VersionedVerdict result{port.tenant_shard->classifier.ComputeVerdict(context.now, *port.scope, initiator, responder,
+                                                                       flow, context.costly_tenants, use),
                           context.GetAppliedEpoch()};
   if (remote == nullptr) return result;
   result.remote_binding = remote->binding;

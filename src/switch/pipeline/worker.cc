@@ -8,11 +8,6 @@ namespace {
 using packet::TunnelDatagram;
 using replica::MessageType;
 
-// 0 if `bytes` are truncated, which the shard then finds too.
-PortId ReadPort(packet::ByteSpan bytes) {
-  return PortId{bytes.size() >= sizeof(uint64_t) ? packet::Load<uint64_t>(bytes.data()) : 0};
-}
-
 // Such a body starts with the number of the port whose state it concerns.
 bool ConcernsPort(MessageType type) {
   return (type >= MessageType::kPreviousConfirmation && type <= MessageType::kPreviousVerdict) ||
@@ -21,9 +16,15 @@ bool ConcernsPort(MessageType type) {
 
 }  // namespace
 
+void Worker::BeginCall(Time time) {
+  host_inbox.time = time;
+  if (const auto keys = new_keys.TakeValue()) codec.SetKeys(*keys);
+  codec.AdvanceTime(time.now);
+}
+
 void Worker::SortFrames(std::span<const Datagram> frames) {
   counters.vm_frames += frames.size();
-  for (const Datagram& frame : frames) GetInbox(ReadPort(frame.bytes)).frames.push_back(frame);
+  for (const Datagram& frame : frames) GetInbox(ReadLeadingPort(frame.bytes)).frames.push_back(frame);
 }
 
 void Worker::SortDatagrams(std::span<const Datagram> datagrams) {
@@ -72,30 +73,26 @@ void Worker::ApplyOuterEcn(TunnelDatagram& datagram, packet::Ecn outer_ecn) {
 }
 
 void Worker::SortMessage(const PeerMessage& message) {
-  (ConcernsPort(message.type) ? GetInbox(ReadPort(message.body)).messages : host_inbox.messages).push_back(message);
+  if (ConcernsPort(message.type)) return GetInbox(ReadLeadingPort(message.body)).messages.push_back(message);
+  host_inbox.messages.emplace_back(message);
 }
 
 std::span<uint8_t> Worker::CopyBytes(packet::ByteSpan bytes) {
   uint8_t* const copy = local_bytes_.Allocate(bytes.size());
-  std::ranges::copy(bytes, copy);
+  std::copy_n(bytes.data(), bytes.size(), copy);
   return {copy, bytes.size()};
 }
 
 void Worker::QueueLocalPacket(const packet::PacketHeader& header, packet::ByteSpan ip_packet) {
   local_packets_.push_back({TunnelDatagram::Kind::kPacket, header, CopyBytes(ip_packet)});
-  GetInbox(header.destination_port).datagrams.push_back(&local_packets_.back());
+  Inbox& inbox = GetInbox(header.destination_port);
+  inbox.datagrams.push_back(&local_packets_.back());
+  ++inbox.local_packet_count;
 }
 
 void Worker::QueueLocalMessage(Endpoint sender, const replica::MessageWriter& message) {
   const packet::ByteSpan bytes = CopyBytes(message.GetWritten());
   SortMessage({sender, static_cast<MessageType>(bytes.front()), bytes.subspan(1)});
-}
-
-void Worker::RemoveLocalPackets(size_t first_index, absl::FunctionRef<void(const TunnelDatagram&)> visit) {
-  for (size_t index = first_index; index < local_packets_.size(); ++index) {
-    GetInbox(local_packets_[index].header.destination_port).datagrams.pop_back();
-    visit(local_packets_[index]);
-  }
 }
 
 void Worker::ReleaseLocalCopies() {

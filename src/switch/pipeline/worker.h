@@ -4,47 +4,14 @@
 #include <deque>
 #include <vector>
 
+#include "common/exchange_slot.h"
 #include "common/prefetch_list.h"
 #include "switch/packet/packet_arena.h"
 #include "switch/pipeline/config.h"
-#include "switch/pipeline/io.h"
+#include "switch/pipeline/host_inbox.h"
 #include "switch/pipeline/packet_batch.h"
-#include "switch/pipeline/reports.h"
-#include "switch/replica/messages.h"
 
 namespace epochwall::datapath {
-
-struct PeerMessage {
-  Endpoint peer;
-  replica::MessageType type{};
-  packet::ByteSpan body;
-};
-
-// A worker's input for one shard.
-struct Inbox {
-  std::vector<PeerMessage> messages;
-  std::vector<const packet::TunnelDatagram*> datagrams;  // Of any kind but kMessage.
-  std::vector<Datagram> frames;
-};
-
-struct ReceivedPackets {
-  Endpoint peer;
-  uint8_t send_time = 0;  // See send_time.h.
-  uint32_t packet_count = 0;
-};
-
-// A worker's input for the HostServices.
-struct HostInbox {
-  bool IsEmpty() const {
-    return messages.empty() && received_counts.empty() && lease_senders.empty() && watched_peers.empty() && !needs_plan;
-  }
-
-  std::vector<PeerMessage> messages;
-  std::vector<ReceivedPackets> received_counts;
-  std::vector<Endpoint> lease_senders;  // Their packets failed the delivery gate.
-  std::vector<Endpoint> watched_peers;  // For PeerOutages.
-  bool needs_plan = false;              // As in replica::Scheduler.
-};
 
 class alignas(64) Worker {
  public:
@@ -53,19 +20,18 @@ class alignas(64) Worker {
         output(output),
         codec({config.cluster_id, config.tunnel_address, config.tunnel_protection, config.seed, index}, config.keys,
               std::move(tunnel_state)),
-        inboxes(config.GetShardCount()) {
-    static_assert(kMaxWorkerCount <= packet::TunnelCodec::kMaxWorkerCount);
+        inboxes(config.GetShardCount()),
+        flow_hash_mask_(config.flow_hash_mask) {
+    static_assert(kMaxWorkerCount < packet::TunnelCodec::kMaxWorkerCount);
   }
 
+  void BeginCall(Time time);
   // These two fill the inboxes, which must be empty.
   void SortFrames(std::span<const Datagram> frames);
   void SortDatagrams(std::span<const Datagram> datagrams);
   // These two copy what one port of this host sends to a port in another shard.
   void QueueLocalPacket(const packet::PacketHeader& header, packet::ByteSpan ip_packet);
   void QueueLocalMessage(Endpoint sender, const replica::MessageWriter& message);
-  size_t GetLocalPacketCount() const { return local_packets_.size(); }
-  // Takes the packets from `first_index` on out of their inboxes, which stay pending, and visits them in order.
-  void RemoveLocalPackets(size_t first_index, absl::FunctionRef<void(const packet::TunnelDatagram&)> visit);
   // Frees those copies, and the opened datagrams. The inboxes must be empty.
   void ReleaseLocalCopies();
 
@@ -73,8 +39,9 @@ class alignas(64) Worker {
                   uint32_t flow_hash) {
     const size_t size = packet::kPacketHeaderSize + ip_packet.size();
     uint8_t* const datagram = output.ReserveTunnel(tenant, peer, size, flow_hash);
-    std::ranges::copy(ip_packet, datagram + packet::kPacketHeaderSize);
+    std::memcpy(datagram + packet::kPacketHeaderSize, ip_packet.data(), ip_packet.size());
     unsealed_packets_.push_back({header, peer, {datagram, size}});
+    unsealed_packets_.back().header.flow_hash &= flow_hash_mask_;
   }
   // Must follow SendPacket before the Datapath call returns. It is separate, because it needs no shard's lock.
   void SealPackets();
@@ -84,9 +51,18 @@ class alignas(64) Worker {
   packet::TunnelCodec codec;
   Counters counters;
   std::vector<Inbox> inboxes;
-  uint64_t pending_shards = 0;  // A bit for each inbox that is not empty.
+  uint64_t pending_shards = 0;          // A bit for each inbox that is not empty.
+  bool needs_flush_under_lock = false;  // It has held or replayed a packet in the shard that it has locked.
   HostInbox host_inbox;
   Instant deadline = Instant::max();  // For Datapath::TakeWorkerDeadline.
+  // From the control thread.
+  ExchangeSlot<std::vector<packet::TunnelKey>> new_keys;
+  ExchangeSlot<lease::LeaseSet> new_leases;
+  std::unique_ptr<lease::LeaseSet> leases;  // The last of those that was needed.
+  // To the control thread, which should take `report` by `report_deadline`.
+  ExchangeSlot<HostInbox> report;
+  std::atomic<Instant> report_deadline = Instant::max();
+  std::atomic<bool> is_reporting = false;  // The worker has taken `report` back to extend it.
   // In a shard, these would move between the cores' caches with its lock.
   std::array<InboundPacket, kBatchSize> inbound_batch;
   std::array<OutboundPacket, kBatchSize> outbound_batch;
@@ -116,6 +92,7 @@ class alignas(64) Worker {
   void SortMessage(const PeerMessage& message);
   std::span<uint8_t> CopyBytes(packet::ByteSpan bytes);
 
+  const uint8_t flow_hash_mask_;
   std::vector<packet::TunnelDatagram> decoded_;
   std::deque<packet::TunnelDatagram> local_packets_;
   packet::PacketArena local_bytes_;

@@ -35,7 +35,7 @@ inline Epoch GetFirstBinding(const policy::Placement& placement) {
 
 // What all shards have in common.
 struct Resources {
-  const policy::Store& store;
+  const policy::PolicyView& store;  // With several workers, a shard has its own snapshot.
   conntrack::PageStore& pages;
   Table& table;
 };

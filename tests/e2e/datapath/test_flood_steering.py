@@ -1,4 +1,4 @@
-"""Known issues of the isolation between tenants' receive queues."""
+"""The isolation between tenants' receive queues."""
 
 import itertools
 import socket
@@ -6,20 +6,51 @@ import struct
 from collections.abc import Callable
 
 from support.cluster import Cluster
+from support.connection import Connection
 from support.floods import create_interleaved_ports, is_isolated_after_a_first_flood, open_flow
 from support.known_issues import check_promise, intermittent_known_issue, known_issue
 from support.vm import UDP_SEGMENT, Tenant
 
 
-@known_issue
-def test_flood_that_begins_during_a_pause_costs_a_neighbour_no_packet(tenant: Tenant) -> None:
-    flood, victim = open_flow(tenant), open_flow(Tenant(tenant.cluster))
+def is_flood_during_a_pause_isolated(cluster: Cluster, flood: Connection, victim: Connection) -> bool:
     flood_packet, victim_packet = (flow.build_packet(from_client=True, payload=bytes(1300)) for flow in (flood, victim))
-    with tenant.cluster.keep_paused("switch-0"):
+    with cluster.keep_paused("switch-0"):
         for _ in range(30_000):  # More than the largest receive buffer holds.
             flood.client.send(flood_packet)
         victim.client.send(victim_packet)
-    check_promise(victim.server.is_received(victim_packet, 2), "the neighbour's packet was lost")
+    return victim.server.is_received(victim_packet, 2)
+
+
+def open_flows_from_one_address(cluster: Cluster) -> tuple[Connection, Connection]:
+    first, second = open_flow(Tenant(cluster)), open_flow(Tenant(cluster))
+    cluster.admin.update_resource("port", second.client.id, **{"binding:profile": first.client.port["binding:profile"]})
+    cluster.admin.wait_until_enforced()
+    second.client.socket.close()
+    second.client.socket = first.client.socket.dup()
+    second.assert_delivered(from_client=True)
+    return first, second
+
+
+def test_flood_that_begins_during_a_pause_costs_a_neighbour_no_packet(tenant: Tenant) -> None:
+    assert is_flood_during_a_pause_isolated(tenant.cluster, open_flow(tenant), open_flow(Tenant(tenant.cluster)))
+
+
+@known_issue
+def test_flood_from_a_shared_address_during_a_pause_costs_a_neighbour_no_packet(cluster: Cluster) -> None:
+    check_promise(is_flood_during_a_pause_isolated(cluster, *open_flows_from_one_address(cluster)),
+                  "the neighbour's packet was lost")
+
+
+def test_flood_from_a_shared_address_costs_a_neighbour_no_packet(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    flood, victim = open_flows_from_one_address(cluster)
+    flood_packet = flood.build_packet(from_client=True, payload=bytes(1300))
+
+    def send_batch(victim_packet: bytes) -> None:
+        flood.client.send_burst([flood_packet] * 40)
+        victim.client.send(victim_packet)
+
+    assert is_isolated_after_a_first_flood(cluster, send_batch, victim)
 
 
 @intermittent_known_issue
@@ -64,11 +95,9 @@ def test_flood_from_thousands_of_ports_costs_a_neighbour_no_packet(start_cluster
     assert is_flood_from_ports_isolated(tenants, create_interleaved_ports(tenants))
 
 
-@intermittent_known_issue
 def test_flood_from_sparse_port_numbers_costs_a_neighbour_no_packet(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)
     tenants = [Tenant(cluster), Tenant(cluster)]
     port_numbers = create_interleaved_ports(tenants, port_count=4400, gap_size=9)
-    port_numbers += port_numbers[-400:] * 40  # Most of the flood comes from ports that the steering program lacks.
-    check_promise(is_flood_from_ports_isolated(tenants, port_numbers),
-                  "the neighbour's packet was lost in the second flood")
+    port_numbers += port_numbers[-400:] * 40  # Most of the flood comes from the last ports.
+    assert is_flood_from_ports_isolated(tenants, port_numbers)

@@ -10,7 +10,6 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, intermittent_known_issue
 from support.namespace_vm import AttachVm
 from support.vm import Tenant, Vm
 from support.waiting import wait_until
@@ -67,23 +66,23 @@ def pause_worker_with_packets(cluster: Cluster, preload_library: Path, pause_fil
     group = tenant.create_security_group()
     rule = tenant.create_rule(group, protocol="tcp", dst_port=80)
     client, server = tenant.create_vm(client_host_index, [group]), tenant.create_vm(1, [group])
-    connections = [Connection(client, server).open() for _ in range(16)]
+    connections = [Connection(client, server).open() for _ in range(64)]
     cluster.environment.update(LD_PRELOAD=str(preload_library), ASAN_OPTIONS="verify_asan_link_order=0",
                                PAUSED_THREAD=thread_name, PAUSE_FILE=str(pause_file))
     cluster.restart_nodes("switch-1")
     cluster.wait_until_healthy("switch-1")
 
     def send_until_paused() -> bool:
-        client.send_burst([each.build_packet(True, payload=b"STOP-BEFORE-SEND") for each in 4 * connections])
+        client.send_burst([each.build_packet(True, payload=b"STOP-BEFORE-SEND") for each in connections])
         return pause_file.exists()
 
     wait_until(send_until_paused, f"{thread_name} has paused", interval=0.001)
     return tenant, server, rule
 
 
-# Of two workers, worker 0 reads the tunnel and worker 1 the VM link. Of four, worker 2 reads the tunnel.
+# A single worker runs on the main thread. Of several, worker 1 reads the first VM, and each reads some tunnel flows.
 @pytest.mark.parametrize("thread_name, worker_count, client_host_index", [
-    ("epochwall-switc", 2, 0), ("worker-1", 2, 1), ("worker-2", 4, 0), ("worker-3", 4, 0)])
+    ("epochwall-switc", 1, 0), ("worker-1", 2, 1), ("worker-2", 4, 0), ("worker-3", 4, 0)])
 def test_worker_that_is_paused_alone_delivers_nothing_after_the_deadline(
         start_cluster: Callable[..., Cluster], preload_library: Path, tmp_path: Path, thread_name: str,
         worker_count: int, client_host_index: int) -> None:
@@ -103,7 +102,7 @@ def test_worker_that_is_paused_alone_delivers_nothing_after_the_deadline(
 def test_deletion_is_not_confirmed_while_a_worker_has_its_packets(
         cluster: Cluster, preload_library: Path, tmp_path: Path, deletes_rule: bool) -> None:
     pause_file = tmp_path / "paused"
-    # Worker 1 reads only the VM link, so the holders' acknowledgements still arrive.
+    # Worker 1 reads the client's frames. The control thread still receives the holders' acknowledgements.
     tenant, server, rule = pause_worker_with_packets(cluster, preload_library, pause_file, "worker-1", 1)
     resumption = threading.Timer(0.7, pause_file.unlink)
     resumption.start()
@@ -141,14 +140,13 @@ def test_mutant_without_batch_voiding_is_caught(
     assert is_stale_packet_delivered(cluster, preload_library)
 
 
-@intermittent_known_issue
 def test_a_paused_worker_is_not_overtaken(
         start_cluster: Callable[..., Cluster], preload_library: Path, tmp_path: Path) -> None:
     cluster, pause_file = start_cluster(3, "--workers", 4), tmp_path / "paused"
     tenant = Tenant(cluster)
     group = tenant.create_open_security_group()
     client, server = tenant.create_vm(0, [group]), tenant.create_vm(0, [group])
-    for thread_name in "worker-1", "worker-2", "worker-3":  # Any worker may replay the held packets.
+    for thread_name in "epochwall-switc", "worker-1", "worker-2":  # Any thread may replay the held packets.
         cluster.environment.update(LD_PRELOAD=str(preload_library), ASAN_OPTIONS="verify_asan_link_order=0",
                                    PAUSED_THREAD=thread_name, PAUSE_FILE=str(pause_file))
         cluster.restart_nodes("switch-0")
@@ -164,4 +162,4 @@ def test_a_paused_worker_is_not_overtaken(
         packets += server.receive_all()
         for flow in flows:
             indexes = [packet.data[-1] for packet in packets if packet.src_port == flow.src_port]
-            check_promise(indexes == sorted(indexes), f"a flow was reordered while {thread_name} was paused")
+            assert indexes == list(range(128)), f"a flow was reordered or lost packets while {thread_name} was paused"

@@ -45,7 +45,7 @@ def test_flows_stay_in_order_across_workers_and_changes_of_their_count(start_clu
                    if name.startswith("epochwall_switch_worker_packets_total"))
 
     with BackgroundTask(lambda: exchange_bursts(connections), 0.001):
-        wait_until(lambda: count_busy_workers() >= 3, "one VM has used more workers than the two readers")
+        wait_until(lambda: count_busy_workers() >= 3, "one VM has used three workers")
         for worker_count in (1, 8, 2):
             cluster.start("--workers", worker_count)
             cluster.run_command("node", "restart", "--role", "switch")

@@ -69,8 +69,9 @@ def run_streams(vms: Sequence[NamespaceVm]) -> Iterator[list[Stream]]:
 @pytest.mark.skipif(not shutil.which("iperf3"), reason="iperf3 is not installed")
 def test_connections_of_one_vm_use_every_worker(cluster: Cluster, vms: list[NamespaceVm]) -> None:
     def list_packet_counts() -> list[float]:
-        return [count for name, count in sorted(cluster.fetch_metrics("switch-0").items())
-                if name.startswith("epochwall_switch_worker_packets_total")]
+        metrics = cluster.fetch_metrics("switch-0")
+        return [metrics[f'epochwall_switch_worker_packets_total{{worker="{index + 1}"}}']
+                for index in range(WORKER_COUNT)]
 
     client, server = vms
     assert read_tun_settings(client)["numqueues"] == WORKER_COUNT

@@ -1,0 +1,78 @@
+# Workers that do not wait for each other
+
+Every edit, lease and query stopped all workers, each link had one reader, and one worker's claimed lanes could block a socket.
+So one descheduled worker stalled the switch until its lease lapsed. This entry replaces the lanes of
+[switch-workers-io.md](switch-workers-io.md) and the flood detection of [tenant-queues.md](tenant-queues.md).
+
+All figures are from 4 cores of a machine with a load average of about 50, before the tunnel was encrypted. Only large differences count.
+
+## Owned or locked shards
+
+`shard_ownership_bench`: egress in memory, 4 workers, 50,000 connections, Mpps in each run. Owners poll, so they pay for no wake-up.
+
+| Packet, batch, VMs | Locked | Owned, with a hand-off | Owned, steered by port |
+| --- | --- | --- | --- |
+| 64 bytes, 8, even | 3.1, 5.5, 5.0 | 4.5, 5.8, 5.2 | 11.8, 10.7, 12.5 |
+| 64 bytes, 256, even | 12.6, 6.7, 16.4 | 9.0, 7.1, 7.6 | 20.1, 14.7, 22.1 |
+| 64 bytes, 8, skewed | 3.9, 6.8, 5.7 | 5.3, 4.6, 7.2 | 10.5, 7.1, 7.7 |
+| 64 bytes, 256, skewed | 12.5, 14.1, 19.3 | 8.3, 8.2, 10.3 | 14.9, 10.2, 12.1 |
+| 1,400 bytes, 8, even | 2.5, 1.4, 1.4 | 2.2, 2.1, 2.5 | 3.0, 3.0, 3.4 |
+| 1,400 bytes, 256, even | 1.8, 1.7, 3.2 | 2.3, 2.7 | 3.2, 3.5 |
+| 1,400 bytes, 8, skewed | 2.4, 2.7 | 1.8, 2.2 | 1.8, 1.8 |
+
+Each run ended early, when the hand-off overflowed the benchmark's output buffer; it now has 8 receive buffers instead of 32.
+
+Steering by port wins under an even load, but the kernel steers a GSO message whole, and one has several ports. Of the other two,
+locks win with deep batches of small packets, and the rest is within the noise. A hand-off would also add a wake-up. So shards stay locked.
+
+A waiter gives up after 2 ms without progress, and leaves its input in the shard's backlog. A worker that holds or replays a packet
+sends before it unlocks, which replaces the tickets that ordered sends. With several workers, the control thread reads only
+peer messages and datagrams without a queue.
+
+## Queues in advance, or after a flood
+
+`receive_queue_bench`: millions of datagrams read in a second, from 40 tenants by Zipf's law.
+
+| Waiting messages | One socket | A socket for each tenant |
+| --- | --- | --- |
+| 1 | 0.31, 0.37, 0.33 | 0.31, 0.37, 0.30 |
+| 3 | 0.70, 0.87, 0.72 | 0.52, 0.63, 0.53 |
+| 32 | 1.69, 2.15, 1.79 | 1.03, 1.23, 1.16 |
+| 128 | 1.79, 2.13, 2.31 | 1.28, 1.42, 1.53 |
+| 32, of 32 segments | 36, 53, 43 | 26, 33, 32 |
+
+That is at most 0.5 us more for a message that takes about 5 us to send. Only queues in advance isolate a flood that begins during a
+pause, and they need no lock, so they were chosen: by tenant and flow class on the tunnel, and by source address on the VM link.
+
+## Tenants that share an address
+
+The first version left them only the shedding of a flooder's frames, where 0.3.0 gave the flooder a socket. Three repairs were considered; only the last was built.
+
+| Option | Assessment |
+| --- | --- |
+| Steer by the first frame's port from the start | A GSO message `[A, B]` and a later `[B]` reach two queues, which reorders B before the reader can see that the sender mixes tenants. |
+| Steer single frames by port, and GSO messages by address | Reorders every sender that uses both. |
+| Move a tenant after a backlog, unless a mixed message was seen | Chosen. The new queue has the same reader, so the drain before its first read needs no other thread. |
+
+A sender that begins to mix tenants after such a move has the flooder's frames reordered once, when the queues merge.
+
+## Snapshots
+
+A scope is persistent, so a snapshot copies only the edited scopes' roots, the map of scopes, and the sixty-fourth of the port index that changed.
+The control thread puts it in each shard's slot, and makes idle shards adopt it at once. Otherwise the lowest adopted epoch, which the switch reports, would wait for a packet.
+A batch that spans shards can now meet two epochs, as two hosts can; the stamp already covers that.
+
+A first draft replaced a scope's copy when a shared group was relinked without a change of verdicts. Ports cache their scope's address and are refreshed
+only for changed scopes, so that left them a dangling pointer. A copy now lasts until its scope is reported as changed.
+
+## The price
+
+- One `udp_address` has one worker, and one tenant at most four on the tunnel. Lanes spread one address over all workers.
+- Beyond 512 tenants or addresses, the rest share the default queue.
+- A flow changes its queue once when the cluster version rises, and may then be reordered.
+- One thread handles all peer messages.
+
+## What remains
+
+An update of hosts, placements or local ports locks all shards, and is postponed while one is stalled. Later edits wait behind it, so the lease can lapse.
+Removing that needs a port table and a replicator for each shard. Page allocation, the TUN device map, claims and the source sockets still have short blocking locks.

@@ -1,0 +1,163 @@
+#include "switch/io/receive_queue.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/apportion.h"
+#include "switch/packet/tunnel_layout.h"
+
+namespace epochwall::vswitch {
+namespace {
+
+using datapath::Datagram;
+using datapath::kUnknownTenant;
+
+// Less than the smallest receive buffer holds, so no overflow comes without such a backlog.
+constexpr uint64_t kMinBacklog = 128;
+constexpr uint64_t kMinFloodBacklog = 256;
+constexpr uint64_t kBacklogPerOverflowCheck = 4096;
+// The kernel also drops when all UDP sockets together use too much memory.
+constexpr Duration kOverflowCheckInterval = 5s;
+// A tenant floods a queue if it sends this many times as much as another there.
+constexpr uint64_t kFloodRatio = 16;
+// The kernel charges a message more than this besides its bytes: its sk_buff and skb_shared_info.
+constexpr int64_t kMinMessageOverhead = 256;
+constexpr Duration kMaxBatchTime = 500us;
+constexpr Duration kFloodReportInterval = 100ms;
+
+uint64_t GetBacklogUnits(const Datagram& datagram) { return 1 + datagram.bytes.size() / 1024; }
+
+// The datagrams of one GRO message are adjacent in memory, and those of different messages are not.
+bool HasMixedMessage(const TenantDirectory& directory, std::span<const Datagram> datagrams) {
+  TenantId message_tenant = kUnknownTenant;
+  const uint8_t* previous_end = nullptr;
+  for (const Datagram& datagram : datagrams) {
+    if (std::exchange(previous_end, datagram.bytes.data() + datagram.bytes.size()) != datagram.bytes.data())
+      message_tenant = kUnknownTenant;
+    const TenantId tenant = directory.FindTenant(datagram.bytes);
+    if (message_tenant == kUnknownTenant) message_tenant = tenant;
+    if (tenant != message_tenant && tenant != kUnknownTenant) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+TenantId TenantDirectory::FindTenant(packet::ByteSpan datagram) const {
+  if (datagram.size() < sizeof(uint64_t)) return kUnknownTenant;
+  const auto found = tenants.find(is_tunnel ? packet::Load<uint32_t>(&datagram[packet::kVniOffset]) >> 8
+                                            : packet::Load<uint64_t>(datagram.data()));
+  return found != tenants.end() ? found->second : kUnknownTenant;
+}
+
+bool ReceiveQueue::Receive(Instant now, ReadContext& context, std::vector<Datagram>& datagrams) {
+  UdpReceiver& receiver = context.receiver;
+  const size_t first_index = datagrams.size();
+  unprocessed_time = empty_time;
+  receiver.SetMessageLimit(size_message_limit_);
+  const bool has_more = receiver.Receive(
+      socket, [&](Endpoint source, std::span<uint8_t> bytes) { datagrams.push_back({source, bytes, receiver.ecn()}); },
+      time_message_limit_);
+  size_message_limit_ = receiver.message_limit();
+  last_message_count_ = receiver.message_count();
+  if (!has_more) empty_time = now;
+  TrackBacklog(now, context, std::span(datagrams).subspan(first_index), has_more);
+  if (is_address_shared && !has_mixed_messages) ReportFloods(now, context, std::span(datagrams).subspan(first_index));
+  if (!tenant_backlogs_.empty()) ShedFloods(context, datagrams, first_index);
+  if (datagrams.empty()) unprocessed_time = Instant::max();
+  return has_more;
+}
+
+void ReceiveQueue::FinishBatch(Duration time) {
+  unprocessed_time = Instant::max();
+  const size_t limit =
+      time > kMaxBatchTime ? last_message_count_ * kMaxBatchTime.count() / time.count() : time_message_limit_ + 1;
+  time_message_limit_ = std::clamp<size_t>(limit, 1, UdpReceiver::kMaxMessageCount);
+}
+
+void ReceiveQueue::StartDrain() {
+  const bool is_empty = recv(socket.get(), nullptr, 0, MSG_PEEK | MSG_DONTWAIT) < 0;
+  undrained_byte_count_ = is_empty ? 0 : GetReceiveQueueSize(socket);
+}
+
+void ReceiveQueue::TrackBacklog(Instant now, const ReadContext& context, std::span<const Datagram> datagrams,
+                                bool has_more) {
+  int64_t byte_count = kMinMessageOverhead * static_cast<int64_t>(last_message_count_);
+  for (const Datagram& datagram : datagrams) {
+    backlog_ += GetBacklogUnits(datagram);
+    byte_count += std::ssize(datagram.bytes);
+  }
+  undrained_byte_count_ = has_more ? undrained_byte_count_ - byte_count : 0;
+  datagram_count_ += datagrams.size();
+  message_count_ += last_message_count_;
+  // A hypervisor may still send for a deleted port of another tenant.
+  const bool may_mix_tenants = account == kSharedAccount || !context.directory->is_tunnel;
+  if (may_mix_tenants && (has_more || backlog_ >= kMinBacklog)) {
+    for (const Datagram& datagram : datagrams)
+      tenant_backlogs_[context.directory->FindTenant(datagram.bytes)] += GetBacklogUnits(datagram);
+  }
+  if (backlog_ >= (has_more ? kBacklogPerOverflowCheck : kMinBacklog) || now >= overflow_check_time_) {
+    backlog_ = std::min(backlog_, kMinBacklog);  // So that the end of the backlog is checked too.
+    overflow_check_time_ = now + kOverflowCheckInterval;
+    // The start of a backlog is too small a sample of whose datagrams were dropped.
+    if (!has_more || backlog_ == kMinBacklog) ReportOverflow(context);
+  }
+  if (has_more) return;
+  backlog_ = 0;
+  tenant_backlogs_.clear();
+  min_buffer_usage_ = 1;
+}
+
+void ReceiveQueue::ReportFloods(Instant now, const ReadContext& context, std::span<const Datagram> datagrams) {
+  if (datagrams.size() > last_message_count_ && HasMixedMessage(*context.directory, datagrams)) {
+    has_mixed_messages = true;
+    return context.on_flood(index, kUnknownTenant);
+  }
+  if (now < flood_report_time_ || account != kSharedAccount) return;
+  for (const auto& [tenant, backlog] : tenant_backlogs_) {
+    if (backlog < kMinFloodBacklog || tenant == kUnknownTenant) continue;
+    flood_report_time_ = now + kFloodReportInterval;
+    context.on_flood(index, tenant);
+  }
+}
+
+// Reading a datagram costs far less than forwarding it. A queue that only shrinks, as after a pause, needs no drops, so
+// they start once it has grown by three quarters of the free space that it had.
+void ReceiveQueue::ShedFloods(const ReadContext& context, std::vector<Datagram>& datagrams, size_t first_index) {
+  uint64_t max_backlog = 0;
+  // A light tenant's first datagram may still be far back in the queue.
+  uint64_t min_backlog =
+      tenant_backlogs_.size() - tenant_backlogs_.count(kUnknownTenant) < tenant_count ? 0 : UINT64_MAX;
+  for (const auto& [tenant, backlog] : tenant_backlogs_) {
+    min_backlog = std::min(min_backlog, backlog);
+    max_backlog = std::max(max_backlog, backlog);
+  }
+  if (max_backlog < kMinFloodBacklog || max_backlog / kFloodRatio < min_backlog) return;
+  const double usage = GetReceiveBufferUsage(socket);
+  min_buffer_usage_ = std::min(min_buffer_usage_, usage);
+  if (usage < (3 + min_buffer_usage_) / 4) return;
+  for (const auto& flood : tenant_backlogs_) {
+    if (flood.second <= max_backlog / 2) continue;
+    const auto is_shed = [&](const Datagram& each) { return context.directory->FindTenant(each.bytes) == flood.first; };
+    const auto end = std::remove_if(datagrams.begin() + static_cast<ptrdiff_t>(first_index), datagrams.end(), is_shed);
+    if (end != datagrams.end()) context.on_overflow(flood.first, datagrams.end() - end);
+    datagrams.erase(end, datagrams.end());
+  }
+}
+
+void ReceiveQueue::ReportOverflow(const ReadContext& context) {
+  if (message_count_ > 0) {
+    mean_batch_size_ =
+        static_cast<double>(std::exchange(datagram_count_, 0)) / static_cast<double>(std::exchange(message_count_, 0));
+  }
+  const uint32_t message_count = GetReceiveDropCount(socket) - reported_overflow_count;
+  if (message_count == 0) return;
+  reported_overflow_count += message_count;
+  overflow_count += message_count;
+  min_buffer_usage_ = 0;  // A flooder loses datagrams anyway, so it may lose more to free space.
+  const uint64_t packet_count = std::llround(message_count * mean_batch_size_);
+  if (!Apportion(packet_count, tenant_backlogs_, context.on_overflow))
+    context.on_overflow(account == kSharedAccount ? kUnknownTenant : TenantId(account), packet_count);
+}
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,86 @@
+// One socket of a link. It reports the kernel's drops, and keeps one tenant from filling a socket that has several.
+#pragma once
+
+#include <atomic>
+#include <map>
+#include <vector>
+
+#include "absl/container/flat_hash_map.h"
+#include "common/relaxed.h"
+#include "switch/io/fair_scheduler.h"
+#include "switch/io/udp_socket.h"
+
+namespace epochwall::vswitch {
+
+// Tells whose a datagram is, without authenticating it.
+struct TenantDirectory {
+  // kUnknownTenant if `tenants` lacks the datagram's key.
+  TenantId FindTenant(packet::ByteSpan datagram) const;
+
+  bool is_tunnel = false;
+  absl::flat_hash_map<uint64_t, TenantId> tenants;  // By VNI, or by port number.
+};
+
+// Only its reader may call the methods.
+class alignas(64) ReceiveQueue {
+ public:
+  // The kernel counts messages and does not say whose. `packet_count` is exact for one tenant's queue without GSO, and
+  // otherwise follows from the messages that were read.
+  using OverflowHandler = std::function<void(TenantId tenant, uint64_t packet_count)>;
+  // For a queue with `is_address_shared`: `tenant` has a backlog in it, or `has_mixed_messages` has become true.
+  using FloodHandler = std::function<void(uint32_t queue_index, TenantId tenant)>;
+  // What the queues of one reader and link share.
+  struct ReadContext {
+    UdpReceiver receiver;
+    OverflowHandler on_overflow;
+    FloodHandler on_flood;
+    std::shared_ptr<const TenantDirectory> directory;
+  };
+
+  ReceiveQueue(FileDescriptor socket, uint32_t index) : socket(std::move(socket)), index(index) {}
+
+  // Appends datagrams, which are valid until the receiver's buffers are used again. Returns true if there may be more.
+  bool Receive(Instant now, ReadContext& context, std::vector<datapath::Datagram>& datagrams);
+  // Must follow the processing of received datagrams. Sizes the next batches by the `time` that it took.
+  void FinishBatch(Duration time);
+  // A drain ends when all that the socket held at its start has been read. A flood may never let it run empty.
+  void StartDrain();
+  bool IsDraining() const { return undrained_byte_count_ > 0; }
+
+  const FileDescriptor socket;
+  const uint32_t index;  // In the kernel's group.
+  // The control thread writes these three.
+  Relaxed<TenantId> account = kSharedAccount;
+  Relaxed<uint32_t> tenant_count;
+  Relaxed<bool> is_address_shared;  // Several tenants have ports at its VM-link address.
+  // The reader writes these.
+  Relaxed<bool> has_mixed_messages;                    // A GSO message from that address had frames of two tenants.
+  Relaxed<uint32_t> reported_overflow_count;           // The kernel's count, which earlier processes share.
+  Relaxed<uint64_t> overflow_count;                    // In messages.
+  Relaxed<Instant> empty_time;                         // Of the last Receive that emptied the socket.
+  Relaxed<Instant> unprocessed_time = Instant::max();  // Bounds the arrival of what has been read, but not processed.
+
+ private:
+  void TrackBacklog(Instant now, const ReadContext& context, std::span<const datapath::Datagram> datagrams,
+                    bool has_more);
+  void ReportFloods(Instant now, const ReadContext& context, std::span<const datapath::Datagram> datagrams);
+  void ShedFloods(const ReadContext& context, std::vector<datapath::Datagram>& datagrams, size_t first_index);
+  void ReportOverflow(const ReadContext& context);
+
+  size_t size_message_limit_ = UdpReceiver::kMaxMessageCount;
+  size_t time_message_limit_ = UdpReceiver::kMaxMessageCount;
+  size_t last_message_count_ = 0;
+  int64_t undrained_byte_count_ = 0;
+  // What has been read since the socket was empty: one unit for each datagram and one for each KiB.
+  uint64_t backlog_ = 0;
+  std::map<TenantId, uint64_t> tenant_backlogs_;
+  double min_buffer_usage_ = 1;  // Likewise since it was empty.
+  Instant overflow_check_time_{};
+  Instant flood_report_time_{};  // The earliest for the next.
+  // For the mean GRO batch size, since the last check.
+  uint64_t datagram_count_ = 0;
+  uint64_t message_count_ = 0;
+  double mean_batch_size_ = 1;
+};
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,42 @@
+// Input that workers have left for whichever locks a shard next, and that precedes that worker's own.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <deque>
+#include <memory>
+
+#include "switch/pipeline/inbox.h"
+
+namespace epochwall::datapath {
+
+class alignas(64) ShardBacklog {
+ public:
+  // Beyond these, packets are dropped. Ports share the first limit by their number modulo 64.
+  static constexpr size_t kMaxPortByteCount = 16 << 20;
+  static constexpr size_t kMaxByteCount = 64 << 20;
+
+  struct Chunk {
+    Inbox inbox;  // Refers to the next two.
+    std::deque<packet::TunnelDatagram> datagrams;
+    std::vector<packet::Bytes> buffers;
+    Chunk* previous = nullptr;
+  };
+
+  ~ShardBacklog() { TakeChunks(); }
+
+  // Copies `inbox`, and calls `on_overflow` for each packet that does not fit. It is lock-free.
+  void AddInbox(const Inbox& inbox, absl::FunctionRef<void(PortId source_port, PortId destination_port)> on_overflow);
+  bool IsEmpty() const { return newest_.load() == nullptr; }
+  // For the owner of the shard's lock. Oldest first.
+  std::vector<std::unique_ptr<Chunk>> TakeChunks();
+
+ private:
+  bool TryChargeBytes(PortId port, size_t byte_count);
+
+  std::atomic<Chunk*> newest_ = nullptr;
+  std::atomic<size_t> byte_count_ = 0;
+  std::array<std::atomic<uint32_t>, 64> port_byte_counts_{};
+};
+
+}  // namespace epochwall::datapath

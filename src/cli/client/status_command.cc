@@ -64,6 +64,22 @@ class StatusReport {
     }
   }
 
+  // A load balancer or Keystone's catalog may name only a standby. It forwards queries, but knows no relay's state.
+  void AddUnlistedActiveController(const std::vector<HttpResponse>& responses, const std::string& head_writer) {
+    if (!active_controller_.empty() || head_writer.empty() || controllers_.contains(head_writer) ||
+        CountReachable(controllers_) < controllers_.size()) {
+      return;
+    }
+    const auto standby = std::ranges::find_if(responses, [](const HttpResponse& response) {
+      return response.status == 200 && GetText(json::parse(response.body), "ready") == "true";
+    });
+    if (standby == responses.end()) return;
+    controllers_[head_writer] = true;
+    active_controller_ = head_writer;
+    active_endpoint_index_ = standby - responses.begin();
+    can_query_switches_ = true;
+  }
+
   // Links reopen at different times, so each query may miss another relay.
   void MergeReachableRelays(const StatusReport& other) {
     for (auto& [name, is_reachable] : relays_) is_reachable |= other.relays_.contains(name) && other.relays_.at(name);
@@ -264,6 +280,7 @@ StatusReport QueryControllers(ApiClient& client) {
   const std::string head_writer = FindHeadWriter(responses);
   for (size_t index = 0; index < responses.size(); ++index)
     report.AddController(index, client.endpoints()[index], responses[index], head_writer);
+  report.AddUnlistedActiveController(responses, head_writer);
   return report;
 }
 

@@ -90,7 +90,8 @@ def run_with_scripted_controllers(directory: Path, controller_count: int, get_st
         def do_GET(self) -> None:
             self.rfile.read(int(self.headers.get("Content-Length", 0)))
             if status := get_status(self.command):
-                body = json.dumps({"projects": [{"id": "project"}], "NeutronError": {"message": "scripted"}}).encode()
+                body = json.dumps({"projects": [{"id": "project"}], "tenant": {"tenant_id": "project"},
+                                   "NeutronError": {"message": "scripted"}}).encode()
                 self.send_response(status)
                 self.send_header("Content-Length", str(len(body)))
                 self.end_headers()

@@ -1,4 +1,4 @@
-"""`status` tells a relay link that is being reopened, as after a certificate rotation, from an unreachable relay."""
+"""`status` with a partial view of the control plane."""
 
 import json
 import ssl
@@ -9,11 +9,22 @@ from pathlib import Path
 
 import pytest
 
+from support.cluster import Cluster
 from support.programs import run_epochwall
+
+
+def test_status_finds_the_active_controller_through_any_one_endpoint(cluster: Cluster) -> None:
+    cluster.wait_until_switches_recovered()
+    for url in cluster.admin.urls:
+        result = run_epochwall("status", "--json", environment={
+            "OS_ENDPOINT": url, "OS_CACERT": cluster.admin.ca_file, "OS_TOKEN": cluster.admin.token})
+        report = json.loads(result.stdout)
+        assert report["active_controller"] and report["switches"]["host_count"] == len(cluster.get_nodes("switch"))
 
 
 @pytest.mark.parametrize("is_link_reopened", [True, False])
 def test_status_reports_only_a_relay_that_stays_unreachable(tmp_path: Path, is_link_reopened: bool) -> None:
+    """A relay's link is reopened after a certificate rotation."""
     relay = {"name": "relay-0", "reachable": False, "certificate_expiry": None}
     bodies = {"/v1/health": {"controller": "controller-0", "active": True, "ready": True, "problem": "",
                              "certificate_expiry": None, "etcd_members": [], "relays": [relay]},

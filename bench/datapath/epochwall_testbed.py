@@ -45,8 +45,12 @@ class EpochwallTestbed(Testbed):
         self.api = self.tenant.api
         cluster.admin.call("PUT", f"/v2.0/quotas/{self.api.project_id}", {"quota": {"connections_per_host": 4_000_000}})
         self.network_id = self.api.create_resource("network", name="load")["id"]
-        self.subnet_id = self.api.create_resource(
-            "subnet", network_id=self.network_id, ip_version=4, cidr="10.0.0.0/8")["id"]
+        if layout.is_routed:
+            assert layout.peer_count < 256, f"peer_count is {layout.peer_count}, and a router has at most 256 subnets"
+            self.router_id = self.api.create_resource("router")["id"]
+            self.first_network_id = self.api.create_resource("network", name="host 0")["id"]
+        else:
+            self.api.create_resource("subnet", network_id=self.network_id, ip_version=4, cidr="10.0.0.0/8")
         self.group_id = self.tenant.create_security_group()
         self.address_group_id = self.api.create_resource("address_group", addresses=["10.0.0.0/8"])["id"]
         self.tenant.create_rule(self.group_id, protocol="tcp", dst_port=80,
@@ -101,10 +105,14 @@ class EpochwallTestbed(Testbed):
 
     def _create_host(self, host_index: int, switch: Report) -> Report:
         addresses = self.layout.list_vm_addresses(host_index)
+        network_id = self.first_network_id if self.layout.is_routed and host_index == 0 else self.network_id
+        if self.layout.is_routed:
+            subnet = self.api.create_resource("subnet", network_id=network_id, cidr=f"10.0.{host_index}.0/24")
+            self.api.call("PUT", f"/v2.0/routers/{self.router_id}/add_router_interface", {"subnet_id": subnet["id"]})
         udp_addresses = dict(zip(addresses, itertools.cycle(self.layout.list_shard_addresses())))
         ports = self.cluster.admin.call("POST", "/v2.0/ports", {"ports": [{
-            "project_id": self.api.project_id, "network_id": self.network_id, "security_groups": [self.group_id],
-            "fixed_ips": [{"subnet_id": self.subnet_id, "ip_address": address}], "binding:host_id": switch["host_id"],
+            "project_id": self.api.project_id, "network_id": network_id, "security_groups": [self.group_id],
+            "fixed_ips": [{"ip_address": address}], "binding:host_id": switch["host_id"],
             "binding:profile": {"udp_address": udp_address},
         } for address, udp_address in udp_addresses.items()]})["ports"]
         numbers = {address: int(port["binding:vif_details"]["port_number"])

@@ -33,6 +33,7 @@ class Layout:
     peer_count: int = FEW_PEER_COUNT
     has_one_vm: bool = False  # On host 0. All shards then share one UDP address.
     is_light_load: bool = False
+    is_routed: bool = False  # Host 0's VMs are in a network of their own, so every packet crosses a router.
 
     @property
     def shard_count(self) -> int:

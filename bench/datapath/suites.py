@@ -75,6 +75,12 @@ def run_mixed_suite(setup: Setup) -> Results:
         yield "peak", setup.measure_peak(testbed, mixed_sizes=True)
 
 
+def run_routed_suite(setup: Setup) -> Results:
+    for case, is_routed in (("peak within a network", False), ("peak across a router", True)):
+        with setup.start_testbed(is_routed=is_routed) as testbed:
+            yield case, setup.measure_peak(testbed)
+
+
 def run_busy_vm_suite(setup: Setup) -> Results:
     with setup.start_testbed(has_one_vm=True) as testbed:
         yield "peak", setup.measure_peak(testbed)
@@ -176,6 +182,7 @@ SUITES: dict[str, tuple[Callable[[Setup], Results], list[str]]] = {
     "small": (run_small_suite, PACKET_SYSTEMS),
     "mixed": (run_mixed_suite, PACKET_SYSTEMS),
     "busy-vm": (run_busy_vm_suite, PACKET_SYSTEMS),
+    "routed": (run_routed_suite, ["epochwall"]),
     "scattered": (run_scattered_suite, PACKET_SYSTEMS),
     "handshakes": (run_handshake_suite, PACKET_SYSTEMS),
     "latency": (run_latency_suite, [*PACKET_SYSTEMS, "polling"]),

@@ -30,6 +30,7 @@ inline constexpr Collection kPorts{"/v2.0/ports", "port", "ports"};
 inline constexpr Collection kSecurityGroups{"/v2.0/security-groups", "security_group", "security_groups"};
 inline constexpr Collection kRules{"/v2.0/security-group-rules", "security_group_rule", "security_group_rules"};
 inline constexpr Collection kAddressGroups{"/v2.0/address-groups", "address_group", "address_groups"};
+inline constexpr Collection kRouters{"/v2.0/routers", "router", "routers"};
 
 // Both percent-encode their arguments.
 std::string MakeTarget(std::string_view path, const Parameters& parameters);

@@ -17,16 +17,6 @@ using Remote = RuleSpec::Remote;
 constexpr std::string_view kDefaultGroupName = "default";
 constexpr char kRemoveAddresses[] = "/remove_addresses";
 
-[[noreturn]] void FailAt(const std::string& origin, std::string_view problem) {
-  throw CommandError(ExitCode::kUsage, EscapeText(fmt::format("{}: {}", origin, problem)));
-}
-
-json::object MakeChange(std::string_view action, const Collection& collection, const std::string& id,
-                        const std::string& name, json::value before, json::value after) {
-  return {{"action", action}, {"type", collection.singular}, {"id", id},
-          {"name", name},     {"before", std::move(before)}, {"after", std::move(after)}};
-}
-
 json::object RenderRule(const RuleSpec& rule, const std::string& security_group_id) {
   json::object object = FormatNeutronRule(rule, security_group_id);
   for (const char* const field : {"port_range_min", "port_range_max"}) object.emplace(field, nullptr);
@@ -224,6 +214,16 @@ class Planner {
 };
 
 }  // namespace
+
+void FailAt(const std::string& origin, std::string_view problem) {
+  throw CommandError(ExitCode::kUsage, EscapeText(fmt::format("{}: {}", origin, problem)));
+}
+
+json::object MakeChange(std::string_view action, const Collection& collection, const std::string& id,
+                        const std::string& name, json::value before, json::value after) {
+  return {{"action", action}, {"type", collection.singular}, {"id", id},
+          {"name", name},     {"before", std::move(before)}, {"after", std::move(after)}};
+}
 
 void Plan::AddOperation(std::string_view method, const std::string& path, json::value body, const std::string& origin) {
   json::object operation{{"method", method}, {"path", body.is_null() ? path : path + "?fields=id"}};

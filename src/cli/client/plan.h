@@ -8,6 +8,12 @@ namespace epochwall::client {
 // By the quota's name and, for a quota of each group, the group's ID.
 using QuotaUsage = std::map<std::pair<std::string, std::string>, int64_t>;
 
+// Throws a usage error about the location `origin`.
+[[noreturn]] void FailAt(const std::string& origin, std::string_view problem);
+// In the form of the API's history.
+json::object MakeChange(std::string_view action, const Collection& collection, const std::string& id,
+                        const std::string& name, json::value before, json::value after);
+
 // The operations of one transaction, and how to present them.
 struct Plan {
   void AddOperation(std::string_view method, const std::string& path, json::value body, const std::string& origin);

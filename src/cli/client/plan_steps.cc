@@ -67,6 +67,7 @@ class PlanDivider {
           method == "POST" ? GetText(operation.at("body").at(kRules.singular), "id") : path.substr(path.rfind('/') + 1);
       return AddRuleOperation(operation, origin, *changes_.at({std::string(kRules.singular), id}));
     }
+    if (path.starts_with(kRouters.path)) return AppendOperation(mixed_unit_, operation, origin);
     if (method == "DELETE") return AddUnit(Effect::kCleanup, operation, origin);
     if (const std::string group_id = FindChangedAddressGroup(operation); !group_id.empty()) {
       if (!unused_group_ids_.contains(group_id)) return AppendOperation(mixed_unit_, operation, origin);

@@ -13,9 +13,9 @@ namespace epochwall::client {
 enum class Effect {
   kPreparation,  // Creates or fills a new group, which no port uses yet.
   kRestriction,  // Can only deny more.
-  kMixed,        // Changes existing address groups, which allow and deny rules may both match. Never divided.
-  kRelaxation,   // Can only allow more.
-  kCleanup,      // Deletes a group that is not in use.
+  kMixed,       // Changes routes, or existing address groups, which allow and deny rules may both match. Never divided.
+  kRelaxation,  // Can only allow more.
+  kCleanup,     // Deletes a group that is not in use.
 };
 
 // Operations that must share an epoch.

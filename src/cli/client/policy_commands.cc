@@ -11,6 +11,7 @@
 #include "cli/client/neutron_import.h"
 #include "cli/client/output.h"
 #include "cli/client/policy_replay.h"
+#include "cli/client/router_plan.h"
 
 namespace epochwall::client {
 namespace {
@@ -38,6 +39,7 @@ void ApplyPolicy(ApiClient& client, const ApplyOptions& options) {
     const json::value generation = client.Get("/v1/generation").at("generation");
     const ProjectPolicy current = ProjectPolicy::FetchSnapshot(client, is_affected, deadline);
     Plan plan = MakePlan(declared, current, options.prunes);
+    if (!declared.routers.empty()) PlanRouters(declared.routers, FetchRouters(client), plan);
     plan.precondition["generation"] = generation;
     try {
       return ExecutePlan(client, options, plan);
@@ -52,6 +54,7 @@ void ExportPolicy(const ConnectionOptions& options) {
   using Remote = RuleSpec::Remote;
   ApiClient client(options);
   ProjectPolicy policy = FetchWholePolicy(client, ComputeDeadline(options));
+  AssignRouterKeys(policy.document.routers);
   GroupNames keys;
   const auto assign_keys = [&](Remote kind, const auto& groups) {
     std::map<std::string, int> key_counts = {{"", 1}};
@@ -127,7 +130,7 @@ void RegisterImport(CLI::App& app) {
 }  // namespace
 
 void RegisterPolicyCommands(CLI::App& app) {
-  Command apply(app, "apply", "Make groups and rules match a policy file, in one epoch", ApplyPolicy);
+  Command apply(app, "apply", "Make groups, rules and routes match a policy file, in one epoch", ApplyPolicy);
   apply.AddOption("-f,--file", &ApplyOptions::path, "The YAML policy file; - reads standard input")
       ->type_name("FILE")
       ->required();
@@ -145,7 +148,8 @@ void RegisterPolicyCommands(CLI::App& app) {
         - {direction: ingress, protocol: tcp, dst_port: 443, remote_address_group: office}
         - {direction: egress})");
 
-  CLI::App& export_command = *app.add_subcommand("export", "Print a project's groups and rules as a policy file");
+  CLI::App& export_command =
+      *app.add_subcommand("export", "Print a project's groups, rules and routes as a policy file");
   const auto options = std::make_shared<ConnectionOptions>();
   options->AddTo(export_command);
   export_command.callback([options] { ExportPolicy(*options); });

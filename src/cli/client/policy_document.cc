@@ -20,7 +20,9 @@ constexpr size_t kMaxRuleCount = 200000;
 constexpr size_t kMaxAddressCount = 2000000;
 constexpr size_t kMinItemBytes = 16;
 
-constexpr std::string_view kDocumentFields[] = {"address_groups", "security_groups"};
+constexpr std::string_view kDocumentFields[] = {"address_groups", "security_groups", "routers"};
+constexpr std::string_view kRouterFields[] = {"routes"};
+constexpr std::string_view kRouteFields[] = {"destination", "nexthop"};
 constexpr std::string_view kSecurityGroupFields[] = {"description", "rules"};
 constexpr std::string_view kAddressGroupFields[] = {"description", "shared", "addresses", "addresses_file"};
 
@@ -38,9 +40,12 @@ class PolicyReader {
     PolicyDocument document;
     for (const auto& [section_name, section] : root.ReadMap()) {
       for (const auto& [name, group] : section.ReadMap()) {
-        if (name.empty()) group.Fail("the group's name is empty");
+        if (name.empty())
+          group.Fail(section_name == "routers" ? "the router's name is empty" : "the group's name is empty");
         if (section_name == "address_groups") {
           document.address_groups.push_back(ReadAddressGroup(name, group));
+        } else if (section_name == "routers") {
+          document.routers.push_back(ReadRouter(name, group));
         } else {
           document.security_groups.push_back(ReadSecurityGroup(name, group));
         }
@@ -80,17 +85,35 @@ class PolicyReader {
     const std::optional<InputNode> file = node.FindField("addresses_file");
     if (file) group.addresses = ReadPrefixList(std::filesystem::path(path_).parent_path() / file->ReadText());
     for (const InputNode& member : file ? node.ReadOptionalList("addresses") : node.GetField("addresses").ReadList()) {
-      std::string text = member.ReadText();
-      absl::StripAsciiWhitespace(&text);
-      const std::optional<IpPrefix> prefix = IpPrefix::Parse(text);
-      if (!prefix) member.Fail(fmt::format("'{}' is not an IP address or prefix", text));
-      group.addresses.push_back(*prefix);
+      group.addresses.push_back(ParseText<IpPrefix>(member, "an IP address or prefix"));
     }
     address_count_ += group.addresses.size();
     if (address_count_ > address_limit_) node.Fail(fmt::format("the file has more than {} addresses", address_limit_));
     std::ranges::sort(group.addresses);
     group.addresses.erase(std::unique(group.addresses.begin(), group.addresses.end()), group.addresses.end());
     return group;
+  }
+
+  RouterSpec ReadRouter(const std::string& name, const InputNode& node) {
+    node.RefuseFieldsExcept(kRouterFields);
+    RouterSpec router{name, node.GetLocation()};
+    for (const InputNode& route : node.GetField("routes").ReadList()) {
+      if (++rule_count_ > rule_limit_)
+        route.Fail(fmt::format("the file has more than {} rules and routes", rule_limit_));
+      route.RefuseFieldsExcept(kRouteFields);
+      router.routes.emplace(ParseText<IpPrefix>(route.GetField("destination"), "an IP address or prefix"),
+                            ParseText<IpAddress>(route.GetField("nexthop"), "an IP address"));
+    }
+    return router;
+  }
+
+  template <typename Value>
+  static Value ParseText(const InputNode& node, std::string_view expected) {
+    std::string text = node.ReadText();
+    absl::StripAsciiWhitespace(&text);
+    const std::optional<Value> value = Value::Parse(text);
+    if (!value) node.Fail(fmt::format("'{}' is not {}", text, expected));
+    return *value;
   }
 
   const std::string& path_;
@@ -141,6 +164,21 @@ void EmitRules(const SecurityGroupSpec& group, YAML::Emitter& output) {
   output << YAML::EndSeq;
 }
 
+void EmitRouters(const std::vector<RouterSpec>& routers, YAML::Emitter& output) {
+  output << YAML::Key << "routers" << YAML::BeginMap;
+  for (const RouterSpec& router : routers) {
+    EmitText(router.name, output << YAML::Key);
+    output << YAML::BeginMap << YAML::Key << "routes" << (router.routes.empty() ? YAML::Flow : YAML::Block)
+           << YAML::BeginSeq;
+    for (const auto& [destination, next_hop] : router.routes) {
+      output << YAML::Flow << YAML::BeginMap << "destination" << destination.ToString() << "nexthop"
+             << next_hop.ToString() << YAML::EndMap;
+    }
+    output << YAML::EndSeq << YAML::EndMap;
+  }
+  output << YAML::EndMap;
+}
+
 }  // namespace
 
 PolicyDocument ReadPolicyFile(const std::string& path) { return PolicyReader(path).Read(); }
@@ -173,6 +211,7 @@ std::string FormatPolicyFile(const PolicyDocument& document) {
     }
     output << YAML::EndMap;
   }
+  if (!document.routers.empty()) EmitRouters(document.routers, output);
   output << YAML::EndMap;
   return absl::StrReplaceAll(output.c_str(), {{GetEscapeMarker(), "\\U"}}) + "\n";
 }

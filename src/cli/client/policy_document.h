@@ -1,7 +1,9 @@
-// A project's groups and rules, as a policy file declares them or as the API has them. docs/cli.md has the format.
+// A project's groups, rules and routes, as a policy file declares them or as the API has them. docs/cli.md has the
+// format.
 #pragma once
 
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -26,9 +28,17 @@ struct AddressGroupSpec {
   std::vector<IpPrefix> addresses;  // Sorted, without duplicates.
 };
 
+struct RouterSpec {
+  std::string name;
+  std::string origin;
+  std::set<std::pair<IpPrefix, IpAddress>> routes;  // Destinations and next hops.
+  uint64_t revision_number = 0;                     // The API's.
+};
+
 struct PolicyDocument {
   std::vector<AddressGroupSpec> address_groups;
   std::vector<SecurityGroupSpec> security_groups;
+  std::vector<RouterSpec> routers;
 };
 
 // Throws CommandError, naming the line and the field.

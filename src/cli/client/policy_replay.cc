@@ -4,6 +4,8 @@
 
 #include <ranges>
 
+#include "cli/client/router_plan.h"
+
 namespace epochwall::client {
 namespace {
 
@@ -34,6 +36,7 @@ class ChangeReplayer {
     if (type == kRules.singular) ReplayRule(change);
     if (type == kSecurityGroups.singular) ReplayGroup(change, document_.security_groups);
     if (type == kAddressGroups.singular) ReplayAddressGroup(change);
+    if (type == kRouters.singular) ReplayRouter(change);
   }
 
   // Contents come last, because an epoch may list a rule before its group.
@@ -81,6 +84,11 @@ class ChangeReplayer {
     }
   }
 
+  void ReplayRouter(const json::value& change) {
+    std::erase_if(document_.routers, [&](const RouterSpec& router) { return router.origin == GetText(change, "id"); });
+    if (!change.at("after").is_null()) document_.routers.push_back(ParseRouter(change.at("after")));
+  }
+
   void ReplayRule(const json::value& change) {
     const bool is_deleted = change.at("after").is_null();
     const json::value& rule = change.at(is_deleted ? "before" : "after");
@@ -120,6 +128,7 @@ ProjectPolicy FetchWholePolicy(ApiClient& client, Instant deadline) {
     const Epoch start_epoch = FetchNewestEpoch(client);
     try {
       ProjectPolicy policy = ProjectPolicy::Fetch(client, [](const std::string&) { return true; });
+      policy.document.routers = FetchRouters(client);
       if (const auto entries = FetchEntriesAfter(client, start_epoch)) {
         ReplayEntries(*entries, policy.document);
         return policy;

@@ -56,8 +56,6 @@ struct CatalogOptions {
   uint32_t max_network_mtu = kDefaultNetworkMtu;
   size_t record_part_bytes = 32 << 10;  // See Job::TakeRecordParts().
   bool uses_keystone = false;           // Keystone defines the projects, and Nova gets events about ports.
-  // Offers /v2.0/routers. Off because switches do not route packets yet; remove it once they do (journal/routers.md).
-  bool serves_routers = false;
 };
 
 struct RequestTime {

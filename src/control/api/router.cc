@@ -32,7 +32,7 @@ HttpResponse ReadNeutron(const View& view, const Call& call) {
   if (segments.size() == 1) return MakeJsonResponse(200, ListCollections(call));
   if (segments[1] == "extensions") return MakeJsonResponse(200, ReadExtensions(call));
   if (segments[1] == "quotas") return MakeJsonResponse(200, ReadQuotas(view, call));
-  const ResourceType* type = FindNeutronType(view.GetCaller(), segments[1]);
+  const ResourceType* type = FindNeutronType(segments[1]);
   if (type == nullptr) call.ThrowUnknownPath();
   if (segments.size() == 2) return MakeJsonResponse(200, ListResources(view, *type, call));
   if (segments.size() == 3) return MakeJsonResponse(200, ShowResource(view, *type, call));
@@ -49,7 +49,7 @@ proto::OperationResult WriteNeutron(Edit& edit, const Call& call) {
   if (segments.size() < 2 || segments[0] != "v2.0") call.ThrowUnknownPath();
   if (segments[1] == "quotas") return WriteQuotas(edit, call);
   if (segments[1] == "extensions") call.ThrowUnsupportedMethod();
-  const ResourceType* type = FindNeutronType(edit.GetCaller(), segments[1]);
+  const ResourceType* type = FindNeutronType(segments[1]);
   if (type == nullptr) call.ThrowUnknownPath();
   proto::OperationResult result = WriteResources(edit, *type, call);
   result.set_client(edit.GetCaller().client);

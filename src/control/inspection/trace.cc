@@ -25,6 +25,15 @@ std::optional<IpAddress> FindFixedIp(const proto::Resource& port, IpFamily famil
   return std::nullopt;
 }
 
+bool AreConnected(const Inspection& inspection, const proto::Resource& source, const proto::Resource& destination,
+                  const policy::Flow& flow) {
+  if (source.port().network().number() == destination.port().network().number()) return true;
+  const policy::Scope* const tenant = inspection.replicator().store().FindScope(TenantId{source.project().number()});
+  const policy::Port* const initiator = tenant ? tenant->FindPort(PortId{source.number()}) : nullptr;
+  const policy::Port* const responder = tenant ? tenant->FindPort(PortId{destination.number()}) : nullptr;
+  return initiator && responder && tenant->route_table().ConnectsPorts(*initiator, *responder, flow);
+}
+
 // `destination` is an address or a port. Of a port's addresses, IPv4 is preferred unless `source` or the protocol
 // implies IPv6.
 std::pair<IpAddress, IpAddress> ReadAddresses(const Inspection& inspection, const proto::Resource& source_port) {
@@ -34,11 +43,10 @@ std::pair<IpAddress, IpAddress> ReadAddresses(const Inspection& inspection, cons
   if (const auto text = inspection.call().FindParameter("source"))
     source = api::ReadAddress("source", json::value(*text));
   std::optional<IpAddress> destination = IpAddress::Parse(*destination_text);
+  std::optional<proto::Resource> destination_port;
   if (!destination) {
-    const proto::Resource port = *inspection.FindResource("destination", proto::Resource::kPort);
-    if (port.port().network().number() != source_port.port().network().number()) {
-      api::ThrowInvalidInput("destination", *destination_text, "is in another network, which no packet can reach");
-    }
+    const proto::Resource& port =
+        destination_port.emplace(*inspection.FindResource("destination", proto::Resource::kPort));
     const bool prefers_v4 = inspection.FindProtocol() != IPPROTO_ICMPV6 && FindFixedIp(source_port, IpFamily::kV4) &&
                             FindFixedIp(port, IpFamily::kV4);
     destination = FindFixedIp(port, source ? source->family : prefers_v4 ? IpFamily::kV4 : IpFamily::kV6);
@@ -48,6 +56,11 @@ std::pair<IpAddress, IpAddress> ReadAddresses(const Inspection& inspection, cons
   if (!source) source = FindFixedIp(source_port, destination->family);
   if (!source || source->family != destination->family) {
     api::ThrowInvalidInput("destination", *destination_text, "is not of the source's IP version");
+  }
+  // Otherwise the trace could be that of another port with the same address.
+  if (destination_port && !AreConnected(inspection, source_port, *destination_port, {*source, *destination})) {
+    api::ThrowInvalidInput("destination", *destination_text,
+                           "is in another network, and no router joins the two addresses");
   }
   return {*source, *destination};
 }

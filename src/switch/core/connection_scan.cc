@@ -28,7 +28,9 @@ class ConnectionMatcher {
   bool MatchesEndpoints(const ConnectionView& connection) const {
     const packet::Tuple& tuple = connection.tuple;
     const PortId port{filter_.port()};
-    if (filter_.network() != 0 && connection.network != NetworkId{filter_.network()}) return false;
+    const NetworkId network{filter_.network()};
+    if (filter_.network() != 0 && connection.network != network && connection.responder_network != network)
+      return false;
     if (filter_.port() != 0 && connection.initiator_port != port && connection.responder_port != port) return false;
     if (prefix_ && !prefix_->Contains(tuple.source) && !prefix_->Contains(tuple.destination)) return false;
     // As in a rule, `icmp` also stands for ICMPv6.

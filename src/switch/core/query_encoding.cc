@@ -95,7 +95,8 @@ proto::TraceAnswer EncodeTrace(const datapath::TraceResult& result, Epoch applie
     answer.mutable_header()->set_flags(result.header->flags);
     answer.mutable_header()->set_is_syn(result.header->is_syn);
   }
-  answer.set_verdict_reason(std::string(policy::GetReasonName(result.verdict.reason)));
+  answer.set_verdict_reason(
+      std::string(result.is_answered_by_router ? "answered_by_router" : policy::GetReasonName(result.verdict.reason)));
   answer.set_is_source_local(result.is_source_local);
   answer.set_is_destination_local(result.is_destination_local);
   answer.set_admits_connections(result.admits_connections);

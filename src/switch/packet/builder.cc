@@ -7,11 +7,11 @@
 #include <array>
 
 #include "switch/packet/checksum.h"
+#include "switch/packet/hop_limit.h"
 
 namespace epochwall::packet {
 namespace {
 
-constexpr uint8_t kHopLimit = 64;
 constexpr size_t kIpv6FragmentHeaderSize = 8;
 // Keeps an error within the 576 bytes that every IPv4 host accepts.
 constexpr size_t kMaxQuoteSize = 548;
@@ -27,6 +27,8 @@ void SetIpv4SizeAndChecksum(Bytes& ip_packet) {
   Store<uint16_t>(&ip_packet[10], 0);
   Store<uint16_t>(&ip_packet[10], ComputeChecksum(ByteSpan(ip_packet).first(GetIpv4HeaderSize(ip_packet))));
 }
+
+ByteSpan GetQuote(ByteSpan cause) { return cause.first(std::min(cause.size(), kMaxQuoteSize)); }
 
 Bytes Concatenate(ByteSpan first, ByteSpan second) {
   Bytes result(first.size() + second.size());
@@ -59,7 +61,7 @@ Bytes PacketBuilder::BuildIp(uint8_t protocol, ByteSpan payload) const {
   if (IsIpv4()) {
     std::array<uint8_t, kIpv4HeaderSize> header{0x45};
     Store<uint16_t>(&header[6], kIpv4DontFragment);
-    header[8] = kHopLimit;
+    header[8] = kDefaultHopLimit;
     header[9] = protocol;
     Store<uint32_t>(&header[12], source_.low);
     Store<uint32_t>(&header[16], destination_.low);
@@ -71,7 +73,7 @@ Bytes PacketBuilder::BuildIp(uint8_t protocol, ByteSpan payload) const {
   Writer writer(&header[4]);
   writer.Write<uint16_t>(payload.size());
   writer.Write<uint8_t>(protocol);
-  writer.Write<uint8_t>(kHopLimit);
+  writer.Write<uint8_t>(kDefaultHopLimit);
   for (const uint64_t word : {source_.high, source_.low, destination_.high, destination_.low}) {
     writer.Write<uint64_t>(word);
   }
@@ -123,9 +125,31 @@ Bytes PacketBuilder::BuildEchoReply(uint16_t identifier, uint16_t sequence, Byte
 }
 
 Bytes PacketBuilder::BuildTooBig(uint16_t mtu, ByteSpan cause) const {
-  const ByteSpan quote = cause.first(std::min(cause.size(), kMaxQuoteSize));
-  if (IsIpv4()) return BuildIcmp(ICMP_DEST_UNREACH, ICMP_FRAG_NEEDED, mtu, quote);
-  return BuildIcmp(ICMP6_PACKET_TOO_BIG, 0, mtu, quote);
+  if (IsIpv4()) return BuildIcmp(ICMP_DEST_UNREACH, ICMP_FRAG_NEEDED, mtu, GetQuote(cause));
+  return BuildIcmp(ICMP6_PACKET_TOO_BIG, 0, mtu, GetQuote(cause));
+}
+
+Bytes PacketBuilder::BuildTimeExceeded(ByteSpan cause) const {
+  return BuildIcmp(IsIpv4() ? ICMP_TIME_EXCEEDED : ICMP6_TIME_EXCEEDED, 0, 0, GetQuote(cause));
+}
+
+// Swapping the addresses changes no checksum.
+Bytes ReflectEchoRequest(const IpPacket& request) {
+  Bytes reply(request.bytes.begin(), request.bytes.end());
+  const bool is_ipv4 = request.tuple.source.family == IpFamily::kV4;
+  const size_t address_size = is_ipv4 ? 4 : 16;
+  uint8_t* const source = &reply[(is_ipv4 ? kIpv4HeaderSize : kIpv6HeaderSize) - 2 * address_size];
+  std::swap_ranges(source, source + address_size, source + address_size);
+  SetHopLimit(reply.data(), kDefaultHopLimit);
+  if (request.fragment == FragmentKind::kLater) return reply;
+  uint8_t* const icmp = &reply[request.payload_offset - kIcmpHeaderSize];
+  const uint16_t request_word = Load<uint16_t>(icmp);
+  icmp[0] = is_ipv4 ? ICMP_ECHOREPLY : ICMP6_ECHO_REPLY;
+  AdjustChecksum(icmp + 2, request_word, Load<uint16_t>(icmp));
+  // An ICMP reply of only zeros sums to 0, so its checksum is 0xffff. In any other packet the two values are
+  // equivalent.
+  if (Load<uint16_t>(icmp + 2) == 0) Store<uint16_t>(icmp + 2, 0xffff);
+  return reply;
 }
 
 std::vector<Bytes> SplitIntoFragments(ByteSpan ip_packet, size_t mtu, uint32_t fragment_id) {

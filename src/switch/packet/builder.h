@@ -38,6 +38,8 @@ class PacketBuilder {
   Bytes BuildEchoReply(uint16_t identifier, uint16_t sequence, ByteSpan payload = {}) const;
   // "Fragmentation needed" or "packet too big", quoting the start of `cause`.
   Bytes BuildTooBig(uint16_t mtu, ByteSpan cause) const;
+  // Likewise, for a TTL or hop limit that has run out.
+  Bytes BuildTimeExceeded(ByteSpan cause) const;
 
  private:
   bool IsIpv4() const { return source_.family == IpFamily::kV4; }
@@ -50,6 +52,9 @@ class PacketBuilder {
 // Splits a valid packet into fragments of at most `mtu` bytes. An IPv4 packet may itself be a fragment, and keeps its
 // options in each piece; an IPv6 packet's extension headers go into the fragmentable part.
 std::vector<Bytes> SplitIntoFragments(ByteSpan ip_packet, size_t mtu, uint32_t fragment_id);
+
+// The reply to an echo request, or to any fragment of one, which thus needs no reassembly.
+Bytes ReflectEchoRequest(const IpPacket& request);
 
 Bytes BuildVmFrame(PortId port, ByteSpan ip_packet);
 

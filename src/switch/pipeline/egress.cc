@@ -1,6 +1,7 @@
 #include "switch/pipeline/egress.h"
 
 #include "switch/pipeline/icmp_queries.h"
+#include "switch/pipeline/router_hop.h"
 #include "switch/pipeline/send_time.h"
 
 namespace epochwall::datapath {
@@ -65,12 +66,16 @@ void Egress::Process(const OutboundPacket& packet) {
       packet.ip.is_icmp_error) [[unlikely]] {
     return slow_path_.ProcessSlowPath(packet);
   }
+  const bool is_routed = entry.HasAction(Entry::kRouted);
+  if (is_routed && !PassesRouter(core_.context, entry, packet.ip, packet.ip.bytes.size())) [[unlikely]]
+    return slow_path_.ProcessSlowPath(packet);
   core_.tracker.RecordPacket(port, slot, Sender::kLocal, packet.ip);
   PacketHeader header{.stamp = core_.tracker.GetEffectiveEpoch(entry),
                       .destination_port = entry.remote_port,
                       .destination_binding = entry.GetRemoteBinding(),
                       .entry_id = entry.GetFlowId(),
-                      .flags = static_cast<uint16_t>(DescribeEntry(entry) | GetEgressOrientation(entry))};
+                      .flags = static_cast<uint16_t>(DescribeEntry(entry) | GetEgressOrientation(entry) |
+                                                     (is_routed ? PacketHeader::kRouted : 0))};
   Send(packet, header, entry.GetPeer());
 }
 

@@ -1,6 +1,7 @@
 #include "switch/pipeline/icmp_queries.h"
 
 #include "absl/container/inlined_vector.h"
+#include "switch/pipeline/address_owners.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -66,7 +67,7 @@ packet::FlowPorts ResolveIcmpPorts(const Core& core, const LocalPort& port, cons
   if (use == VerdictUse::kPacket && port.tenant_shard->classifier.IsThrottled(core.context.now))
     return unsolicited_ports;
   const packet::Tuple unsolicited{tuple.source, tuple.destination, tuple.protocol, unsolicited_ports};
-  const policy::Port* owner = port.scope->FindPortByAddress(port.network, tuple.destination);
+  const policy::Port* owner = FindActiveOwner(port, tuple);
   const bool is_initiator = !unsolicited_ports.is_icmp_reply;
   if (Classify(core.context, port, unsolicited, owner, is_initiator, use).IsAllowed()) return unsolicited_ports;
   return query ? query->ports : tuple.ports;

@@ -1,5 +1,6 @@
 #include "switch/pipeline/ingress.h"
 
+#include "switch/packet/hop_limit.h"
 #include "switch/pipeline/icmp_queries.h"
 
 namespace epochwall::datapath {
@@ -122,18 +123,23 @@ void Ingress::Deliver(const InboundPacket& packet, Orientations orientations, bo
                  .time = core_.context.now,
                  .deletion_sequence = core_.deletions.sequence()};
   }
-  WriteFrame(*packet.port, packet.ip.bytes, packet.key.hash, lease, admission ? &*admission : nullptr);
+  uint8_t* const written =
+      WriteFrame(*packet.port, packet.ip.bytes, packet.key.hash, lease, admission ? &*admission : nullptr);
+  if (packet.header.Has(PacketHeader::kRouted))
+    packet::SetHopLimit(written, packet::GetHopLimit(packet.ip.bytes.data()) - 1);
 }
 
-void Ingress::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
-                         const Admission* admission) {
+uint8_t* Ingress::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
+                             const Admission* admission) {
   const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();
   Output& output = core_.context.worker->output;
-  packet::Writer writer(admission != nullptr
-                            ? output.ReserveTun(port.tenant->id, size, flow_hash, lease, *admission)
-                            : output.ReserveVm(port.tenant->id, port.udp_address, size, flow_hash, lease));
+  uint8_t* const frame = admission != nullptr
+                             ? output.ReserveTun(port.tenant->id, size, flow_hash, lease, *admission)
+                             : output.ReserveVm(port.tenant->id, port.udp_address, size, flow_hash, lease);
+  packet::Writer writer(frame);
   writer.Write<uint64_t>(ToNumber(port.id));
   writer.WriteBytes(ip_packet);
+  return frame + size - ip_packet.size();
 }
 
 }  // namespace epochwall::datapath

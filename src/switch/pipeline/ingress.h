@@ -19,8 +19,9 @@ class Ingress {
   // The last stage, which the slow path shares.
   void Deliver(const InboundPacket& packet, Orientations orientations, bool has_entry, lease::Lease lease);
   // Writes a VM-link frame, which must leave before `lease` expires.
-  void WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
-                  const Admission* admission = nullptr);
+  // Returns the copy of `ip_packet`, which may be changed until the next frame is written.
+  uint8_t* WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
+                      const Admission* admission = nullptr);
 
  private:
   bool Locate(InboundPacket& packet);

@@ -46,9 +46,12 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPo
   const packet::Tuple tuple = is_initiator ? local_tuple : local_tuple.Reverse();
   const conntrack::Provenance& provenance = table.GetProvenance(slot);
   const policy::Verdict& verdict = current->verdict;
+  const policy::Port* const remote = core.context.store.FindPort(entry.remote_port);
+  const NetworkId remote_network = remote != nullptr ? remote->network : port.network;
   return ConnectionView{
       .tenant = port.tenant->id,
-      .network = port.policy->network,
+      .network = is_initiator ? port.network : remote_network,
+      .responder_network = is_initiator ? remote_network : port.network,
       .initiator_port = is_initiator ? port.id : entry.remote_port,
       .responder_port = is_initiator ? entry.remote_port : port.id,
       .is_initiator_local = is_initiator,

@@ -8,12 +8,6 @@ namespace {
 
 using packet::FragmentKind;
 
-bool IsTooBig(const LocalPort& port, const IpPacket& ip) {
-  return ip.bytes.size() > port.policy->mtu &&
-         (ip.tuple.source.family == IpFamily::kV6 ||
-          (packet::Load<uint16_t>(&ip.bytes[6]) & packet::kIpv4DontFragment) != 0);
-}
-
 uint64_t HashSource(Endpoint source) { return uint64_t{source.address} << 16 | source.port; }
 
 }  // namespace
@@ -56,7 +50,7 @@ void Outbound::ExtendTimeouts(PortId id, const Datagram& frame) {
 void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
   if (packet::MayAnnounceAddresses(ip.tuple)) core_.HandleAnnouncement(port, packet::ParseAddressAnnouncement(ip));
   // An entry vouches for the addresses in its key, but not for an error's source or a packet that never reaches it.
-  if ((ip.is_icmp_error || IsTooBig(port, ip)) && !port.policy->OwnsAddress(packet::GetSourceAddress(ip))) {
+  if ((ip.is_icmp_error || IsTooBig(ip, port.policy->mtu)) && !port.policy->OwnsAddress(packet::GetSourceAddress(ip))) {
     core_.tracker.ExtendTimeouts(*port.partition, ip);
     PacketDisposition disposition =
         HoldUntilFirstLease(core_, {.reason = DropReason::kSpoofedSource, .may_be_overtaken = true});
@@ -90,7 +84,7 @@ bool Outbound::TryResolveIcmpFlow(LocalPort& port, IpPacket& ip) {
 
 void Outbound::ProcessOversized(LocalPort& port, const IpPacket& ip) {
   const packet::Tuple& tuple = ip.tuple;
-  if (!IsTooBig(port, ip)) {
+  if (!IsTooBig(ip, port.policy->mtu)) {
     const uint16_t fragment_id = packet::Load<uint16_t>(&ip.bytes[4]);
     for (const packet::Bytes& bytes : packet::SplitIntoFragments(ip.bytes, port.policy->mtu, fragment_id)) {
       IpPacket fragment;

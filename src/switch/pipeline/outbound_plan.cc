@@ -2,6 +2,7 @@
 
 #include "switch/pipeline/egress.h"
 #include "switch/pipeline/pin_routing.h"
+#include "switch/pipeline/router_hop.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -20,8 +21,7 @@ bool NeedsRestoredEntry(const Core& core, const OutboundPacket& packet, const Ou
   if (slot == kNoSlot && may_pass) return true;
   if (slot != kNoSlot && core.context.table.GetEntry(slot).HasAny(Entry::kPinned)) return false;
   // A segment for a pinned port that cannot receive must not reach a former owner either.
-  return (may_pass && packet.key.key.IsTcp()) ||
-         HasOtherOwner(port, packet.ip.tuple.destination, plan.header.destination_port);
+  return (may_pass && packet.key.key.IsTcp()) || HasOtherOwner(port, packet.ip.tuple, plan.header.destination_port);
 }
 
 void PlanOpen(const Core& core, const OutboundPacket& packet, VerdictUse use, OutboundPlan& plan) {
@@ -65,6 +65,7 @@ OutboundPlan PlanOutboundPacket(const Core& core, const OutboundPacket& packet, 
   OutboundPlan plan;
   plan.header.destination_port = ResolveDestination(core.context, packet, slots);
   plan.flow = table.SelectFlow(slots, plan.header.destination_port);
+  plan.is_routed = IsRouted(core.context, *packet.port, plan.header.destination_port, plan.flow);
   plan.step = ClassifySentSegment(table, plan.flow, ip);
   plan.disposition = CheckDestination(core, packet, slots, plan, use);
   // The header of a first SYN-ACK describes an entry that does not exist yet.

@@ -11,7 +11,8 @@ struct OutboundPlan {
   PacketDisposition disposition = kForward;
   PacketHeader header;  // Only `destination_port` is always set, if a port owns the address.
   Endpoint peer;
-  FlowSlots flow;  // The entries for the destination port.
+  bool is_routed = false;  // The destination port is in another network.
+  FlowSlots flow;          // The entries for the destination port.
   conntrack::HandshakeStep step = conntrack::HandshakeStep::kNone;
   // Set for a SYN, which is always judged as a new connection, and for a datagram without an entry.
   std::optional<VersionedVerdict> open_verdict;

@@ -60,6 +60,12 @@ inline std::optional<packet::Tuple> FindQueryTuple(const IpPacket& ip) {
   return ip.is_icmp_error ? reply.Reverse() : reply;
 }
 
+// Whether `ip` exceeds `mtu` and may not be fragmented.
+inline bool IsTooBig(const IpPacket& ip, size_t mtu) {
+  return ip.bytes.size() > mtu && (ip.tuple.source.family == IpFamily::kV6 ||
+                                   (packet::Load<uint16_t>(&ip.bytes[6]) & packet::kIpv4DontFragment) != 0);
+}
+
 // Even with a connection, such a segment may create, answer or refuse a noted SYN.
 inline bool MayConcernNote(const IpPacket& ip) { return (ip.tcp_flags & (packet::kTcpSyn | packet::kTcpRst)) != 0; }
 

@@ -8,21 +8,21 @@ namespace {
 
 using conntrack::SlotList;
 
-bool CanReceive(const Context& context, const Entry& entry, const IpAddress& address) {
+bool CanReceive(const Context& context, const LocalPort& port, const packet::Tuple& tuple, const Entry& entry) {
   if (entry.GetVerdictEpoch() > context.GetAppliedEpoch()) return entry.IsAllowed();
-  return policy::CanReceive(context.store.FindPort(entry.remote_port), address);
+  return policy::CanReceiveFrom(MakeReceiverQuery(port, tuple), context.store.FindPort(entry.remote_port));
 }
 
 // Another owner's stale socket may then be cleared, by a challenge ACK and the RST that answers it.
-bool IsTcpPinInactive(const Context& context, const Entry& pin, const IpAddress& address) {
-  return conntrack::IsClosed(pin) || !CanReceive(context, pin, address);
+bool IsTcpPinInactive(const Context& context, const LocalPort& port, const packet::Tuple& tuple, const Entry& pin) {
+  return conntrack::IsClosed(pin) || !CanReceive(context, port, tuple, pin);
 }
 
 // Without an active owner, an entry may have adopted a newer stamp. If not, it still records that the VM is sending.
 PortId ResolveUnpinned(const Context& context, const OutboundPacket& packet, const SlotList& slots) {
-  const policy::Port* const owner = FindActiveOwner(*packet.port, packet.ip.tuple.destination);
+  const policy::Port* const owner = FindActiveOwner(*packet.port, packet.ip.tuple);
   const PortId owner_id = owner != nullptr ? owner->id : PortId{};
-  if (packet.ip.IsSyn() || (owner != nullptr && policy::IsActive(*owner))) return owner_id;
+  if (packet.ip.IsSyn() || policy::CanReceive(owner, packet.ip.tuple.destination)) return owner_id;
   const Entry* newest = nullptr;
   for (const Slot slot : slots) {
     const Entry& entry = context.table.GetEntry(slot);
@@ -38,17 +38,18 @@ PortId ResolveDatagram(const Context& context, const OutboundPacket& packet, con
   const auto has_newer_stamp = [&](Slot slot) {
     return context.table.GetEntry(slot).datagram.highest_stamp > context.GetAppliedEpoch();
   };
-  if (packet.ip.is_icmp_error || CanReceive(context, pin, address) || std::ranges::any_of(slots, has_newer_stamp))
+  if (packet.ip.is_icmp_error || CanReceive(context, *packet.port, packet.ip.tuple, pin) ||
+      std::ranges::any_of(slots, has_newer_stamp))
     return pin.remote_port;
-  const policy::Port* const owner = FindActiveOwner(*packet.port, address);
+  const policy::Port* const owner = FindActiveOwner(*packet.port, packet.ip.tuple);
   return policy::CanReceive(owner, address) ? owner->id : pin.remote_port;
 }
 
 // Of the notes that `matches` selects: one whose port can receive, and then the latest.
 template <typename Predicate>
-const Entry* FindNote(const Context& context, const IpPacket& ip, const SlotList& slots, Predicate matches) {
+const Entry* FindNote(const Context& context, const OutboundPacket& packet, const SlotList& slots, Predicate matches) {
   const auto get_rank = [&](const Entry& note) {
-    return std::pair(CanReceive(context, note, ip.tuple.destination), note.last_seen);
+    return std::pair(CanReceive(context, *packet.port, packet.ip.tuple, note), note.last_seen);
   };
   const Entry* found = nullptr;
   for (const Slot slot : slots) {
@@ -58,7 +59,8 @@ const Entry* FindNote(const Context& context, const IpPacket& ip, const SlotList
   return found;
 }
 
-const Entry* FindAnsweredNote(const Context& context, const IpPacket& ip, const SlotList& slots, Slot pin) {
+const Entry* FindAnsweredNote(const Context& context, const OutboundPacket& packet, const SlotList& slots, Slot pin) {
+  const IpPacket& ip = packet.ip;
   const auto answers_syn = [&](const Entry& note) {
     return note.GetType() == EntryType::kReceivedSyn && conntrack::AnswersSyn(note.syn, ip);
   };
@@ -67,11 +69,11 @@ const Entry* FindAnsweredNote(const Context& context, const IpPacket& ip, const 
       return ip.tcp_flags == packet::kTcpRst && note.syn.HasChallenge(ip.tcp_sequence);
     return answers_syn(note) && (ip.is_icmp_error || ip.tcp_acknowledgement == note.syn.sequence + 1);
   };
-  if (const Entry* const note = FindNote(context, ip, slots, has_exact_number)) return note;
+  if (const Entry* const note = FindNote(context, packet, slots, has_exact_number)) return note;
   // A retransmitted SYN-ACK's number may also lie within the data of another owner's SYN.
   if (pin != kNoSlot && ip.IsSynAck() && conntrack::BelongsToHandshake(FindHandshake(context.table, pin), ip))
     return nullptr;
-  return FindNote(context, ip, slots, answers_syn);
+  return FindNote(context, packet, slots, answers_syn);
 }
 
 PortId ResolveSegment(const Context& context, const OutboundPacket& packet, const SlotList& slots, Slot pin_slot) {
@@ -83,10 +85,10 @@ PortId ResolveSegment(const Context& context, const OutboundPacket& packet, cons
         handshake && handshake->syn_sequence == ip.tcp_sequence && context.store.FindPort(pin->remote_port) != nullptr;
     return is_repeated ? pin->remote_port : ResolveUnpinned(context, packet, slots);
   }
-  if (const Entry* const note = FindAnsweredNote(context, ip, slots, pin_slot)) return note->remote_port;
-  if (conntrack::IsEmptyAck(ip) && (pin == nullptr || IsTcpPinInactive(context, *pin, ip.tuple.destination))) {
-    const Entry* const challenged = FindNote(context, ip, slots, [&](const Entry& note) {
-      return note.GetType() == EntryType::kReceivedSyn && CanReceive(context, note, ip.tuple.destination);
+  if (const Entry* const note = FindAnsweredNote(context, packet, slots, pin_slot)) return note->remote_port;
+  if (conntrack::IsEmptyAck(ip) && (pin == nullptr || IsTcpPinInactive(context, *packet.port, ip.tuple, *pin))) {
+    const Entry* const challenged = FindNote(context, packet, slots, [&](const Entry& note) {
+      return note.GetType() == EntryType::kReceivedSyn && CanReceive(context, *packet.port, packet.ip.tuple, note);
     });
     if (challenged != nullptr) return challenged->remote_port;
   }
@@ -114,7 +116,7 @@ bool MayRepeatSynAck(const Context& context, const LocalPort& port, const Hashed
             : entry.IsConnection() && !entry.IsInitiator() && entry.tcp.remote_sequence == syn_ack.tcp_acknowledgement)
       return true;
   }
-  return IsSoleOwner(context, port, key.key.ToTuple().destination, remote_port);
+  return IsSoleOwner(context, port, key.key.ToTuple(), remote_port);
 }
 
 bool MayReceiveFromSource(const Context& context, const InboundPacket& packet, const SlotList& slots,
@@ -129,7 +131,7 @@ bool MayReceiveFromSource(const Context& context, const InboundPacket& packet, c
   if (table.GetEntry(pin).remote_port == packet.header.source_port) return true;
   const bool is_challenge = (conntrack::IsEmptyAck(ip) && sent_syn != kNoSlot) ||
                             (conntrack::IsEmptyReset(ip) && flow[EntryType::kReceivedSyn] != kNoSlot);
-  return is_challenge && IsTcpPinInactive(context, table.GetEntry(pin), ip.tuple.source);
+  return is_challenge && IsTcpPinInactive(context, *packet.port, ip.tuple.Reverse(), table.GetEntry(pin));
 }
 
 }  // namespace epochwall::datapath

@@ -13,7 +13,7 @@ bool PinTracker::IsSoleOwner(const LocalPort& port, const HashedKey& key, const 
   // An allow of this switch's own shows that the port owns the address.
   if (!HasSharedAddresses(port) && entry.IsConnection() && entry.IsAllowed() && !entry.HasAny(Entry::kAdopted))
     return true;
-  return datapath::IsSoleOwner(context_, port, key.key.ToTuple().destination, entry.remote_port);
+  return datapath::IsSoleOwner(context_, port, key.key.ToTuple(), entry.remote_port);
 }
 
 void PinTracker::SetPin(LocalPort& port, Slot slot, const std::optional<Handshake>& handshake) {
@@ -105,10 +105,10 @@ void PinTracker::UpdateResolvedFlag(const LocalPort& port, const HashedKey& key,
   // No revalidation would notice a change of the active owner up to an adopted verdict's epoch.
   if (!entry.IsAllowed() || entry.GetVerdictEpoch() > context_.GetAppliedEpoch()) return;
   if (HasSharedAddresses(port)) {
-    const IpAddress address = key.key.ToTuple().destination;
-    const policy::Port* const owner = FindActiveOwner(port, address);
+    const packet::Tuple tuple = key.key.ToTuple();
+    const policy::Port* const owner = FindActiveOwner(port, tuple);
     if (owner == nullptr || owner->id != entry.remote_port) return;
-    if (!port.replicas->IsRestored() && HasOtherOwner(port, address, entry.remote_port)) return;
+    if (!port.replicas->IsRestored() && HasOtherOwner(port, tuple, entry.remote_port)) return;
   }
   entry.flags |= Entry::kResolved;
 }

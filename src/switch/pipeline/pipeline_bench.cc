@@ -108,8 +108,10 @@ class Trace {
 };
 
 // Arguments: connections, TCP payload bytes, whether traffic is uniform.
-void ForwardEstablished(benchmark::State& state) {
-  const Workload workload{static_cast<size_t>(state.range(0)), static_cast<size_t>(state.range(1))};
+void MeasureForwarding(benchmark::State& state, bool is_routed) {
+  const Workload workload{.connection_count = static_cast<size_t>(state.range(0)),
+                          .payload_size = static_cast<size_t>(state.range(1)),
+                          .is_routed = is_routed};
   const size_t pair_count = workload.payload_size > 100 ? kTraceSize / 8 : kTraceSize;
   Testbed testbed(workload);
   Trace trace(testbed, workload, pair_count, state.range(2) != 0);
@@ -122,6 +124,14 @@ void ForwardEstablished(benchmark::State& state) {
   state.SetItemsProcessed(state.iterations() * 2 * pair_count);
   state.counters["best_rate"] = trace.GetBestRate();
 }
+void ForwardRouted(benchmark::State& state) { MeasureForwarding(state, /*is_routed=*/true); }
+void ForwardEstablished(benchmark::State& state) { MeasureForwarding(state, /*is_routed=*/false); }
+BENCHMARK(ForwardRouted)
+    ->Args({500, 24, 0})
+    ->Args({50'000, 24, 0})
+    ->Args({50'000, 1360, 0})
+    ->UseManualTime()
+    ->Iterations(10);
 BENCHMARK(ForwardEstablished)
     ->Args({500, 24, 0})  // No cache misses in the table.
     ->Args({50'000, 24, 0})

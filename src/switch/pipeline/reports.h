@@ -22,6 +22,7 @@ enum class DropReason : uint8_t {
   kSpoofedSource,
   kNoRoute,
   kTooBig,
+  kHopLimitExceeded,
   kPolicyDenied,
   kConnectionBlocked,
   kNoConnection,
@@ -159,7 +160,8 @@ struct VerdictRecord {
 // One end of a connection.
 struct ConnectionView {
   TenantId tenant{};
-  NetworkId network{};
+  NetworkId network{};  // The initiator's.
+  NetworkId responder_network{};
   PortId initiator_port{};
   PortId responder_port{};
   bool is_initiator_local = false;
@@ -203,13 +205,14 @@ struct TracedHeader {
 };
 
 struct TraceResult {
-  PortId destination_port{};  // 0 if no port of the network owns the destination address.
+  PortId destination_port{};  // 0 if no port that the source can reach owns the destination address.
   policy::Verdict verdict;    // For a new connection in the packet's direction, at the applied epoch.
   // The packet's fate at this switch. Absent if it would pass, or if neither port is here.
   std::optional<DropReason> drop_reason;
   // With a `drop_reason`, the packet opens no connection, but may belong to one that only its destination retains.
   std::optional<TracedHeader> header;
   std::optional<ConnectionView> connection;
+  bool is_answered_by_router = false;
   bool is_source_local = false;
   bool is_destination_local = false;
   bool admits_connections = false;

@@ -1,8 +1,6 @@
 """Debian's `openstack` command and openstacksdk, configured by openrc alone."""
 
 import json
-import os
-import shlex
 import subprocess
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -16,34 +14,7 @@ from support.api import ApiClient
 from support.cluster import Cluster
 from support.load_balancer import run_load_balancer
 from support.programs import BUILD_DIRECTORY, run_client
-
-
-class OpenStackCommand:
-    """Runs `openstack` as a project. Several commands share one process, which takes over a second to start."""
-
-    def __init__(self, cluster: Cluster, token: str | None) -> None:
-        self.openrc = cluster.directory / "openrc"
-        self.token = token
-
-    def execute(self, *commands: str) -> subprocess.CompletedProcess[str]:
-        script = ("import shlex, sys; from openstackclient.shell import main; "
-                  "sys.exit(any(main(shlex.split(command)) for command in sys.argv[1:]))")
-        program = ["openstack", *shlex.split(commands[0])] if len(commands) == 1 else [
-            "/usr/bin/python3", "-c", script, *commands]
-        return subprocess.run(
-            ["bash", "-c", 'source "$0" && OS_TOKEN=${PROJECT_TOKEN:-$OS_TOKEN} exec "$@"', self.openrc, *program],
-            env={**os.environ, "PROJECT_TOKEN": self.token or ""}, capture_output=True, text=True, timeout=300)
-
-    def run(self, *commands: str) -> list[Any]:
-        """Expect success, and return the JSON values that the commands printed."""
-        result = self.execute(*commands)
-        assert result.returncode == 0, result.stderr
-        values, text = [], result.stdout
-        while text := text.lstrip():
-            value, end = json.JSONDecoder().raw_decode(text)
-            values.append(value)
-            text = text[end:]
-        return values
+from support.stock_clients import OpenStackCommand
 
 
 @pytest.fixture

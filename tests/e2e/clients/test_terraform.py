@@ -7,34 +7,11 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
-from support.programs import CLIENTS_DIRECTORY, run_client
+from support.programs import CLIENTS_DIRECTORY
+from support.stock_clients import Workspace
 
 pytestmark = pytest.mark.skipif(not (CLIENTS_DIRECTORY / "bin/tofu").exists(),
                                 reason="OpenTofu is missing: run tools/install_clients.sh, which needs micromamba")
-
-
-class Workspace:
-    """An initialized OpenTofu directory. The provider comes from the installation, so no registry is contacted."""
-
-    def __init__(self, directory: Path, **environment: object) -> None:
-        settings_file = directory / "tofurc"
-        settings_file.write_text(
-            f'provider_installation {{\n  filesystem_mirror {{\n    path = "{CLIENTS_DIRECTORY}/plugins"\n  }}\n}}\n')
-        providers = {"openstack": {"source": "registry.terraform.io/hashicorp/openstack"}}
-        (directory / "providers.tf.json").write_text(json.dumps({"terraform": {"required_providers": providers}}))
-        self.directory = directory
-        self.environment = {"TF_CLI_CONFIG_FILE": settings_file, "CHECKPOINT_DISABLE": 1, **environment}
-        self.run("init")
-
-    def run(self, *arguments: str) -> str:
-        return run_client(CLIENTS_DIRECTORY / "bin/tofu", *arguments, "-no-color", directory=self.directory,
-                          environment=self.environment)
-
-    def apply_changes(self, *arguments: str) -> str:
-        """Also check that a second plan is empty."""
-        output = self.run("apply", "-auto-approve", "-parallelism=20", *arguments)
-        assert "No changes." in self.run("plan", "-detailed-exitcode", *arguments)
-        return output
 
 
 def test_project_applies_changes_and_destroys(cluster: Cluster, tmp_path: Path) -> None:

@@ -127,7 +127,7 @@ TEST_F(ListingTest, OnlyVersionDiscoveryNeedsNoToken) {
   EXPECT_EQ(ReadResponseText(Send(anonymous, "GET /"), "/versions/0/links/0/href"), "https://api.test/v2.0/");
   EXPECT_EQ(Send(anonymous, "GET /v2.0/extensions").status, 401);
   EXPECT_EQ(Send("GET /v2.0/extensions/address-group").status, 200);
-  EXPECT_EQ(Send("GET /v2.0/extensions/router").status, 404);
+  EXPECT_EQ(Send("GET /v2.0/extensions/trunk").status, 404);
   EXPECT_EQ(Send("GET /v2.0/trunks").status, 404);
   EXPECT_EQ(Send("PATCH /v2.0/ports/$10").status, 405);
 }

@@ -59,18 +59,6 @@ class RoutersTest : public CatalogTest {
   PortId server_{};
 };
 
-TEST(DisabledRoutersTest, EveryCallIsRefusedByDefault) {
-  CatalogOptions options = MakeTestOptions();
-  options.serves_routers = CatalogOptions().serves_routers;
-  Catalog catalog(options);
-  for (
-      const char* request :
-      {"GET /v2.0/routers", R"(POST /v2.0/routers {"router": {}})",
-       R"(POST /v1/transactions {"operations": [{"method": "POST", "path": "/v2.0/routers", "body": {"router": {}}}]})"}) {
-    EXPECT_EQ(catalog.Execute(MakeTestRequest(kTestAdminToken, request), MakeTestTime(0s)).response.status, 404);
-  }
-}
-
 TEST_F(RoutersTest, VerdictNeedsBothSubnetsOnOneEnabledRouter) {
   Create("router", R"("id": "$8")");
   Call(FormatAdd(R"("subnet_id": "$2")"));
@@ -252,6 +240,8 @@ TEST_F(RoutersTest, RollbackRefusesToTakeAnotherPortsAddress) {
 
 TEST_F(RoutersTest, RouterCountsForItsProject) {
   SetQuota("router", 1);
+  EXPECT_THAT(Call("GET /v2.0/quotas/" + tenant_.id + "/details").at_pointer("/quota/router"),
+              HasFields(R"({"limit": 1, "used": 1})"));
   EXPECT_THAT(Send(FormatCreate("router", "")), IsError(409, "OverQuota"));
   Call(neighbour_, FormatCreate("router", ""));
   EXPECT_EQ(Send(admin_, "DELETE /v1/projects/" + neighbour_.id).status, 409);

@@ -22,8 +22,8 @@ constexpr std::array<const ResourceType*, kResourceNames.size()> kTypes = {
 
 const ResourceType& GetResourceType(ResourceKind kind) { return *kTypes[&GetNames(kind) - kResourceNames.data()]; }
 
-const ResourceType* FindNeutronType(const Caller& caller, std::string_view path) {
-  for (const ResourceNames& names : caller.may_use_routers ? std::span(kResourceNames).subspan(2) : kNeutronNames) {
+const ResourceType* FindNeutronType(std::string_view path) {
+  for (const ResourceNames& names : kNeutronNames) {
     // Neutron also routes the spelling with underscores.
     if (names.path == path || names.plural == path) return &GetResourceType(names.kind);
   }

@@ -10,6 +10,6 @@ namespace epochwall::api {
 
 const ResourceType& GetResourceType(ResourceKind kind);
 // Returns null if `path` is not a collection under /v2.0.
-const ResourceType* FindNeutronType(const Caller& caller, std::string_view path);
+const ResourceType* FindNeutronType(std::string_view path);
 
 }  // namespace epochwall::api

@@ -31,8 +31,8 @@ inline constexpr std::array<ResourceNames, 9> kResourceNames = {{
     {proto::Resource::kAddressGroup, "AddressGroup", "address_group", "address_groups", "address-groups"},
     {proto::Resource::kRouter, "Router", "router", "routers", "routers"},
 }};
-// The collections under /v2.0, except routers: see CatalogOptions::serves_routers.
-inline constexpr std::span<const ResourceNames> kNeutronNames = std::span(kResourceNames).subspan(2, 6);
+// The collections under /v2.0.
+inline constexpr std::span<const ResourceNames> kNeutronNames = std::span(kResourceNames).subspan(2);
 
 constexpr const ResourceNames& GetNames(proto::Resource::KindCase kind) {
   for (const ResourceNames& names : kResourceNames) {

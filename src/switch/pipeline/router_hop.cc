@@ -1,0 +1,106 @@
+#include "switch/pipeline/router_hop.h"
+
+#include "switch/packet/builder.h"
+#include "switch/pipeline/address_owners.h"
+#include "switch/pipeline/egress.h"
+
+namespace epochwall::datapath {
+namespace {
+
+using packet::FragmentKind;
+
+std::optional<policy::Route> FindRoute(const LocalPort& port, const packet::Tuple& tuple) {
+  return policy::FindSelectedRoute(MakeReceiverQuery(port, tuple));
+}
+
+// No port has the destination address, but the packet would have crossed a router before that showed.
+bool HasRouteToOtherNetwork(const LocalPort& port, const packet::Tuple& tuple) {
+  const std::optional<policy::Route> route = FindRoute(port, tuple);
+  return route && !route->IsToRouter() && route->interface->network != port.network;
+}
+
+bool MayAnswerWithError(const LocalPort& port, const IpPacket& ip) {
+  return !ip.is_icmp_error && ip.fragment != FragmentKind::kLater && !port.policy->disabled &&
+         port.policy->OwnsAddress(ip.tuple.source);
+}
+
+// A connection that has adopted a stamp may use a router that this switch does not know yet.
+packet::PacketBuilder MakeErrorBuilder(const LocalPort& port, const packet::Tuple& tuple) {
+  const std::optional<policy::Route> route = FindRoute(port, tuple);
+  return {route ? route->source_interface->address : tuple.destination, tuple.source};
+}
+
+}  // namespace
+
+bool IsRouted(const Context& context, const LocalPort& port, PortId remote_port, const FlowSlots& flow) {
+  if (const policy::Port* const remote = context.store.FindPort(remote_port)) return remote->network != port.network;
+  return std::ranges::any_of(
+      flow.slots, [&](Slot slot) { return slot != kNoSlot && context.table.GetEntry(slot).HasAction(Entry::kRouted); });
+}
+
+void MarkRouted(Context& context, const LocalPort& port, PortId remote_port, const FlowSlots& flow) {
+  const policy::Port* const remote = context.store.FindPort(remote_port);
+  const unsigned actions =
+      Entry::kRouted | (remote == nullptr || remote->mtu < port.policy->mtu ? Entry::kMayExceedMtu : 0);
+  for (const Slot slot : flow.slots) {
+    if (slot != kNoSlot) context.table.GetEntry(slot).kind |= actions;
+  }
+}
+
+bool IsEchoToRouter(const LocalPort& port, const packet::Tuple& tuple) {
+  const int request_type = tuple.source.family == IpFamily::kV4 ? ICMP_ECHO : ICMP6_ECHO_REQUEST;
+  if (!tuple.IsIcmp() || tuple.ports.is_icmp_reply || tuple.ports.dst_port >> 8 != request_type) return false;
+  const std::optional<policy::Route> route = FindRoute(port, tuple);
+  return route && route->IsToRouter() && !port.policy->disabled && port.policy->OwnsAddress(tuple.source);
+}
+
+// The answers hold nothing but the VM's own bytes, so they need no verdict and create no entry.
+bool Outbound::TryProcessAtRouter(const OutboundPacket& packet, const OutboundPlan& plan) {
+  LocalPort& port = *packet.port;
+  const IpPacket& ip = packet.ip;
+  const Context& context = core_.context;
+  const PortId remote_port = plan.header.destination_port;
+  if (!ip.is_icmp_error && IsEchoToRouter(port, ip.tuple)) {
+    // Unlike an error, a reply claims that the interface exists.
+    const Epoch epoch = context.GetAppliedEpoch();
+    if (context.HasLease(epoch)) {
+      ingress_.WriteFrame(port, packet::ReflectEchoRequest(ip), packet.key.hash,
+                          {epoch, context.leases.GetDeliveryExpiry(epoch)});
+    } else {
+      HoldOrDropPacket(packet, HoldUntilFirstLease(core_, {DropReason::kLeaseExpired}));
+    }
+    return true;
+  }
+  const bool is_expired = packet::GetHopLimit(ip.bytes.data()) <= 1 &&
+                          (remote_port != PortId{} ? plan.is_routed : HasRouteToOtherNetwork(port, ip.tuple));
+  const policy::Port* const remote = plan.is_routed ? context.store.FindPort(remote_port) : nullptr;
+  if (!is_expired && (remote == nullptr || !IsTooBig(ip, remote->mtu))) return false;
+  core_.tracker.ExtendTimeouts(*port.partition, ip);
+  DropPacket(port, ip, {is_expired ? DropReason::kHopLimitExceeded : DropReason::kTooBig}, remote_port);
+  if (!MayAnswerWithError(port, ip)) return true;
+  const packet::PacketBuilder builder = MakeErrorBuilder(port, ip.tuple);
+  ingress_.WriteFrame(port,
+                      is_expired ? builder.BuildTimeExceeded(ip.bytes) : builder.BuildTooBig(remote->mtu, ip.bytes), 0,
+                      {0, Instant::max()});
+  return true;
+}
+
+// The fragments share the verdict and the header of the packet, which may itself be a fragment.
+void Outbound::SendRouted(const OutboundPacket& packet, OutboundPlan& plan) {
+  plan.header.flags |= PacketHeader::kRouted;
+  const IpPacket& ip = packet.ip;
+  const policy::Port* const remote = core_.context.store.FindPort(plan.header.destination_port);
+  if (remote == nullptr || ip.bytes.size() <= remote->mtu) return egress_.Send(packet, plan.header, plan.peer);
+  for (const packet::Bytes& bytes :
+       packet::SplitIntoFragments(ip.bytes, remote->mtu, packet::Load<uint16_t>(&ip.bytes[4]))) {
+    OutboundPacket fragment{.port = packet.port, .key = packet.key};
+    if (!packet::ParseIpPacket(bytes, fragment.ip)) return DropPacket(*packet.port, ip, {DropReason::kMalformedPacket});
+    fragment.ip.tuple = ip.tuple;
+    fragment.ip.icmp_identifier = ip.icmp_identifier;
+    if (ip.IsSyn()) fragment.ip.tcp_flags = ip.tcp_flags;
+    PacketHeader header = plan.header;
+    egress_.Send(fragment, header, plan.peer);
+  }
+}
+
+}  // namespace epochwall::datapath

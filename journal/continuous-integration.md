@@ -48,3 +48,9 @@ With 32 cores the `asan` and `tsan` stages now run together, which can save at m
 
 The slowest unit test, at 91 s, is the switch's. It looks like a hang, but single-steps one process to each instruction of a
 send, which is quadratic.
+
+## Precompiled headers
+
+A file takes 7 to 15 s to compile, and `-fsyntax-only` 55 to 75% of that, so a precompiled header of the standard library, Abseil, protobuf and fmt looked like a
+halving. It saved 13, 19 and 44% on three files, and 16% on a test with GoogleTest in it too: the rest is the instantiation of containers that the project's own
+headers declare, spread over many types. `-O1` saved at most 13%. Neither was kept.

@@ -188,7 +188,7 @@ TEST_P(IsolationTest, EndedConnectionsOfAnotherTenantFillNoTable) {
   deletion.set_delete_port(target.port);
   fleet.Commit(5, {deletion});
   const bool is_opened = Passes(client, server, Build(client, server, {5000, kServerPort, kTcpSyn}), 2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_opened), "is_opened");  // A known issue of README.md.
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_opened), "is_opened");  // A known issue of docs/known-issues.md.
 }
 
 TEST_P(IsolationTest, FloodOfFragmentsIsBoundedPerPort) {

@@ -1,4 +1,4 @@
-"""README.md's known issues of `connections` and `drops`."""
+"""The known issues of `connections` and `drops`."""
 
 import socket
 import time

@@ -1,0 +1,28 @@
+# What each change of 0.4.0 costs
+
+Each comparison alternates 0.3.0 (7e6f8972) and the named commit three times on an otherwise idle machine with 32 vCPUs (AMD EPYC). Cells list every run.
+
+## The encrypted tunnel (ba6d723d)
+
+`epochwall bench --workload bench/workloads/baseline.json`. All six runs pass.
+
+| | 0.3.0 | ba6d723d |
+| --- | --- | --- |
+| p99 on 100+ hosts, ms | 19.1, 23.0, 35.0 | 20.8, 21.1, 38.2 |
+| switches' cores | 8.3, 8.7, 9.7 | 8.5, 8.8, 10.0 |
+
+The switches' summed resident memory rose from 4,184 to 4,510 MiB, mostly libipsec-mb's shared pages, which each process counts.
+
+## Encryption and pins together (c762bd4c)
+
+`bench/datapath/run.py --suites small tcp --systems epochwall --workers 1 8 --repetitions 1`. 0.3.0 authenticates only the header.
+
+| | 0.3.0 | c762bd4c |
+| --- | --- | --- |
+| small packets, 1 worker, Mpps | 3.96, 3.79, 2.92 | 2.80, 2.65, 3.05 |
+| small packets, 8 workers | 12.8, 13.3, 12.7 | 10.3, 9.3, 9.0 |
+| one TCP stream, 1 worker, Gbit/s | 4.8, 5.1, 5.6 | 3.2, 3.2, 3.1 |
+| 16 streams between 8 pairs, 1 worker | 5.4, 6.2, 4.7 | 4.1, 3.7, 4.3 |
+| 16 streams between 8 pairs, 8 workers | 10.2, 13.4, 11.9 | 10.5, 9.2, 9.1 |
+
+A small packet takes about 90 ns longer with one worker, of which the cipher's own benchmark explains 66. The two changes were not timed apart.

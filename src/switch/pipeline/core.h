@@ -19,7 +19,7 @@ struct Core {
         outages(shared.outages),
         replicator(shared.replicator),
         claims(shared.claims),
-        tracker(context, max_entries),
+        tracker(context, ports, max_entries),
         drops(context, ports, shared.former_ports) {}
 
   // The VM's announcement counts even if its packet is dropped.

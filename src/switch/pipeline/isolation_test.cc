@@ -1,5 +1,4 @@
 // Spoofing, forgery, quotas and floods.
-#include <gtest/gtest-spi.h>
 
 #include "switch/packet/tunnel.h"
 #include "switch/pipeline/fragments.h"
@@ -187,8 +186,7 @@ TEST_P(IsolationTest, EndedConnectionsOfAnotherTenantFillNoTable) {
   proto::Change deletion;
   deletion.set_delete_port(target.port);
   fleet.Commit(5, {deletion});
-  const bool is_opened = Passes(client, server, Build(client, server, {5000, kServerPort, kTcpSyn}), 2s);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_opened), "is_opened");  // A known issue of docs/known-issues.md.
+  EXPECT_TRUE(Passes(client, server, Build(client, server, {5000, kServerPort, kTcpSyn}), 2s));
 }
 
 TEST_P(IsolationTest, FloodOfFragmentsIsBoundedPerPort) {

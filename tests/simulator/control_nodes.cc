@@ -23,6 +23,7 @@ ControllerNode::ControllerNode(Deployment& deployment, EtcdNode& etcd, size_t in
 
 void ControllerNode::CreateProcess() {
   sequencer::LogOptions options{.cluster_id = kClusterId, .controller_name = name()};
+  options.read_wall_clock = [this] { return ReadWallClock(); };
   options.catalog.admin_token = kAdminToken;
   options.catalog.random_seed = fmt::format("{:032x}", world().random().DrawNumber());
   options.catalog.initial_relays.mutable_relays()->Add(deployment_.relays.begin(), deployment_.relays.end());

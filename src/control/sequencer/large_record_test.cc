@@ -377,6 +377,8 @@ TEST_F(LargeNetworkTest, TheControllerFinishesAnInterruptedUpdate) {
     EXPECT_EQ(CountPorts(++port_revision), kPortCount);
     EXPECT_EQ(Send(FormatUpdate(is_up), headers).status, 200);
   }
+  // The virtual clock's year.
+  EXPECT_THAT(Send("GET /v2.0/networks/$1?fields=updated_at").body, ::testing::HasSubstr("1980-"));
 }
 
 TEST_F(LargeNetworkTest, ARetryOfAnInterruptedUpdateDoesNotUndoALaterOne) {

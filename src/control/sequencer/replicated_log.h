@@ -33,6 +33,7 @@ struct LogOptions {
   std::function<bool()> has_outdated_controller;
   // A request that needs more runs in the background. The default is about 0.3 ms, or 40 rules read or 15 written.
   uint64_t max_foreground_work = 12 << 10;
+  std::function<WallTime()> read_wall_clock = WallClock::now;  // For the requests that the sequencer itself makes.
 };
 
 class ReplicatedLog final : private replication::Replicator::Owner, private WritePipeline::Owner {

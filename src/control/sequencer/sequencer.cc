@@ -34,11 +34,12 @@ void RunOrFail(Instant now, const Sequencer::Responder& respond, absl::FunctionR
 Sequencer::Sequencer(const LogOptions& options, LogStore& store, replication::LinkTransport& transport,
                      Executor& executor)
     : executor_(executor),
+      read_wall_clock_(options.read_wall_clock),
       log_(options, store, transport, executor),
       scheduler_(log_, executor, options.max_foreground_work),
       transition_resumer_(log_, options.catalog.admin_token,
                           [this](Instant now, auto request, const auto& on_response) {
-                            Submit({now, WallClock::now()}, std::move(request),
+                            Submit({now, read_wall_clock_()}, std::move(request),
                                    [on_response](Instant, const HttpResponse&) { on_response(); });
                           }) {}
 

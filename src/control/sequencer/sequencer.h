@@ -63,6 +63,7 @@ class Sequencer final : public replication::LinkEndpoint {
   void HoldResponse(Instant now, HttpResponse response, bool has_record, Responder respond);
 
   Executor& executor_;
+  std::function<WallTime()> read_wall_clock_;
   ReplicatedLog log_;
   PlacementWriter placement_writer_{log_};
   PortNotifier port_notifier_{log_};
@@ -71,7 +72,7 @@ class Sequencer final : public replication::LinkEndpoint {
   RequestScheduler scheduler_;
   TransitionResumer transition_resumer_;
   ClaimWriter claim_writer_{log_, [this](Instant now, auto request, Responder respond) {
-                              Submit({now, WallClock::now()}, std::move(request), std::move(respond));
+                              Submit({now, read_wall_clock_()}, std::move(request), std::move(respond));
                             }};
   std::vector<Extension> extensions_;
   std::set<std::pair<TenantId, std::string>> running_keys_;  // Of RunOnce().

@@ -138,11 +138,12 @@ RestoredCatalog StoreArchiver::Restore(const proto::Backup& backup, const Restor
   if (backup.epoch() == 0)
     throw CommandError(ExitCode::kFailure, "the backup is of an empty etcd, and holds no policy");
   // The slow steps come before the fence.
-  const proto::StoreHead initial_head = ParseStoredHead(FetchHead());
+  const std::string initial_head_bytes = FetchHead();
+  const proto::StoreHead initial_head = ParseStoredHead(initial_head_bytes);
   const Epoch initial_epoch = initial_head.epoch();
   RefuseOutdatedController(initial_head);
   sequencer::CatalogReplica replica(config_.cluster_id(), MakeCatalogOptions());
-  bool is_readable = CatchUp(replica, FetchHead());
+  bool is_readable = CatchUp(replica, initial_head_bytes);
   RelaySurvey survey(config_, replica.catalog().GetRelays());
 
   const std::unique_ptr<ControllerFence> fence = options.is_dry_run ? nullptr : fence_controllers_(config_);

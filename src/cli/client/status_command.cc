@@ -11,6 +11,7 @@
 #include "cli/client/output.h"
 #include "cli/client/zone_status.h"
 #include "cli/cluster/certificate_authority.h"
+#include "cli/cluster/controller_lists.h"
 #include "cli/cluster/key_survey.h"
 #include "cli/cluster/node_monitor.h"
 
@@ -28,7 +29,8 @@ class StatusReport {
  public:
   // `head_writer` is the result of FindHeadWriter.
   void AddController(size_t endpoint_index, const Endpoint& endpoint, const HttpResponse& response,
-                     const std::string& head_writer) {
+                     const std::string& head_writer,
+                     const std::optional<cluster::ClusterDirectory>& operator_directory) {
     if (response.status == 401) AddProblem(endpoint.ToString(), "keys", "the controller refuses this token");
     if (response.status != 200) {
       controllers_[endpoint.ToString()] = response.status == 401;
@@ -42,6 +44,9 @@ class StatusReport {
     const std::string problem =
         is_replaced ? "has not learned from etcd that " + head_writer + " has replaced it" : GetText(health, "problem");
     if (!problem.empty()) AddProblem(name, "control_plane", problem);
+    if (const std::string lists = operator_directory ? DescribeOutdatedLists(*operator_directory, health) : "";
+        !lists.empty())
+      AddProblem(name, "control_plane", lists);
     CheckCertificate(name, health.at("certificate_expiry"));
     for (const json::value& member : health.at("etcd_members").as_array()) {
       etcd_members_[GetText(member, "name")] |= member.at("reachable").as_bool();
@@ -269,7 +274,8 @@ std::string FindHeadWriter(const std::vector<HttpResponse>& responses) {
   return newest.second;
 }
 
-StatusReport QueryControllers(ApiClient& client) {
+StatusReport QueryControllers(ApiClient& client, const ConnectionOptions& options) {
+  const std::optional<cluster::ClusterDirectory> directory = FindOperatorDirectory(options);
   StatusReport report;
   const std::vector<HttpResponse> responses = client.GetFromEach("/v1/health", kHealthTimeout);
   if (std::ranges::count(responses, 200, &HttpResponse::status) == 0 &&
@@ -279,18 +285,18 @@ StatusReport QueryControllers(ApiClient& client) {
   }
   const std::string head_writer = FindHeadWriter(responses);
   for (size_t index = 0; index < responses.size(); ++index)
-    report.AddController(index, client.endpoints()[index], responses[index], head_writer);
+    report.AddController(index, client.endpoints()[index], responses[index], head_writer, directory);
   report.AddUnlistedActiveController(responses, head_writer);
   return report;
 }
 
 void ShowStatus(ApiClient& client, const CommandOptions& options) {
   auto health_problems = std::async(std::launch::async, FindHealthProblems, std::cref(options.connection));
-  StatusReport report = QueryControllers(client);
+  StatusReport report = QueryControllers(client, options.connection);
   // The link to a healthy relay is closed and reopened once after a certificate rotation.
   if (report.HasUnreachableRelay()) {
     std::this_thread::sleep_for(kRelayRecheckDelay);
-    const StatusReport earlier_report = std::exchange(report, QueryControllers(client));
+    const StatusReport earlier_report = std::exchange(report, QueryControllers(client, options.connection));
     report.MergeReachableRelays(earlier_report);
   }
   report.CheckControlPlane();

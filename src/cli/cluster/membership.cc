@@ -59,9 +59,16 @@ void CompleteMachine(const ClusterDirectory& directory, Machine& machine) {
 void StartAddedNodes(const ClusterDirectory& directory, const NodeList& nodes, Duration timeout) {
   const Instant deadline = BootClock::now() + timeout;
   WriteNodeConfigs(directory, directory.GetLocalNodes());
+  const std::string& role = nodes.front()->role();
+  // The others could not forward to a new controller that took over. A new member joins by itself, as a learner.
+  if (role == kControllerRole) RestartRunningNodes(directory, kControllerRole, timeout);
   StartNodes(nodes, timeout);
+  if (role == kEtcdRole) {
+    WaitForStartedNodes(nodes, NodeCondition::kHealthy, deadline);
+    return RestartRunningNodes(directory, kControllerRole, timeout);
+  }
   RegistrationClient registration(directory, deadline);
-  if (nodes.front()->role() == kRelayRole) registration.RegisterRelays(nodes);
+  if (role == kRelayRole) registration.RegisterRelays(nodes);
   NodeList switches = nodes;
   std::erase_if(switches, [](const Node* node) { return node->role() != kSwitchRole; });
   registration.RegisterHosts(switches);
@@ -93,6 +100,11 @@ std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, co
   if (host_id && role != kSwitchRole) throw CommandError(ExitCode::kUsage, "--host-id applies only to a switch");
   RequireOperatorDirectory(operator_directory);
   CompleteMachine(operator_directory, machine);
+  if (IsListedByControllers(role)) {
+    if (count != 1)
+      throw CommandError(ExitCode::kUsage, fmt::format("--count is {}; add one {} at a time", count, role));
+    RegistrationClient(operator_directory, BootClock::now() + timeout).RequireCurrentControllers();
+  }
   ManifestBuilder builder(operator_directory.manifest());
   std::vector<std::string> names(count);
   for (std::string& name : names) name = builder.AddNode(role, machine, host_id);
@@ -134,13 +146,10 @@ size_t LabelNodes(const ClusterDirectory& operator_directory, const std::vector<
 
 void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Duration timeout) {
   RequireOperatorDirectory(operator_directory);
-  if (node.role() != kSwitchRole && node.role() != kRelayRole && node.role() != kLeafRole) {
-    throw CommandError(
-        ExitCode::kUsage,
-        fmt::format("{} has the role {}; only a leaf, a switch or a relay can be removed", node.name(), node.role()));
-  }
-  if (node.role() != kLeafRole) {
-    RegistrationClient(operator_directory, BootClock::now() + timeout).UnregisterNode(node);
+  if (node.role() == kHostRole)
+    throw CommandError(ExitCode::kUsage, fmt::format("{} is a simulated host; remove its switch", node.name()));
+  if (node.role() != kLeafRole) RegistrationClient(operator_directory, BootClock::now() + timeout).UnregisterNode(node);
+  if (node.role() == kSwitchRole || node.role() == kRelayRole) {
     // A relay counts in the old majority, and a switch forwards for its migrated ports, until all know of the change.
     std::this_thread::sleep_for(lease::kEnforcementDeadline);
   }
@@ -166,6 +175,7 @@ void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Du
   const ClusterDirectory directory(operator_directory.path(), std::move(manifest));
   ProvisionMachines(directory);
   WriteNodeConfigs(directory, directory.GetLocalNodes());
+  if (IsListedByControllers(node.role())) RestartRunningNodes(directory, kControllerRole, timeout);
 }
 
 }  // namespace epochwall::cluster

@@ -1,4 +1,4 @@
-// Adds and removes hosts and relays while the rest of the cluster runs.
+// Adds and removes nodes while the rest of the cluster runs.
 #pragma once
 
 #include <string>
@@ -10,7 +10,10 @@
 
 namespace epochwall::cluster {
 
-// Adds `count` nodes of `role` (switch, relay or leaf) and returns their names. In a local cluster, where `machine` is
+// Whether the controllers must restart to learn that a node of `role` has joined or left.
+inline bool IsListedByControllers(const std::string& role) { return role == kEtcdRole || role == kControllerRole; }
+
+// Adds `count` nodes of `role` and returns their names. In a local cluster, where `machine` is
 // empty, they are started and registered. Otherwise only the machine's directory is written.
 std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, const std::string& role, uint32_t count,
                                   Machine machine, const std::optional<std::string>& host_id, Duration timeout);
@@ -19,7 +22,7 @@ std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, co
 // count.
 size_t LabelNodes(const ClusterDirectory& operator_directory, const std::vector<std::string>& names,
                   const std::string& zone, const std::string& rack, Duration timeout);
-// Unregisters a relay, or a switch whose host has no ports, then stops it if it is local and deletes its key and state.
+// Unregisters a node, then stops it if it is local and deletes its key and state. A switch's host must have no ports.
 void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Duration timeout);
 
 }  // namespace epochwall::cluster

@@ -131,13 +131,23 @@ void PrintSwitchListAdvice() {
   fmt::print("Also copy the directories of the controllers' machines: `restore` reads the switches from them.\n");
 }
 
+void PrintControllerListAdvice(std::string_view adverb) {
+  fmt::print(
+      "{} copy the directory of each machine with an etcd member or a controller. On one after another, run "
+      "`epochwall up` and `epochwall node restart --role controller`.\n",
+      adverb);
+}
+
 void RunAdd(const ClusterDirectory& directory, const NodeOptions& options) {
   const std::vector<std::string> names = AddNodes(directory, options.added_role, options.added_count, options.machine,
                                                   options.host_id, options.GetTimeout());
   fmt::print("Added {}.\n", fmt::join(names, ", "));
   if (options.machine.name.empty()) return;
-  fmt::print("Copy {} to that machine and run `epochwall up` there, then here.\n",
-             (directory.GetMachinesDirectory() / options.machine.name).string());
+  if (options.added_role == kControllerRole) PrintControllerListAdvice("First");
+  fmt::print("Copy {} to that machine and run `epochwall up` there{}.\n",
+             (directory.GetMachinesDirectory() / options.machine.name).string(),
+             IsListedByControllers(options.added_role) ? "" : ", then here");
+  if (options.added_role == kEtcdRole) PrintControllerListAdvice("Then");
   if (options.added_role == kSwitchRole) PrintSwitchListAdvice();
 }
 
@@ -161,6 +171,7 @@ void RunRemove(const ClusterDirectory& directory, const NodeOptions& options) {
     fmt::print("Machine {} has no nodes left: run `epochwall down` there.\n", node.machine());
   }
   if (node.role() == kSwitchRole) PrintSwitchListAdvice();
+  if (IsListedByControllers(node.role())) PrintControllerListAdvice("Then");
 }
 
 enum class Locking { kNone, kExclusive };
@@ -195,7 +206,7 @@ void RegisterNodeCommands(CLI::App& app) {
   reload->add_flag("--upgrade", options->upgrades_switches,
                    "For systemd: first hand each switch over to the installed program, if that has changed");
   add_names(add_command("run", "Run a node in the foreground, for systemd", RunInForeground))->required()->expected(1);
-  add_names(add_command("remove", "Remove a relay, a leaf, or a switch and its host", RunRemove, Locking::kExclusive))
+  add_names(add_command("remove", "Remove a node; a switch goes with its host", RunRemove, Locking::kExclusive))
       ->required()
       ->expected(1);
 
@@ -213,8 +224,10 @@ void RegisterNodeCommands(CLI::App& app) {
   label->add_option("--zone", options->machine.zone, "A name, or none");
   label->add_option("--rack", options->machine.rack, "A name, or none");
 
-  CLI::App* add = add_command("add", "Add a relay, a leaf, or a switch and its host", RunAdd, Locking::kExclusive);
-  add->add_option("role", options->added_role)->required()->check(CLI::IsMember({kSwitchRole, kRelayRole, kLeafRole}));
+  CLI::App* add = add_command("add", "Add a node; a switch comes with its host", RunAdd, Locking::kExclusive);
+  add->add_option("role", options->added_role)
+      ->required()
+      ->check(CLI::IsMember({kSwitchRole, kRelayRole, kLeafRole, kControllerRole, kEtcdRole}));
   add->add_option("--count", options->added_count, "Nodes to add")->check(CLI::Range(1, 900))->capture_default_str();
   add->add_option("--host-id", options->host_id, "The name of a new switch and of its host")->excludes("--count");
   add->add_option("--machine", options->machine.name, "The machine's host name or address (not for a local cluster)");

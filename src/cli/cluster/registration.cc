@@ -9,6 +9,7 @@
 #include <thread>
 
 #include "absl/strings/escaping.h"
+#include "cli/cluster/controller_lists.h"
 #include "cli/cluster/node_monitor.h"
 #include "common/api_headers.h"
 #include "common/command_error.h"
@@ -22,6 +23,7 @@ namespace json = boost::json;
 
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kRetryInterval = 50ms;
+constexpr Duration kRemovalPollInterval = 200ms;
 constexpr size_t kHostsPerRequest = 2500;
 constexpr size_t kKeyBytes = 16;
 
@@ -194,7 +196,32 @@ void RegistrationClient::CheckForStrandedPorts() {
                                  fmt::join(host_ids, ", ")));
 }
 
+void RegistrationClient::RequireCurrentControllers(const std::string& ignored_name) {
+  const HttpRequest request{"GET", "/v1/health", {{"X-Auth-Token", directory_.ReadAdminToken()}}};
+  for (const Node* node : directory_.GetNodes(kControllerRole)) {
+    if (node->name() == ignored_name) continue;
+    const Endpoint server = Endpoint::ParseField("service_address", node->service_address());
+    const HttpResponse response =
+        HttpClient(loop_, {.server = server, .tls = &tls_}).SendAndWait(request, kRequestTimeout);
+    if (response.status != 200) continue;
+    const json::value health = json::parse(response.body);
+    const std::string problem = health.as_object().contains("controllers")
+                                    ? DescribeOutdatedLists(directory_, health, ignored_name)
+                                    : "runs an earlier release; finish the upgrade first";
+    if (!problem.empty()) throw CommandError(ExitCode::kFailure, fmt::format("{} {}", node->name(), problem));
+  }
+}
+
 void RegistrationClient::UnregisterNode(const Node& node) {
+  if (node.role() == kEtcdRole || node.role() == kControllerRole) {
+    RequireCurrentControllers(node.name());
+    for (; BootClock::now() < deadline_; std::this_thread::sleep_for(kRemovalPollInterval)) {
+      const HttpResponse response = Send("DELETE", "/v1/control-plane/" + node.name());
+      CheckSuccess(response, "remove " + node.name());
+      if (response.status != 202) return;
+    }
+    throw CommandError(ExitCode::kUnavailable, fmt::format("{} had not left at the timeout; try again", node.name()));
+  }
   if (node.role() == kSwitchRole) {
     const HttpResponse response = Send("DELETE", "/v1/hosts/" + node.host_id());
     if (response.status != 404) CheckSuccess(response, "remove " + node.host_id());

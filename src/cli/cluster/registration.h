@@ -29,7 +29,10 @@ class RegistrationClient {
   void WaitForEtcdVotes();
   // Throws if ports are bound to a silent host that the directory does not list.
   void CheckForStrandedPorts();
-  // `node` is a switch or a relay.
+  // Throws if a running controller has missed an earlier addition or removal of a controller or etcd member. It could
+  // otherwise be left with no member or peer that it knows.
+  void RequireCurrentControllers(const std::string& ignored_name = "");
+  // `node` is not a leaf or a simulated host.
   void UnregisterNode(const Node& node);
 
  private:

@@ -130,10 +130,11 @@ void Controller::LoadOperatorTokens() {
 void Controller::HandleClientRequest(SharedRequest request, HttpServer::Responder respond) {
   if (IsPingRequest(*request)) return respond(AnswerPing(sequencer_.log()));
   if (IsAttachmentRequest(*request)) return attachment_endpoint_.Serve(*request, std::move(respond));
-  if (!IsHealthRequest(*request)) return Route(std::move(request), std::move(respond));
+  if (!IsHealthRequest(*request) && !IsRemovalRequest(*request)) return Route(std::move(request), std::move(respond));
   // The operator's token is configuration, so checking it needs no current catalog.
   if (!operator_tokens_.IsAccepted(request->token_digest()) && !api::IsKeystoneOperator(*request))
     return respond(api::MakeUnauthorizedResponse());
+  if (IsRemovalRequest(*request)) return node_removal_.Serve(*request, std::move(respond));
   store_.FetchMemberStatuses([this, respond = std::move(respond)](const EtcdStore::MemberStatuses& statuses) {
     respond(DescribeHealth(daemon_, sequencer_.log(), statuses, certificate_monitor_, token_fingerprint_));
   });

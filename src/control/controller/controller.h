@@ -12,6 +12,7 @@
 #include "control/controller/etcd_store.h"
 #include "control/controller/leader_placement.h"
 #include "control/controller/link_thread.h"
+#include "control/controller/node_removal.h"
 #include "control/controller/request_router.h"
 #include "control/controller/thread_pool_executor.h"
 #include "control/controller/worker_thread.h"
@@ -29,6 +30,7 @@ class Controller {
 
   // For a planned stop. Runs the loop until another controller has taken over and the open requests are answered.
   void HandOver();
+  bool IsRemoved() const { return node_removal_.is_removed(); }
 
  private:
   void LoadOperatorTokens();
@@ -60,6 +62,7 @@ class Controller {
   CertificateMonitor certificate_monitor_;
   ForwardingServer forwarding_server_;
   RequestRouter router_;
+  NodeRemoval node_removal_{daemon_, store_, router_};
   ApiServer api_server_;
   Timer spare_link_timer_{daemon_.loop()};
   Timer readiness_timer_{daemon_.loop()};

@@ -78,6 +78,9 @@ HttpResponse DescribeHealth(Daemon& daemon, sequencer::ReplicatedLog& log, const
                     {"certificate_expiry", WallClock::to_time_t(daemon.tls().GetCertificateExpiry())},
                     {"token_fingerprint", token_fingerprint},
                     {"etcd_members", ListEtcdMembers(daemon.config().controller(), statuses, certificates)}};
+  json::array& controllers = body["controllers"].emplace_array();
+  for (const auto& peer : daemon.config().controller().controllers())
+    controllers.push_back(json::object{{"name", peer.name()}});
   if (log.IsActive()) {
     body["epoch"] = log.replicator().committed_epoch();
     body["relays"] = ListRelays(log.replicator(), certificates, now);

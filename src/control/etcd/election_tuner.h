@@ -19,6 +19,9 @@ class ElectionTuner {
   // `status` is the member's own, if it has answered. Returns whether it must restart with the other timeout.
   bool NeedsRestart(const std::optional<rpc::StatusResponse>& status);
 
+  // Returns false if the member still leads.
+  bool GiveUpLeadership(const rpc::StatusResponse& status);
+
  private:
   struct Sample {
     Instant time;
@@ -33,8 +36,6 @@ class ElectionTuner {
   bool IsCommitFast(int member_index);
   bool HaveElectionsFailed();
   bool HaveDisksRecovered();
-  // Returns false if the member still leads.
-  bool GiveUpLeadership(const rpc::StatusResponse& status);
 
   const Member& member_;
   EventLoop& loop_;

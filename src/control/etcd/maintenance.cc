@@ -9,6 +9,7 @@
 #include <thread>
 #include <utility>
 
+#include "common/config_file.h"
 #include "common/files.h"
 #include "common/logging.h"
 #include "control/etcd/bootstrap.h"
@@ -18,6 +19,7 @@
 #include "control/etcd/log_trimmer.h"
 #include "control/etcd/membership.h"
 #include "control/etcd/peer_survey.h"
+#include "control/etcd/removed_nodes.h"
 #include "control/etcd/restore_lock.h"
 
 namespace epochwall::etcd {
@@ -62,6 +64,7 @@ class Maintenance {
       return kStartupInterval;
     }
     if (status->leader() != 0) restore_lock_watchdog_.CheckLock(client_, member_.index());
+    if (status->leader() != 0) ApplyRemovals(*status);
     CheckRevision();
     ManageSpaceAlarm(*status);
     if (IsLeader(*status) && !status->errors().empty()) log_trimmer_.DeleteObsoleteKeys(client_, member_.index());
@@ -124,6 +127,24 @@ class Maintenance {
     rpc::DeleteRangeRequest request;
     request.set_key(GetReplayBarrierKey());
     return CallSelf(kDeleteRange, request, kSlowCommitTimeout).has_value();
+  }
+
+  // Every member does this, because a removed one may be down. A leader hands over first, so that no election follows.
+  void ApplyRemovals(const rpc::StatusResponse& status) {
+    const auto names = FetchRemovedNodes(client_, member_.index(), kCallTimeout);
+    if (!names || names->empty()) return;
+    const bool is_leaving = names->contains(config_.name());
+    if (is_leaving && !election_tuner_.GiveUpLeadership(status)) return;
+    const auto list = CallSelf(kMemberList, {});
+    if (!list) return;
+    for (const rpc::Member& listed : list->members()) {
+      if (!names->contains(listed.name()) || listed.id() == status.leader()) continue;
+      spdlog::info("removing {}, as the operator has requested", listed.name());
+      rpc::MemberRequest request;
+      request.set_id(listed.id());
+      CallSelf(kMemberRemove, request, kSlowCommitTimeout);
+      return;
+    }
   }
 
   bool IsRemoved() {
@@ -269,12 +290,17 @@ class Maintenance {
 
 }  // namespace
 
-void RunMaintenance(const Member& member, const Arguments& arguments) {
-  Maintenance maintenance(member, arguments);
+// etcd learns of added and removed members through its log, so it need not restart for them.
+void RunMaintenance(const Member& initial_member, const Arguments& arguments) {
+  Member member = initial_member;
+  std::optional<Maintenance> maintenance;
   while (true) {
     Duration interval = kSteadyInterval;
     try {
-      interval = maintenance.RunStep();
+      if (!maintenance) maintenance.emplace(member, arguments);
+      interval = maintenance->RunStep();
+      if (interval == kSteadyInterval && member.ReplaceMembers(ReadConfigFile(arguments.config_file).etcd().members()))
+        maintenance.reset();
     } catch (const std::exception& error) {
       spdlog::error("etcd maintenance failed: {}", error.what());
     }

@@ -12,24 +12,27 @@ namespace {
 
 constexpr int64_t kDefaultQuotaBytes = int64_t{8} << 30;
 
+using Members = google::protobuf::RepeatedPtrField<proto::EtcdMember>;
+
+int FindOwnIndex(const std::string& name, const Members& members) {
+  const auto self = std::ranges::find(members, name, &proto::EtcdMember::name);
+  if (self == members.end())
+    throw std::invalid_argument(fmt::format("etcd.members does not include this node's name '{}'", name));
+  return static_cast<int>(self - members.begin());
+}
+
 }  // namespace
 
 Member::Member(proto::NodeConfig config, int minor_version)
     : config_(std::move(config)), minor_version_(minor_version) {
-  const auto& members = config_.etcd().members();
-  const auto self = std::ranges::find(members, config_.name(), &proto::EtcdMember::name);
-  if (self == members.end()) {
-    throw std::invalid_argument(fmt::format("etcd.members does not include this node's name '{}'", config_.name()));
-  }
-  index_ = static_cast<int>(self - members.begin());
+  index_ = FindOwnIndex(config_.name(), config_.etcd().members());
   local_address_ = GetPeerEndpoint(index_).address;
   has_long_election_timeout_ = std::filesystem::exists(GetLongElectionMarkerFile());
 }
 
 std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_cluster) const {
   const std::string client_url = "https://" + config_.etcd().members(index_).client_address();
-  std::vector<std::string> peers;
-  peers.reserve(initial_cluster.member_indexes.size());
+  std::vector<std::string> peers = initial_cluster.added_peers;
   for (const int index : initial_cluster.member_indexes) {
     peers.push_back(config_.etcd().members(index).name() + "=" + GetPeerUrl(index));
   }
@@ -87,6 +90,14 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
       format_flag(5, "backend-bbolt-freelist-type=map"),
       fmt::format("--quota-backend-bytes={}", GetQuotaBytes()),
   };
+}
+
+bool Member::ReplaceMembers(const Members& members) {
+  if (std::ranges::equal(members, config_.etcd().members(), {}, &proto::EtcdMember::name, &proto::EtcdMember::name))
+    return false;
+  index_ = FindOwnIndex(config_.name(), members);
+  *config_.mutable_etcd()->mutable_members() = members;
+  return true;
 }
 
 std::string Member::GetPeerUrl(int member_index) const {

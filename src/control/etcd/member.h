@@ -20,6 +20,8 @@ struct InitialCluster {
   Mode mode = Mode::kExisting;
   std::vector<int> member_indexes;
   std::string token;  // For kNew. etcd derives the cluster's and the members' IDs from it.
+  std::vector<std::string>
+      added_peers;  // As NAME=URL: the members that have joined since the configuration was written.
 };
 
 // Above this sync latency, no edit could commit before its request times out.
@@ -31,6 +33,8 @@ class Member {
   Member(proto::NodeConfig config, int minor_version);
 
   std::vector<std::string> BuildCommandLine(const InitialCluster& initial_cluster) const;
+  // Returns whether they differ from the current ones. Throws std::invalid_argument unless they include this member.
+  bool ReplaceMembers(const google::protobuf::RepeatedPtrField<proto::EtcdMember>& members);
   std::string GetPeerUrl(int member_index) const;
   Endpoint GetPeerEndpoint(int member_index) const;
   std::optional<int> FindIndex(std::string_view peer_url) const;

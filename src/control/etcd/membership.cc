@@ -1,5 +1,7 @@
 #include "control/etcd/membership.h"
 
+#include "control/etcd/removed_nodes.h"
+
 namespace epochwall::etcd {
 namespace {
 
@@ -15,6 +17,11 @@ bool MembershipClient::IsRemoved(int other_index, const DiskStamp& stamp) {
   if (listed_id && (stamp.member_id == 0 || stamp.member_id == *listed_id)) return false;
   const std::optional<StampCounters> counters = FetchStampCounters(client_, other_index, kReadTimeout);
   return counters && counters->GetBase() >= stamp.published.GetBase();
+}
+
+std::optional<bool> MembershipClient::IsRemovedByOperator(int other_index) {
+  const auto names = HasQuorum(other_index) ? FetchRemovedNodes(client_, other_index, kReadTimeout) : std::nullopt;
+  return names ? std::optional(names->contains(member_.config().name())) : std::nullopt;
 }
 
 bool MembershipClient::RemoveSelf(int other_index) {
@@ -35,8 +42,11 @@ std::optional<Learner> MembershipClient::AddSelfAsLearner(int other_index) {
   if (!response) return std::nullopt;
   Learner learner{.member_id = response->member().id()};
   for (const rpc::Member& listed : response->members()) {
-    if (const std::optional<int> index = member_.FindIndex(listed.peer_urls(0)))
+    if (const std::optional<int> index = member_.FindIndex(listed.peer_urls(0))) {
       learner.member_indexes.push_back(*index);
+    } else {
+      learner.added_peers.push_back(listed.name() + "=" + listed.peer_urls(0));
+    }
   }
   return learner;
 }

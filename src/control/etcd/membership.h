@@ -13,7 +13,8 @@ namespace epochwall::etcd {
 
 struct Learner {
   uint64_t member_id = 0;
-  std::vector<int> member_indexes;  // Of the cluster that it joins.
+  std::vector<int> member_indexes;       // Of the cluster that it joins.
+  std::vector<std::string> added_peers;  // As in InitialCluster.
 };
 
 class MembershipClient {
@@ -24,6 +25,8 @@ class MembershipClient {
   // Whether a quorum has removed or replaced the member that wrote `stamp`. False for a quorum from before that disk's
   // cluster, which must not displace it.
   bool IsRemoved(int other_index, const DiskStamp& stamp);
+  // Whether an operator has removed this member for good. Nothing if the other member has no quorum.
+  std::optional<bool> IsRemovedByOperator(int other_index);
   // Returns true once a quorum does not list this member.
   bool RemoveSelf(int other_index);
   std::optional<Learner> AddSelfAsLearner(int other_index);

@@ -16,6 +16,7 @@
 #include "control/etcd/membership.h"
 #include "control/etcd/monitoring.h"
 #include "control/etcd/peer_survey.h"
+#include "control/etcd/removed_nodes.h"
 #include "control/etcd/witnesses.h"
 
 namespace epochwall::etcd {
@@ -75,6 +76,7 @@ class Startup {
   InitialCluster WaitForStart() {
     repair_action_ = RepairAction::kWaitForPeers;
     learner_id_.reset();
+    added_peers_.clear();
     needs_trial_start_ = false;
     CounterExchange exchange(member_, client_);
     const auto peer_server = Serve({.address = member_.GetPeerEndpoint(member_.index()), .tls = &tls_}, [&] {
@@ -96,7 +98,7 @@ class Startup {
       if (step == Bootstrap::Step::kWait) {
         ReportProblem(kAwaitingMajorityProblem);
       } else if (Decision decision = was_original ? CheckOwnDisk(survey, exchange) : RecoverDisk(survey, exchange)) {
-        return {InitialCluster::Mode::kExisting, *decision};
+        return {InitialCluster::Mode::kExisting, *decision, "", added_peers_};
       }
     }
   }
@@ -146,7 +148,7 @@ class Startup {
     if ((stamp_.is_start_pending || stamp_.HasNeverServed()) && exchange.is_any_member_serving()) {
       spdlog::warn("etcd did not serve after its last start: rejoining if the other members have a quorum");
       if (Decision decision = RejoinAsLearner(survey)) return decision;
-      if (!member_.HasData()) return std::nullopt;
+      if (!member_.HasData() || is_removed_by_operator_) return std::nullopt;
     }
     DiskStamp stamp = stamp_;
     stamp.is_original = !IsRemoved(survey);
@@ -167,6 +169,7 @@ class Startup {
 
   Decision RecoverDisk(const PeerSurvey& survey, const CounterExchange& exchange) {
     if (Decision decision = RejoinAsLearner(survey)) return decision;
+    if (is_removed_by_operator_) return std::nullopt;
     const bool is_membership_known = survey.listed_indexes || survey.ListRunningIndexes().empty();
     const RepairAction action =
         is_membership_known ? SelectRepairAction(survey.members, member_.index()) : RepairAction::kWaitForPeers;
@@ -201,6 +204,10 @@ class Startup {
   // The member gets a stamp once it has caught up.
   Decision RejoinAsLearner(const PeerSurvey& survey) {
     for (const int index : survey.ListRunningIndexes()) {
+      const std::optional<bool> is_removed = is_removed_by_operator_ ? true : membership_.IsRemovedByOperator(index);
+      if (!is_removed) continue;
+      is_removed_by_operator_ = *is_removed;
+      if (is_removed_by_operator_) return ReportProblem(kRemovedNodeProblem);
       if (!membership_.RemoveSelf(index)) continue;
       DiscardDisk();
       const std::optional<Learner> learner = membership_.AddSelfAsLearner(index);
@@ -210,6 +217,7 @@ class Startup {
       }
       spdlog::warn("state_dir {} was empty or old: rejoining as learner {:x}", config_.state_dir(), learner->member_id);
       learner_id_ = learner->member_id;
+      added_peers_ = learner->added_peers;
       return learner->member_indexes;
     }
     return std::nullopt;
@@ -248,6 +256,8 @@ class Startup {
   MembershipClient membership_{member_, client_};
   DiskStamp stamp_;
   std::optional<uint64_t> learner_id_;  // If the latest WaitForStart ended in a rejoin.
+  std::vector<std::string> added_peers_;
+  bool is_removed_by_operator_ = false;
   bool needs_trial_start_ =
       false;  // The latest WaitForStart chose a disk on which etcd has not served since its last start.
   std::map<int, Instant> silence_start_times_;  // By member index.

@@ -1,0 +1,119 @@
+#include "control/controller/node_removal.h"
+
+#include <fmt/format.h>
+
+#include "common/logging.h"
+#include "control/api/request/api_error.h"
+#include "control/etcd/removed_nodes.h"
+
+namespace epochwall::controller {
+namespace {
+
+namespace rpc = etcd::rpc;
+
+constexpr std::string_view kPathPrefix = "/v1/control-plane/";
+constexpr Duration kCheckInterval = 500ms;
+constexpr Duration kCallTimeout = 4s;
+
+bool IsVoting(const std::optional<rpc::StatusResponse>& status) {
+  return status && status->leader() != 0 && !status->is_learner();
+}
+
+bool HasRole(std::string_view name, std::string_view role) {
+  constexpr size_t kMaxDigitCount = 10;
+  const std::string prefix = fmt::format("{}-", role);
+  return name.starts_with(prefix) && name.size() > prefix.size() && name.size() <= prefix.size() + kMaxDigitCount &&
+         name.find_first_not_of("0123456789", prefix.size()) == std::string_view::npos;
+}
+
+HttpResponse MakeUnavailableResponse(std::string_view cause) {
+  return api::MakeErrorResponse(503, "ServiceUnavailable", fmt::format("etcd does not answer: {}.", cause));
+}
+
+}  // namespace
+
+bool IsRemovalRequest(const HttpRequest& request) {
+  return request.method == "DELETE" && request.target.starts_with(kPathPrefix);
+}
+
+NodeRemoval::NodeRemoval(Daemon& daemon, EtcdStore& store, const RequestRouter& router)
+    : daemon_(daemon), store_(store), router_(router), timer_(daemon.loop()) {
+  timer_.StartPeriodic(kCheckInterval, [this] { CheckOwnRemoval(); });
+}
+
+void NodeRemoval::Serve(const HttpRequest& request, HttpServer::Responder respond) {
+  std::string name = request.target.substr(kPathPrefix.size());
+  if (!HasRole(name, kEtcdRole) && !HasRole(name, kControllerRole)) {
+    return respond(api::MakeErrorResponse(
+        400, "BadRequest", fmt::format("The name is {}; expected etcd-N or controller-N.", api::Quote(name))));
+  }
+  store_.FetchMemberStatuses([this, name = std::move(name), respond = std::move(respond)](const auto& statuses) {
+    RemoveNode(name, statuses, respond);
+  });
+}
+
+std::string NodeRemoval::DescribeObstacle(const std::string& name, const rpc::MemberListResponse& list,
+                                          const EtcdStore::MemberStatuses& statuses) const {
+  if (HasRole(name, kControllerRole)) {
+    const auto remains = [&](const proto::ControllerConfig::Peer& peer) {
+      return peer.name() != name &&
+             (peer.name() == daemon_.config().name() || !router_.IsControllerSilent(peer.name()));
+    };
+    return std::ranges::any_of(daemon_.config().controller().controllers(), remains) ? ""
+                                                                                     : "no other controller answers";
+  }
+  int voter_count = 0;
+  int working_count = 0;
+  for (const rpc::Member& member : list.members()) {
+    if (member.name() == name || member.is_learner()) continue;
+    ++voter_count;
+    working_count += std::ranges::any_of(
+        statuses, [&](const auto& status) { return IsVoting(status) && status->header().member_id() == member.id(); });
+  }
+  if (2 * working_count > voter_count) return "";
+  return fmt::format("only {} of the {} remaining etcd members answer, which is no majority", working_count,
+                     voter_count);
+}
+
+// The members' maintenance processes change etcd's membership once they find the key.
+void NodeRemoval::RemoveNode(const std::string& name, const EtcdStore::MemberStatuses& statuses,
+                             HttpServer::Responder respond) {
+  const auto voter = std::ranges::find_if(statuses, IsVoting);
+  if (voter == statuses.end()) return respond(MakeUnavailableResponse("no member has a leader"));
+  if (etcd::HasSpaceAlarm(**voter)) return respond(api::MakeErrorResponse(507, "OutOfSpace", "etcd is out of space."));
+  const auto index = static_cast<int>(voter - statuses.begin());
+  const auto handle_list = [=, this, respond = std::move(respond)](const etcd::CallStatus& list_status,
+                                                                   const rpc::MemberListResponse& list) {
+    if (!list_status.IsOk()) return respond(MakeUnavailableResponse(list_status.error));
+    if (const std::string obstacle = DescribeObstacle(name, list, statuses); !obstacle.empty()) {
+      return respond(
+          api::MakeErrorResponse(409, "NodeInUse", fmt::format("{} cannot be removed: {}.", name, obstacle)));
+    }
+    const bool is_pending = std::ranges::count(list.members(), name, &rpc::Member::name) > 0 ||
+                            name == daemon_.config().name() || !router_.IsControllerSilent(name);
+    store_.client().Call(
+        index, etcd::kPut, etcd::MakeRemovalRequest(name), kCallTimeout,
+        [respond, is_pending](const etcd::CallStatus& status, const auto&) {
+          respond(status.IsOk() ? HttpResponse{is_pending ? 202 : 204} : MakeUnavailableResponse(status.error));
+        });
+  };
+  store_.client().Call(index, etcd::kMemberList, {}, kCallTimeout, handle_list);
+}
+
+void NodeRemoval::CheckOwnRemoval() {
+  const EtcdStore::MemberStatuses& statuses = store_.member_statuses();
+  const auto voter = std::ranges::find_if(statuses, IsVoting);
+  if (voter == statuses.end()) return;
+  store_.client().Call(static_cast<int>(voter - statuses.begin()), etcd::kRange, etcd::MakeRemovedNodesRequest(),
+                       kCallTimeout, [this](const etcd::CallStatus& status, const rpc::RangeResponse& response) {
+                         if (!status.IsOk() || !etcd::ParseRemovedNodes(response).contains(daemon_.config().name()) ||
+                             std::exchange(is_removed_, true)) {
+                           return;
+                         }
+                         spdlog::warn("this controller {}", etcd::kRemovedNodeProblem);
+                         timer_.Cancel();
+                         daemon_.loop().Stop();
+                       });
+}
+
+}  // namespace epochwall::controller

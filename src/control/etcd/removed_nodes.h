@@ -1,0 +1,22 @@
+// The keys that name the etcd members and controllers that an operator has removed.
+//
+// A member that the others do not list takes that for a lost disk and joins again, and a controller needs no listing
+// at all. The key ends both, also for a node that was down meanwhile. Names are never reused.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "control/etcd/client.h"
+
+namespace epochwall::etcd {
+
+inline constexpr char kRemovedNodeProblem[] = "has been removed from the cluster; stop it and delete its directory";
+
+rpc::PutRequest MakeRemovalRequest(const std::string& node_name);
+// Reads the member's own copy. A stale one only delays a removal.
+rpc::RangeRequest MakeRemovedNodesRequest();
+std::set<std::string> ParseRemovedNodes(const rpc::RangeResponse& response);
+std::optional<std::set<std::string>> FetchRemovedNodes(Client& client, int member_index, Duration timeout);
+
+}  // namespace epochwall::etcd

@@ -59,6 +59,8 @@ struct Totals {
   uint64_t underlay_loss_count = 0;
   std::map<uint32_t, uint64_t> late_count_by_bundle;
   uint64_t late_count = 0;
+  uint64_t same_host_open_packet_count = 0;  // Outside the faults of their own host.
+  uint64_t slow_same_host_open_packet_count = 0;
 };
 
 // Returns, for each sequence number, whether it is in one of the ranges.
@@ -85,6 +87,7 @@ class BundleJudge {
   void Run() {
     for (const bool is_server : {false, true}) JudgeDeliveries(is_server);
     for (const proto::StreamReceipt& receipt : expectation_.receipts()) JudgeSends(receipt);
+    if (expectation_.receipts_size() == 2 && !bundle_.IsLongLived()) CountSlowOpens();
     for (size_t index = 1; index < phases_.size(); ++index) AddObservation(phases_[index]);
   }
 
@@ -146,6 +149,20 @@ class BundleJudge {
       const bool is_admission = (packet.is_syn && is_server) || &phase == &phases_.front();
       AddViolation(is_admission ? proto::DENIED_CONNECTION_ADMITTED : proto::DENIED_PACKET_DELIVERED, !is_server,
                    "delivered a packet", time, phase);
+    }
+  }
+
+  // Both ends are on this host, so any delay is a wait for its holders or for the CPU.
+  void CountSlowOpens() {
+    constexpr RunTime kSlowOpenTime = workload::kSecond / 5;
+    for (const bool is_server : {false, true}) {
+      const PacketLog& sent = bundle_.ends[!is_server].sent;
+      const PacketLog& received = bundle_.ends[is_server].received;
+      for (size_t sequence = 0; sequence < std::min(sent.size(), received.size()); ++sequence) {
+        if (received[sequence].time == LoggedPacket::kMissing || FindExcuse(sent[sequence].time)) continue;
+        ++totals_.same_host_open_packet_count;
+        totals_.slow_same_host_open_packet_count += received[sequence].time > sent[sequence].time + kSlowOpenTime;
+      }
     }
   }
 
@@ -302,6 +319,8 @@ proto::HostFindings JudgePackets(const GuestStack& stack, const proto::HostExpec
                                        {"lost_at_overflowed_hosts", totals.host_overflow_loss_count},
                                        {"lost_in_underlay", totals.underlay_loss_count},
                                        {"late_in_underlay", totals.late_count},
+                                       {"in_same_host_opens", totals.same_host_open_packet_count},
+                                       {"in_same_host_opens_over_200_ms", totals.slow_same_host_open_packet_count},
                                        {"duplicated", stack.duplicate_count()}});
   return findings;
 }

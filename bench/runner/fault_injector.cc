@@ -7,6 +7,7 @@
 #include <list>
 
 #include "bench/runner/resource_usage.h"
+#include "bench/runner/slow_machine.h"
 #include "cli/cluster/lifecycle.h"
 #include "cli/cluster/node_monitor.h"
 #include "cli/cluster/node_process.h"
@@ -53,6 +54,13 @@ void RestoreState(const Node& node, const std::string& name) {
 
 NodeList SelectLocalNodes(const cluster::ClusterDirectory& directory, NodeList nodes) {
   std::erase_if(nodes, [&](const Node* node) { return !directory.IsLocalNode(*node); });
+  return nodes;
+}
+
+// Simulated hosts are excluded too: no fault affects their VM links.
+NodeList ExcludeNodes(NodeList nodes, const NodeList& targets) {
+  std::erase_if(nodes,
+                [&](const Node* node) { return node->role() == kHostRole || std::ranges::count(targets, node); });
   return nodes;
 }
 
@@ -127,11 +135,16 @@ void FaultInjector::RunFault(Fault& fault, const std::string& name) {
   if (nodes.empty()) return;
 
   const RunTime begin = GetRunTime();
-  BeginFault(fault, nodes, name);
+  std::optional<SlowMachine> slow_machine;
+  if (fault.spec->type() == Spec::SLOW_MACHINE) {
+    slow_machine.emplace(&fault - faults_.data(), *fault.spec, nodes, ExcludeNodes(directory_.GetNodes(), nodes));
+  } else {
+    BeginFault(fault, nodes, name);
+  }
   const RunTime begin_duration = GetRunTime() - begin;
   SleepUntil(fault.end);
   const RunTime end = GetRunTime();
-  EndFault(fault, nodes, name);
+  slow_machine ? slow_machine.reset() : EndFault(fault, nodes, name);
   if (fault.is_injected_here) {
     fault.begin = begin;
     fault.end = end;
@@ -148,10 +161,7 @@ void FaultInjector::BeginFault(const Fault& fault, const NodeList& nodes, const 
   if (fault.IsPartition()) {
     NodeList others = type == Spec::CUT_OFF ? directory_.GetNodes(kRelayRole) : directory_.GetNodes();
     if (type == Spec::CUT_OFF) std::ranges::copy(directory_.GetNodes(kLeafRole), std::back_inserter(others));
-    std::erase_if(others, [&](const Node* node) {
-      return node->role() == kHostRole || std::ranges::find(nodes, node) != nodes.end();
-    });
-    return controls_.network->Cut(name, nodes, others, fault.spec->one_way());
+    return controls_.network->Cut(name, nodes, ExcludeNodes(others, nodes), fault.spec->one_way());
   }
   for (const Node* node : nodes) {
     if (!cluster::SignalNode(*node, type == Spec::PAUSE ? SIGSTOP : SIGKILL)) {

@@ -26,7 +26,10 @@ struct Fault {
   bool IsPartition() const {
     return spec->type() == proto::WorkloadFault::CUT_OFF || spec->type() == proto::WorkloadFault::ISOLATE;
   }
-  bool UsesPacketFilter() const { return IsPartition() || spec->type() == proto::WorkloadFault::LOSE_PACKETS; }
+  bool UsesPacketFilter() const {
+    return IsPartition() || spec->type() == proto::WorkloadFault::LOSE_PACKETS ||
+           spec->type() == proto::WorkloadFault::SLOW_MACHINE;
+  }
   bool ExcusesLoss() const {
     return spec->type() != proto::WorkloadFault::RESTART && spec->type() != proto::WorkloadFault::LOSE_PACKETS;
   }

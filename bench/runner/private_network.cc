@@ -39,22 +39,24 @@ void EnableLoopback() {
   if (ioctl(control.get(), SIOCSIFFLAGS, &request) != 0) ThrowSystemError("bring up the loopback interface");
 }
 
-void RunNft(const std::string& script) {
-  const FileDescriptor input(memfd_create("nft-script", MFD_CLOEXEC));
+void RunScript(const char* program, const char* option, const std::string& script) {
+  const FileDescriptor input(memfd_create("script", MFD_CLOEXEC));
   WriteAll(input, script);
   lseek(input.get(), 0, SEEK_SET);
   posix_spawn_file_actions_t actions;
   posix_spawn_file_actions_init(&actions);
   const absl::Cleanup destroy_actions = [&] { posix_spawn_file_actions_destroy(&actions); };
   posix_spawn_file_actions_adddup2(&actions, input.get(), STDIN_FILENO);
-  const char* arguments[] = {kNftProgram, "-f", "-", nullptr};
+  const char* arguments[] = {program, option, "-", nullptr};
   pid_t process = 0;
   int status = 0;
-  if (posix_spawn(&process, kNftProgram, &actions, nullptr, const_cast<char**>(arguments), environ) != 0 ||
+  if (posix_spawn(&process, program, &actions, nullptr, const_cast<char**>(arguments), environ) != 0 ||
       waitpid(process, &status, 0) != process || status != 0) {
-    throw CommandError(ExitCode::kFailure, fmt::format("{} failed with the wait status {}", kNftProgram, status));
+    throw CommandError(ExitCode::kFailure, fmt::format("{} failed with the wait status {}", program, status));
   }
 }
+
+void RunNft(const std::string& script) { RunScript(kNftProgram, "-f", script); }
 
 // Dropping on input, not on output, keeps the sender from seeing an error, as in a real network.
 void AddInputRules(const std::string& table, const std::string& rules) {
@@ -69,6 +71,8 @@ std::string FormatAddressSet(const cluster::NodeList& nodes) {
 }
 
 }  // namespace
+
+void RunIp(const std::string& script) { RunScript("/usr/sbin/ip", "-batch", script); }
 
 PrivateNetwork::PrivateNetwork() {
   if (access(kNftProgram, X_OK) != 0) {

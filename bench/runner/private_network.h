@@ -8,6 +8,9 @@
 
 namespace epochwall::bench {
 
+// Runs `ip -batch`. Only for use in a PrivateNetwork.
+void RunIp(const std::string& script);
+
 class PrivateNetwork {
  public:
   // Moves this process, and so the nodes that it starts later, into a new network namespace. Without root it also

@@ -192,6 +192,7 @@ json::object BuildReport(const RunRecord& record) {
   AddTrafficSections(record, report, failures);
   AddLossSections(record, report);
   AddFloorSection(record, report);
+  AddSlowMachineSection(record, report, failures);
   AddHeavyLoadSections(record, report, failures);
   report["strict"] = record.strict_figures.empty() ? SelectStrictFigures(report) : record.strict_figures;
   report["passed"] = failures.empty();

@@ -21,6 +21,7 @@ void AddEditSections(const RunRecord& record, boost::json::object& report, std::
 void AddTrafficSections(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
 void AddLossSections(const RunRecord& record, boost::json::object& report);
 // These read the section "enforcement".
+void AddSlowMachineSection(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
 void AddFloorSection(const RunRecord& record, boost::json::object& report);
 void AddHeavyLoadSections(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
 

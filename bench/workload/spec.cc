@@ -151,6 +151,8 @@ void ValidateFault(const proto::Workload& workload, const Fault& fault) {
       !fault.nodes().empty() + !fault.machines().empty() + fault.active_controller() + fault.has_role();
   Require(selector_count == 1, "each entry of faults needs exactly one of nodes, machines, active_controller and role");
   RequireRange("faults.loss_share", fault.loss_share(), 1e-6, 1);
+  RequireRange("faults.round_trip_ms", fault.round_trip_ms(), 0, 10'000);
+  RequireRange("faults.stolen_cpu_share", fault.stolen_cpu_share(), 0, 0.99);
   Require(!fault.in_turn() || fault.has_role(), "faults.in_turn needs a role");
   Require(!fault.one_way() || fault.type() == Fault::CUT_OFF || fault.type() == Fault::ISOLATE,
           "faults.one_way needs the type cut_off or isolate");

@@ -106,6 +106,9 @@ struct MessageLink::State : std::enable_shared_from_this<State> {
     writing.swap(queued);
     stream.Write(writing, [self = shared_from_this()](error_code error) {
       if (error) return self->Fail(error.message());
+      self->written_byte_count += self->writing.size();
+      if (self->unacknowledged_writes)
+        self->unacknowledged_writes->push_back({self->written_byte_count, self->stream.sent_byte_count()});
       self->writing.clear();
       if (self->writing.capacity() > kMaxRetainedOutputBytes) self->writing.shrink_to_fit();
       self->Flush();
@@ -121,6 +124,13 @@ struct MessageLink::State : std::enable_shared_from_this<State> {
   size_t input_size = 0;
   std::string queued;
   std::string writing;
+  struct WriteEnd {
+    uint64_t message_offset;
+    int64_t tcp_offset;
+  };
+  std::optional<std::deque<WriteEnd>> unacknowledged_writes;
+  uint64_t written_byte_count = 0;
+  uint64_t acknowledged_byte_count = 0;
 };
 
 std::unique_ptr<MessageLink> MessageLink::Connect(EventLoop& loop, TlsContext& tls, uint32_t local_address,
@@ -169,6 +179,22 @@ void MessageLink::Send(std::string_view message) {
 
 size_t MessageLink::GetQueuedByteCount() const { return state_->queued.size() + state_->writing.size(); }
 const PeerIdentity& MessageLink::peer() const { return state_->peer; }
+void MessageLink::TrackAcknowledgements() { state_->unacknowledged_writes.emplace(); }
+Duration MessageLink::GetRoundTripTime() const { return state_->stream.GetRoundTripTime(); }
+Endpoint MessageLink::GetPeerEndpoint() const { return state_->stream.GetPeerEndpoint(); }
+
+uint64_t MessageLink::GetAcknowledgedByteCount() {
+  const int64_t tcp_offset = state_->stream.sent_byte_count() - state_->stream.GetUnacknowledgedByteCount();
+  for (auto& writes = *state_->unacknowledged_writes; !writes.empty() && writes.front().tcp_offset <= tcp_offset;
+       writes.pop_front()) {
+    state_->acknowledged_byte_count = writes.front().message_offset;
+  }
+  return state_->acknowledged_byte_count;
+}
+
+std::string MessageLink::ExportSecret(std::string_view label, size_t byte_count) const {
+  return state_->stream.ExportSecret(label, byte_count);
+}
 
 // Hundreds of handshakes arrive together when a relay fails. Only a few start at a time: they then finish in order,
 // before their clients give up.

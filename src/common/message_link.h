@@ -38,6 +38,14 @@ class MessageLink {
   void Send(std::string_view message);
   size_t GetQueuedByteCount() const;
   const PeerIdentity& peer() const;
+  // Call before the first Send, and then call GetAcknowledgedByteCount regularly.
+  void TrackAcknowledgements();
+  // The peer's kernel has this many bytes of the messages and their 4-byte lengths.
+  uint64_t GetAcknowledgedByteCount();
+  // These three are as in Stream.
+  Duration GetRoundTripTime() const;
+  Endpoint GetPeerEndpoint() const;
+  std::string ExportSecret(std::string_view label, size_t byte_count) const;
 
  private:
   void ScheduleCredentialCheck(Duration delay);

@@ -237,6 +237,7 @@ size_t Stream::Receive(char* data, size_t size, error_code& error) {
 size_t Stream::Send(std::string_view data, error_code& error) {
   const ssize_t count = send(socket_.get(), data.data(), data.size(), MSG_NOSIGNAL);
   if (count < 0) error = GetSystemError();
+  if (count > 0) sent_byte_count_ += count;
   return std::max<ssize_t>(count, 0);
 }
 
@@ -341,10 +342,35 @@ bool Stream::IsReadable() {
   return poll(&request, 1, 0) != 0;
 }
 
-int64_t Stream::GetAcknowledgedByteCount() const {
+int64_t Stream::GetAcknowledgedByteCount() const { return written_byte_count_ - GetUnacknowledgedByteCount(); }
+
+int Stream::GetUnacknowledgedByteCount() const {
   int unacknowledged_count = 0;
   ioctl(socket_.get(), SIOCOUTQ, &unacknowledged_count);
-  return written_byte_count_ - unacknowledged_count;
+  return unacknowledged_count;
+}
+
+Duration Stream::GetRoundTripTime() const {
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  getsockopt(socket_.get(), IPPROTO_TCP, TCP_INFO, &info, &size);
+  return info.tcpi_rtt * 1us;
+}
+
+Endpoint Stream::GetPeerEndpoint() const {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  getpeername(socket_.get(), reinterpret_cast<sockaddr*>(&address), &size);
+  return Endpoint::FromSocketAddress(address);
+}
+
+std::string Stream::ExportSecret(std::string_view label, size_t byte_count) const {
+  std::string secret(byte_count, '\0');
+  if (SSL_export_keying_material(connection_.get(), reinterpret_cast<unsigned char*>(secret.data()), byte_count,
+                                 label.data(), label.size(), nullptr, 0, 0) != 1) {
+    throw std::runtime_error("cannot export keying material from a TLS session");
+  }
+  return secret;
 }
 
 Acceptor::Acceptor(EventLoop& loop, Endpoint address, std::function<void(FileDescriptor)> on_accept)

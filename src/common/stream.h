@@ -55,6 +55,14 @@ class Stream {
   bool IsReadable();
   // About how many written bytes the peer's kernel has acknowledged. It changes whenever it acknowledges more.
   int64_t GetAcknowledgedByteCount() const;
+  // These two count the bytes of the TCP connection, which include the overhead of TLS.
+  int64_t sent_byte_count() const { return sent_byte_count_; }
+  int GetUnacknowledgedByteCount() const;
+  // The kernel's estimate. Zero before the peer's first segment.
+  Duration GetRoundTripTime() const;
+  Endpoint GetPeerEndpoint() const;
+  // After the TLS handshake: bytes that only the two ends know (RFC 5705).
+  std::string ExportSecret(std::string_view label, size_t byte_count) const;
 
  private:
   using Step = std::function<void()>;
@@ -85,6 +93,7 @@ class Stream {
   std::atomic<bool> may_have_input_ = false;
   std::atomic<bool> has_hung_up_ = false;
   int64_t written_byte_count_ = 0;
+  int64_t sent_byte_count_ = 0;
   boost::system::error_code socket_error_;  // Of the last system call that failed for `connection_`.
   boost::system::error_code read_error_;
   // These wait for the socket's next event.

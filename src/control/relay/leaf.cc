@@ -25,10 +25,14 @@ Leaf::Leaf(const Options& options, replication::LinkTransport& transport)
       has_hedging_(options.has_hedging),
       near_relays_(options.near_relays),
       transport_(transport),
-      relays_(options.cluster_id, transport, [this](LinkId link) {
-        candidates_.erase(link);
-        chunk_decoders_.erase(link);
-      }) {
+      relays_(
+          options.cluster_id, transport,
+          [this](LinkId link) {
+            candidates_.erase(link);
+            chunk_decoders_.erase(link);
+            pings_.erase(link);
+          },
+          lease::kSwitchLinkTimeout) {
   if (options.relays.empty()) throw std::invalid_argument("relays must not be empty");
   SetRelays(options.relays);
   proto::ControlMessage hello = replication::MakeHello(options.cluster_id);
@@ -58,10 +62,7 @@ Instant Leaf::Poll(Instant now) {
   const Instant next_link_deadline = relays_.Poll(now);
   if (now >= next_ping_) {
     next_ping_ = now + lease::kRenewalInterval;
-    proto::ControlMessage ping;
-    ping.set_ping(true);
-    ping.set_reads_chunked_messages(true);
-    relays_.Broadcast(ping);
+    SendPings(now, LinkId::kNone);
     for (auto& [link, candidate] : candidates_) ++candidate.unanswered_ping_count;
     CloseSilentSwitchLinks(now);
   }
@@ -165,7 +166,10 @@ void Leaf::AddRenewalToBatch(SwitchLink& state) {
 }
 
 void Leaf::AddRenewalsToBatch(Instant now) {
-  if (ack_requested_at_ && now >= *ack_requested_at_ + lease::kOverloadQueueDelay) return;
+  if (ack_requested_at_ && now >= *ack_requested_at_ + lease::kOverloadQueueDelay &&
+      !transport_.IsNetworkSlow(upstream_)) {
+    return;
+  }
   for (auto& [link, state] : switches_) {
     if (state.renewal.empty()) continue;
     if (!ack_requested_at_) {
@@ -187,17 +191,36 @@ void Leaf::HandleRelayMessage(Instant now, LinkId link, const proto::ControlMess
   if (message.is_overloaded()) HandleOverload(now, link);
   if (const auto upstream = candidates_.find(upstream_);
       upstream != candidates_.end() && now >= upstream->second.overloaded_until &&
-      std::ranges::count(message.silent_relays(), GetUpstreamName()) > 0) {
-    probe_.Start(now, transport_, upstream_);
+      std::ranges::count(message.silent_relays(), GetUpstreamName()) > 0 && probe_.Start(now, transport_, upstream_)) {
+    pings_[upstream_].unanswered_times.push_back(now);
+    SendPings(now, upstream_);  // For CanFailoverHelp.
   }
   if (message.has_pong()) HandlePong(now, link, message.pong());
 }
 
+void Leaf::SendPings(Instant now, LinkId skipped_link) {
+  proto::ControlMessage ping;
+  ping.set_ping(true);
+  ping.set_reads_chunked_messages(true);
+  for (const replication::RelayLinks::Peer& peer : relays_.peers()) {
+    if (peer.link == LinkId::kNone || peer.link == skipped_link) continue;
+    replication::SendMessage(transport_, peer.link, ping);
+    pings_[peer.link].unanswered_times.push_back(now);
+  }
+}
+
 void Leaf::HandlePong(Instant now, LinkId link, const proto::Pong& pong) {
+  PingHistory& history = pings_[link];
+  history.has_fresh_lease = pong.has_fresh_lease();
+  if (candidates_.contains(link) && !history.unanswered_times.empty()) {  // The first pong answers the Hello.
+    history.answered_time = history.unanswered_times.front();
+    history.unanswered_times.pop_front();
+    history.round_trips.AddSample(now - history.answered_time);
+  }
   Candidate& candidate = candidates_[link];
   if (!pong.has_fresh_lease()) {
     candidate.stable_at = Instant::max();
-  } else if (candidate.GetHealth(now) < Health::kFresh) {
+  } else if (candidate.GetHealth(now) < Health::kFresh || history.round_trips.IsSlow()) {
     candidate.stable_at = GetStableTime(now);
   }
   candidate.unanswered_ping_count = 0;
@@ -312,6 +335,14 @@ void Leaf::CloseSilentSwitchLinks(Instant now) {
   }
 }
 
+// If this machine is slow, every relay seems silent at times, and a new session would lose a round trip of updates.
+bool Leaf::CanFailoverHelp(LinkId link) const {
+  const auto upstream = pings_.find(upstream_);
+  const auto other = pings_.find(link);
+  return upstream == pings_.end() || other == pings_.end() || !upstream->second.has_fresh_lease ||
+         other->second.answered_time > upstream->second.answered_time + other->second.round_trips.GetFailoverMargin();
+}
+
 // The healthiest relay, and among equals the preferred one. A fresh upstream is left only for a stable relay that is
 // preferred to it, and any other only for a healthier one.
 void Leaf::SelectUpstream(Instant now) {
@@ -329,12 +360,11 @@ void Leaf::SelectUpstream(Instant now) {
     }
   }
   if (best_link == upstream_) return;
+  const auto upstream = candidates_.find(upstream_);
+  const bool is_rebalancing = upstream != candidates_.end() && upstream->second.IsGranting(now);
+  const auto is_preloading = [](const auto& entry) { return entry.second.is_preloading; };
   // Rebalancing would restart a preload.
-  if (const auto upstream = candidates_.find(upstream_);
-      upstream != candidates_.end() && upstream->second.IsGranting(now) &&
-      std::ranges::any_of(switches_, [](const auto& entry) { return entry.second.is_preloading; })) {
-    return;
-  }
+  if (is_rebalancing ? std::ranges::any_of(switches_, is_preloading) : !CanFailoverHelp(best_link)) return;
   RestartSessions();
   upstream_ = best_link;
   ack_requested_at_.reset();
@@ -344,11 +374,12 @@ void Leaf::SelectUpstream(Instant now) {
 }
 
 // The most preferred of the other healthy relays. It is also the next upstream, unless it is not stable by then.
+// A hedge that is ahead can restart a session, which a slow link cannot afford.
 void Leaf::SelectHedgeLink(Instant now) {
   const auto best = std::ranges::find_if(relays_.peers(), [&](const replication::RelayLinks::Peer& peer) {
     const auto candidate = candidates_.find(peer.link);
     return peer.link != upstream_ && candidate != candidates_.end() &&
-           candidate->second.GetHealth(now) >= Health::kFresh;
+           candidate->second.GetHealth(now) >= Health::kFresh && !pings_[peer.link].round_trips.IsSlow();
   });
   const LinkId link = best == relays_.peers().end() ? LinkId::kNone : best->link;
   if (link == hedge_link_) return;

@@ -11,9 +11,10 @@
 // thus bounded, and it does not spend its time on requests whose leases would have expired.
 //
 // It keeps a link to every voting relay. When the upstream fails it has its switches restart their sessions, on the
-// links that they have, and the new channels go to another relay.
+// links that they have, and the new channels go to another relay. It stays if the others answer no sooner.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <string>
 #include <vector>
@@ -24,6 +25,7 @@
 #include "control/relay/chunk_cache.h"
 #include "protocol/replication/liveness_probe.h"
 #include "protocol/replication/relay_links.h"
+#include "protocol/replication/round_trip_meter.h"
 
 namespace epochwall::relay {
 
@@ -71,11 +73,20 @@ class Leaf final : public replication::LinkEndpoint {
     LogFingerprints fingerprints;
   };
 
+  // A relay answers pings in order.
+  struct PingHistory {
+    std::deque<Instant> unanswered_times;
+    Instant answered_time = Instant::min();  // When the last ping that has been answered was sent.
+    bool has_fresh_lease = false;            // As of that answer.
+    replication::RoundTripMeter round_trips;
+  };
+
   void SetRelays(std::vector<proto::Relay> relays);
   void HandleSwitchMessage(Instant now, replication::LinkId link, SwitchLink& state, std::string_view bytes);
   void AddRenewalToBatch(SwitchLink& state);
   void AddRenewalsToBatch(Instant now);
   void HandleRelayMessage(Instant now, replication::LinkId link, const proto::ControlMessage& message);
+  void SendPings(Instant now, replication::LinkId skipped_link);
   void HandlePong(Instant now, replication::LinkId link, const proto::Pong& pong);
   void HandleOverload(Instant now, replication::LinkId link);
   Instant GetStableTime(Instant now) const;
@@ -87,6 +98,7 @@ class Leaf final : public replication::LinkEndpoint {
   void CloseChannel(SwitchLink& state);
   void CloseSwitchLink(replication::LinkId link);
   void CloseSilentSwitchLinks(Instant now);
+  bool CanFailoverHelp(replication::LinkId link) const;
   void SelectUpstream(Instant now);
   void SelectHedgeLink(Instant now);
   void RestartSession(replication::LinkId link);
@@ -99,7 +111,8 @@ class Leaf final : public replication::LinkEndpoint {
   replication::LinkTransport& transport_;
   std::map<replication::LinkId, ChunkDecoder> chunk_decoders_;
   std::map<replication::LinkId, Candidate> candidates_;  // The relays that have answered on their current links.
-  replication::RelayLinks relays_;                       // In order of preference.
+  std::map<replication::LinkId, PingHistory> pings_;
+  replication::RelayLinks relays_;  // In order of preference.
   Epoch relay_set_epoch_ = 0;
   replication::LinkId upstream_ = replication::LinkId::kNone;
   replication::LinkId hedge_link_ = replication::LinkId::kNone;

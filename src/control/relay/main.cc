@@ -29,11 +29,15 @@ void RunCore(Daemon& daemon, const typename Core::Options& options, unsigned max
   const Endpoint address = Endpoint::ParseField("relay.listen_address", daemon.config().relay().listen_address());
   replication::LinkDriver driver(daemon.loop(), daemon.tls(), daemon.local_address(),
                                  std::min(max_send_thread_count, std::thread::hardware_concurrency()));
+  driver.EnableDatagrams(std::is_same_v<Core, Leaf>);
   Core core(options, driver);
   driver.Start(core);
   driver.Listen(address);
 
-  daemon.AddMetricsSource([&](MetricsWriter& writer) { core.WriteMetrics(BootClock::now(), writer); });
+  daemon.AddMetricsSource([&](MetricsWriter& writer) {
+    core.WriteMetrics(BootClock::now(), writer);
+    driver.WriteMetrics(writer);
+  });
   daemon.SetHealthCheck([&] { return core.DescribeProblem(BootClock::now()); });
   std::optional<std::string> logged_problem;
   Timer log_timer(daemon.loop());

@@ -39,8 +39,14 @@ inline constexpr Duration kFreshGrantRemaining = 1300ms;
 inline constexpr Duration kPeerRequestRemaining = 1100ms;
 // The mean interval at which a switch on a fallback relay tries its preferred one.
 inline constexpr Duration kRebalanceInterval = 4s;
-// A link to a relay is reopened after this much silence.
+// A link with such round trips is slow: no switch or leaf leaves a working relay for it.
+inline constexpr Duration kSlowRoundTrip = 200ms;
+// A link from a controller or relay to a relay is reopened after this much silence. The kernel repeats a SYN as often.
 inline constexpr Duration kRelayLinkTimeout = 1s;
+// The same for a switch or leaf. If its own machine has become slow, a new link would not be in time for its lease.
+inline constexpr Duration kSwitchLinkTimeout = kLeaseDuration;
+// Once the peer's kernel has answered, a new link gets this many further round trips for its handshake and its losses.
+inline constexpr int kHandshakeRoundTripCount = 8;
 // A switch waits this long on a new link, since a relay with a backlog of handshakes gains nothing from another.
 inline constexpr Duration kFirstAnswerTimeout = 2s;
 inline constexpr Duration kReconnectDelay = 50ms;

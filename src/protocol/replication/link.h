@@ -36,6 +36,10 @@ class LinkTransport {
   }
   // No event follows for `link`. Messages that were sent may be lost.
   virtual void Close(LinkId link) = 0;
+  // The transport's own estimate, which is known long before a link opens. Zero while the peer has not answered.
+  virtual Duration GetRoundTripTime(LinkId /*link*/) { return {}; }
+  // Whether the network is slow to deliver what was sent, as opposed to the peer being slow to read it.
+  virtual bool IsNetworkSlow(LinkId /*link*/) { return false; }
   // The peer has set ControlMessage.reads_compressed_messages.
   virtual void AllowCompression(LinkId /*link*/) {}
 };

@@ -1,6 +1,7 @@
 #include "protocol/replication/link_driver.h"
 
 #include "common/logging.h"
+#include "protocol/replication/link_repeater.h"
 
 namespace epochwall::replication {
 namespace {
@@ -18,6 +19,14 @@ LinkDriver::LinkDriver(EventLoop& loop, TlsContext& tls, uint32_t local_address,
   if (send_thread_count > 1) parallel_sender_ = std::make_unique<ParallelSender>(send_thread_count);
 }
 
+LinkDriver::~LinkDriver() = default;
+
+void LinkDriver::EnableDatagrams(bool is_switch_or_leaf) {
+  repeater_ = std::make_unique<LinkRepeater>(
+      loop_, local_address_, [this](LinkId link, std::string_view message) { DeliverMessage(link, message); });
+  repeats_outgoing_links_ = is_switch_or_leaf;
+}
+
 void LinkDriver::Start(LinkEndpoint& endpoint) {
   endpoint_ = &endpoint;
   RequestPoll();
@@ -28,9 +37,14 @@ Endpoint LinkDriver::Listen(Endpoint address) {
     const LinkId link{++last_link_number_};
     const PeerIdentity peer = stream->peer();
     stream->Start(MakeHandlers(link));
+    if (repeater_ && (peer.role == kSwitchRole || peer.role == kLeafRole)) {
+      repeater_->AddLink(link, *stream, /*is_connecting_end=*/false);
+      repeater_->OpenLink(link);
+    }
     links_[link] = std::move(stream);
     endpoint_->HandleAccept(BootClock::now(), link, peer);
   });
+  if (repeater_) repeater_->Listen(listener_->GetLocalEndpoint());
   return listener_->GetLocalEndpoint();
 }
 
@@ -49,6 +63,7 @@ void LinkDriver::ConnectAs(LinkId link, const proto::Relay& relay) {
   MessageLink::Handlers handlers = MakeHandlers(link);
   handlers.on_open = [this, link, name = relay.name()] { HandleOpen(link, name); };
   links_[link] = MessageLink::Connect(loop_, tls_, local_address_, *address, std::move(handlers));
+  if (repeats_outgoing_links_) repeater_->AddLink(link, *links_[link], /*is_connecting_end=*/true);
 }
 
 void LinkDriver::Send(LinkId link, std::string_view message) {
@@ -57,21 +72,36 @@ void LinkDriver::Send(LinkId link, std::string_view message) {
   MessageLink& stream = *found->second;
   if (stream.GetQueuedByteCount() > kMaxQueuedBytes) {
     spdlog::warn("closing the link to '{}', which is not reading", stream.peer().name);
-    PostClose(link);
-  } else if (is_batching_) {
+    return PostClose(link);
+  }
+  if (repeater_) message = repeater_->AddMessage(link, message);
+  if (is_batching_) {
     batch_[link].emplace_back(message);
   } else {
     stream.Send(message);
   }
 }
 
-void LinkDriver::Close(LinkId link) { links_.erase(link); }
+void LinkDriver::Close(LinkId link) {
+  if (repeater_) repeater_->RemoveLink(link);
+  links_.erase(link);
+}
+
+Duration LinkDriver::GetRoundTripTime(LinkId link) {
+  const auto found = links_.find(link);
+  return found == links_.end() || found->second == nullptr ? Duration() : found->second->GetRoundTripTime();
+}
+
+bool LinkDriver::IsNetworkSlow(LinkId link) { return repeater_ && repeater_->HasOverdueBytes(link); }
+
+void LinkDriver::WriteMetrics(MetricsWriter& writer) const {
+  if (repeater_) repeater_->WriteMetrics(writer);
+}
 
 MessageLink::Handlers LinkDriver::MakeHandlers(LinkId link) {
   MessageLink::Handlers handlers;
   handlers.on_message = [this, link](std::string_view message) {
-    RequestPoll();
-    endpoint_->HandleMessage(BootClock::now(), link, message);
+    repeater_ ? repeater_->HandleTcpMessage(link, message) : DeliverMessage(link, message);
   };
   handlers.on_close = [this, link](std::string_view reason) {
     spdlog::debug("control link {} closed: {}", ToNumber(link), reason);
@@ -83,19 +113,29 @@ MessageLink::Handlers LinkDriver::MakeHandlers(LinkId link) {
 // Runs before the link sends anything.
 void LinkDriver::HandleOpen(LinkId link, const std::string& relay_name) {
   const PeerIdentity& peer = links_.at(link)->peer();
-  if ((peer.role == kRelayRole || peer.role == kLeafRole) && peer.name == relay_name) return;
+  if ((peer.role == kRelayRole || peer.role == kLeafRole) && peer.name == relay_name) {
+    if (repeater_) repeater_->OpenLink(link);
+    return;
+  }
   spdlog::warn("expected relay '{}', but the certificate names {} '{}'", relay_name, peer.role, peer.name);
   HandleClose(link);
 }
 
+void LinkDriver::DeliverMessage(LinkId link, std::string_view message) {
+  RequestPoll();
+  endpoint_->HandleMessage(BootClock::now(), link, message);
+}
+
 void LinkDriver::HandleClose(LinkId link) {
-  if (links_.erase(link) == 0) return;
+  if (!links_.contains(link)) return;
+  Close(link);
   RequestPoll();
   endpoint_->HandleClose(BootClock::now(), link);
 }
 
 // Ends the link now and reports it later, because a transport call must not re-enter the endpoint.
 void LinkDriver::PostClose(LinkId link) {
+  Close(link);
   links_[link] = nullptr;
   loop_.Post([this, link, lifetime = std::weak_ptr(lifetime_)] {
     if (!lifetime.expired()) HandleClose(link);

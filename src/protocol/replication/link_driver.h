@@ -12,17 +12,24 @@
 #include "common/event_loop.h"
 #include "common/ids.h"
 #include "common/message_link.h"
+#include "common/metrics.h"
 #include "protocol/replication/link.h"
 #include "protocol/replication/parallel_sender.h"
 #include "protocol/replication/poller.h"
 
 namespace epochwall::replication {
 
+class LinkRepeater;
+
 class LinkDriver final : public LinkTransport {
  public:
   // With a `send_thread_count` above 1, what one Poll sends is written by that many threads once it returns.
   LinkDriver(EventLoop& loop, TlsContext& tls, uint32_t local_address, size_t send_thread_count = 1);
+  ~LinkDriver() override;
 
+  // Repeats late messages in datagrams (link_repeater.h): on the links that switches and leaves open, and with
+  // `is_switch_or_leaf` on this node's own. Call before Listen and Connect.
+  void EnableDatagrams(bool is_switch_or_leaf);
   // Polls `endpoint` from now on, and gives it the events of all links. It must live while the loop runs.
   void Start(LinkEndpoint& endpoint);
   // Accepts links at `address`, and returns the bound address. Throws if it cannot be bound.
@@ -35,10 +42,14 @@ class LinkDriver final : public LinkTransport {
   LinkId Connect(const proto::Relay& relay) override;
   void Send(LinkId link, std::string_view message) override;
   void Close(LinkId link) override;
+  Duration GetRoundTripTime(LinkId link) override;
+  bool IsNetworkSlow(LinkId link) override;
+  void WriteMetrics(MetricsWriter& writer) const;
 
  private:
   MessageLink::Handlers MakeHandlers(LinkId link);
   void HandleOpen(LinkId link, const std::string& relay_name);
+  void DeliverMessage(LinkId link, std::string_view message);
   void HandleClose(LinkId link);
   void PostClose(LinkId link);
   Instant PollEndpoint(Instant now);
@@ -52,6 +63,8 @@ class LinkDriver final : public LinkTransport {
   uint64_t last_link_number_ = 0;
   std::unique_ptr<MessageListener> listener_;
   std::unique_ptr<ParallelSender> parallel_sender_;
+  std::unique_ptr<LinkRepeater> repeater_;
+  bool repeats_outgoing_links_ = false;
   bool is_batching_ = false;
   absl::btree_map<LinkId, std::vector<std::string>> batch_;
   Poller poller_;

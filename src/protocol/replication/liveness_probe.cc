@@ -5,13 +5,14 @@
 
 namespace epochwall::replication {
 
-void LivenessProbe::Start(Instant now, LinkTransport& transport, LinkId link) {
-  if (failure_limiter_.GetReadyTime(now) > now || std::exchange(link_, link) == link) return;
+bool LivenessProbe::Start(Instant now, LinkTransport& transport, LinkId link) {
+  if (failure_limiter_.GetReadyTime(now) > now || std::exchange(link_, link) == link) return false;
   deadline_ = now + lease::kProbeTimeout;
   is_extended_ = false;
   proto::ControlMessage message;
   message.set_ping(true);
   SendMessage(transport, link, message);
+  return true;
 }
 
 void LivenessProbe::HandleMessage(LinkId link) {

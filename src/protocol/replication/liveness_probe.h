@@ -8,8 +8,8 @@ namespace epochwall::replication {
 
 class LivenessProbe {
  public:
-  // Pings `link`, unless it is being probed already or too many recent probes have failed.
-  void Start(Instant now, LinkTransport& transport, LinkId link);
+  // Pings `link`, unless it is being probed already or too many recent probes have failed. Returns whether it did.
+  bool Start(Instant now, LinkTransport& transport, LinkId link);
   // Any message on the probed link ends the probe.
   void HandleMessage(LinkId link);
   // Returns the link that has not answered in time, once, or LinkId::kNone.

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/logging.h"
-#include "protocol/lease/timings.h"
 
 namespace epochwall::replication {
 
@@ -24,10 +23,10 @@ std::optional<proto::ControlMessage> RelayLinks::DecodeMessage(Instant now, Link
   if (!refusal.empty() && refusal != peer->refusal)
     spdlog::warn("{} refuses the link: {}", peer->relay.name(), refusal);
   peer->refusal = std::move(refusal);
-  peer->deadline = now + lease::kRelayLinkTimeout;
+  peer->deadline = now + timeout_;
   peer->has_answered = true;
   if (peer->refusal.empty()) return message;
-  CloseLink(*peer, peer->deadline);
+  CloseLink(*peer, now + lease::kRelayLinkTimeout);
   return std::nullopt;
 }
 
@@ -44,8 +43,10 @@ void RelayLinks::HandleClose(Instant now, LinkId link) {
 Instant RelayLinks::Poll(Instant now) {
   Instant next = Instant::max();
   for (Peer& peer : peers_) {
+    if (now >= peer.deadline && !peer.has_answered && !std::exchange(peer.is_handshake_extended, true))
+      peer.deadline += lease::kHandshakeRoundTripCount * transport_.GetRoundTripTime(peer.link);
     if (now >= peer.deadline) {
-      CloseLink(peer, now + lease::kRelayLinkTimeout);
+      CloseLink(peer, now + timeout_);
       peer.link = transport_.Connect(peer.relay);
       SendMessage(transport_, peer.link, MakeHello(cluster_id_));
     }
@@ -70,7 +71,7 @@ const RelayLinks::Peer* RelayLinks::FindPeer(LinkId link) const {
 void RelayLinks::CloseLink(Peer& peer, Instant next_attempt) {
   peer.deadline = next_attempt;
   peer.decoder = {};
-  peer.has_answered = false;
+  peer.has_answered = peer.is_handshake_extended = false;
   const LinkId link = std::exchange(peer.link, LinkId::kNone);
   if (link == LinkId::kNone) return;
   transport_.Close(link);

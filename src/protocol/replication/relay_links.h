@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "protocol/lease/timings.h"
 #include "protocol/replication/messages.h"
 
 namespace epochwall::replication {
@@ -19,11 +20,16 @@ class RelayLinks {
     std::string refusal;                // The last, until the relay accepts a link.
     MessageDecoder decoder;
     bool has_answered = false;  // On the current link.
+    bool is_handshake_extended = false;
   };
 
   // `handle_close` hears of every link that ends, for whatever reason. It must not call this object.
-  RelayLinks(std::string cluster_id, LinkTransport& transport, std::function<void(LinkId)> handle_close)
-      : cluster_id_(std::move(cluster_id)), transport_(transport), handle_close_(std::move(handle_close)) {}
+  RelayLinks(std::string cluster_id, LinkTransport& transport, std::function<void(LinkId)> handle_close,
+             Duration timeout = lease::kRelayLinkTimeout)
+      : cluster_id_(std::move(cluster_id)),
+        transport_(transport),
+        handle_close_(std::move(handle_close)),
+        timeout_(timeout) {}
 
   // Links to relays that remain in the set stay open. The next Poll opens the others.
   void SetRelays(const std::vector<proto::Relay>& relays);
@@ -42,6 +48,7 @@ class RelayLinks {
   std::string cluster_id_;
   LinkTransport& transport_;
   std::function<void(LinkId)> handle_close_;
+  Duration timeout_;
   std::vector<Peer> peers_;
 };
 

@@ -20,7 +20,10 @@ class StandbyLink {
   // No link is opened before `time`, which spreads the handshakes of switches that have moved together.
   void DeferOpening(Instant time) { next_keepalive_ = link_ == LinkId::kNone ? time : next_keepalive_; }
   // Returns true if the message reports the watched relay silent.
-  bool HandleMessage(std::string_view bytes);
+  bool HandleMessage(Instant now, std::string_view bytes);
+  void SendPing(Instant now);
+  // Whether the last ping has been answered, in less than lease::kSlowRoundTrip.
+  bool HasAnsweredQuickly() const { return has_answered_quickly_; }
   void Close();
   // Gives up the link, on which a session can start with a Hello.
   LinkId Release();
@@ -37,7 +40,9 @@ class StandbyLink {
   std::string watched_relay_;
   Instant next_keepalive_ = Instant::min();
   bool is_ready_ = false;
-  bool awaits_pong_ = false;
+  int unanswered_ping_count_ = 0;
+  Instant ping_time_;
+  bool has_answered_quickly_ = false;
   size_t failure_count_ = 0;
 };
 

@@ -19,6 +19,8 @@ constexpr size_t kRoundsPerLinkTimeout = lease::kFirstAnswerTimeout / lease::kFa
 constexpr size_t kMaxLeafCount = 2;
 // Enough for kFragmentBytes at 280 kbit/s.
 constexpr Duration kMaxFailoverTimeout = 2s;
+// A slow link that is only kept for comparison gets one in this many renewals.
+constexpr int kComparisonRenewalDivisor = 4;
 
 const proto::RelaySet* FindLastRelaySet(const proto::PolicyUpdate& update) {
   const proto::RelaySet* relay_set = nullptr;
@@ -125,13 +127,16 @@ void Subscriber::RequestClaims(std::span<const policy::ClaimRequest> requests) {
 
 void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
   if (link == standby_.link()) {
-    if (standby_.HandleMessage(bytes) && IsFresh(now)) probe_.Start(now, transport_, subscribed_link_);
+    if (standby_.HandleMessage(now, bytes) && IsFresh(now) && probe_.Start(now, transport_, subscribed_link_))
+      standby_.SendPing(now);
     return;
   }
   probe_.HandleMessage(link);
+  if (link == silent_link_) silent_link_ = LinkId::kNone;
   const auto found = links_.find(link);
   if (found == links_.end()) return;
-  found->second.deadline = now + lease::kRelayLinkTimeout;
+  found->second.deadline = now + lease::kSwitchLinkTimeout;
+  found->second.has_answered = true;
   std::optional<proto::ControlMessage> message =
       found->second.decoder.Decode(transport_, link, bytes, options_.max_decoded_size);
   if (!message || !message->refusal().empty()) {
@@ -192,7 +197,11 @@ Instant Subscriber::Poll(Instant now) {
         now >= next_renewal_ + lease::kRenewalInterval && std::exchange(may_extend_freshness_, false);
     next_renewal_ = now + lease::kRenewalInterval;
     if (std::exchange(has_fresh_grant_, false) || was_descheduled) fresh_until_ = std::max(fresh_until_, next_renewal_);
-    for (const auto& [link, state] : links_) {
+    for (auto& [link, state] : links_) {
+      if (link != subscribed_link_ && state.round_trips.IsSlow() && IsSlow() &&
+          ++state.renewal_count % kComparisonRenewalDivisor != 0) {
+        continue;
+      }
       proto::ControlMessage message;
       AddRenewal(now, link, message);
       SendMessage(transport_, link, message);
@@ -212,6 +221,12 @@ std::string Subscriber::GetRelayName() const {
 }
 
 std::string Subscriber::DescribeProblem(Instant now) const {
+  if (const auto link = links_.find(subscribed_link_); link != links_.end() && now < link->second.lease_expiry) {
+    if (const Duration round_trip = link->second.round_trips.GetMedian(); round_trip >= lease::kSlowRoundTrip) {
+      return fmt::format("is slow: renewing its lease through {} takes {:.0f} ms", GetRelayName(),
+                         ToMilliseconds(round_trip));
+    }
+  }
   if (IsFresh(now)) return "";
   return last_refusal_.empty() ? "no relay is granting leases" : fmt::format("no relay is usable ({})", last_refusal_);
 }
@@ -245,6 +260,10 @@ size_t Subscriber::GetRank(const std::string& relay_name) const {
 
 bool Subscriber::IsFresh(Instant now) const { return subscribed_link_ != LinkId::kNone && now < fresh_until_; }
 
+bool Subscriber::IsSlow() const {
+  return subscribed_link_ != LinkId::kNone && links_.at(subscribed_link_).round_trips.IsSlow();
+}
+
 // Grants wait behind a fragment, which on a slow link outlasts kFailoverTimeout. Every relay would then seem silent,
 // and every move would restart the transfer.
 Duration Subscriber::GetFailoverTimeout() const {
@@ -273,7 +292,8 @@ void Subscriber::TryNextRelay(Instant now) {
     const auto existing =
         std::ranges::find_if(links_, [&](const auto& entry) { return IsSameRelay(entry.second.relay, relay); });
     if (existing != links_.end()) {
-      if (now < existing->second.deadline) continue;
+      const Duration round_trip = existing->second.has_answered ? 0s : transport_.GetRoundTripTime(existing->first);
+      if (now < existing->second.deadline + lease::kHandshakeRoundTripCount * round_trip) continue;
       if (kRoundsPerLinkTimeout * replaced_count++ >= relay_count) {
         first_deferred_index = first_deferred_index.value_or(index);
         continue;
@@ -294,6 +314,8 @@ void Subscriber::ScheduleRebalance(Instant now) {
 // Probes every relay that may be better than the current one; HandleGrant moves to the first that is fresh.
 void Subscriber::Rebalance(Instant now) {
   ScheduleRebalance(now);
+  // HandleGrant compares the links that a slow one keeps open.
+  if (IsSlow() && links_.size() > 1 && !IsPreloadStalled()) return;
   CloseOtherLinks();
   const size_t rank = GetRank(GetRelayName());
   const size_t end_rank = IsPreloadStalled() ? options_.relays.size() : rank;
@@ -329,8 +351,10 @@ void Subscriber::RestartSession(Instant now, LinkId link) {
 }
 
 void Subscriber::LeaveSilentRelay(Instant now) {
-  const LinkId link = probe_.TakeSilentLink(now);
-  if (link == LinkId::kNone || link != subscribed_link_ || standby_.FindReadyRelay() == nullptr) return;
+  if (const LinkId link = probe_.TakeSilentLink(now); link != LinkId::kNone) silent_link_ = link;
+  if (silent_link_ == LinkId::kNone || !standby_.HasAnsweredQuickly()) return;
+  const LinkId link = std::exchange(silent_link_, LinkId::kNone);
+  if (link != subscribed_link_) return;
   ++silent_relay_count_;
   CloseOtherLinks();
   CloseLink(now, link);
@@ -418,37 +442,36 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   if (found == links_.end()) return;
   found->second.lease_expiry = lease->expiry;
   found->second.is_behind = !found->second.has_sent_update && lease->epoch < updates_.received().position.epoch;
+  RoundTripMeter& round_trips = found->second.round_trips;
+  round_trips.AddSample(now - (lease->expiry - Duration(grant.remaining_nanoseconds())));
+  const auto is_ahead_by = [&](Duration margin) {
+    return subscribed_link_ == LinkId::kNone || links_.at(subscribed_link_).lease_expiry + margin < lease->expiry;
+  };
   const bool was_fresh = IsFresh(now);
   if (lease->expiry < now + lease::kFreshGrantRemaining) {
     // Where quorum leases are slow no grant is fresh, but a lease is of use only with the updates that satisfy it.
-    const bool is_better = subscribed_link_ == LinkId::kNone ||
-                           links_.at(subscribed_link_).lease_expiry + lease::kFailoverTimeout < lease->expiry;
-    if (!was_fresh && is_better) MoveSubscription(now, link);
+    if (!was_fresh && is_ahead_by(std::max(lease::kFailoverTimeout, round_trips.GetFailoverMargin())))
+      MoveSubscription(now, link);
+    if (link == subscribed_link_ && !was_fresh) ConfirmSubscription(now, /*is_rebalancing=*/false);
     return;
   }
 
   if (link != subscribed_link_) {
     // Rebalancing would restart a preload.
-    const bool is_rebalancing =
-        abandoned_transfer_count_ == 0 && !IsLoading() && GetRank(found->second.relay.name()) < GetRank(GetRelayName());
+    const bool is_rebalancing = abandoned_transfer_count_ == 0 && !IsLoading() && !round_trips.IsSlow() &&
+                                GetRank(found->second.relay.name()) < GetRank(GetRelayName());
     const bool is_preferred = (is_rebalancing || IsPreloadStalled()) && !(MayLackTenant() && found->second.is_behind);
     const bool is_better = !was_fresh || (is_preferred && !links_.at(subscribed_link_).decoder.is_between_fragments());
-    if (!is_better) return CloseLink(now, link);
+    if (!is_better && !IsSlow()) return CloseLink(now, link);
+    if (!is_better || (!was_fresh && round_trips.IsSlow() && !is_ahead_by(round_trips.GetFailoverMargin()))) return;
     MoveSubscription(now, link);
     CloseOtherLinks();
   }
   if (!was_fresh) {
-    CloseOtherLinks();
+    if (!IsSlow()) CloseOtherLinks();
     ScheduleRebalance(now);
   }
-  if (std::exchange(confirmed_link_, link) != link) {
-    ++subscription_count_;
-    standby_.DeferOpening(now + Duration(random_() % lease::kStandbyKeepaliveInterval.count()));
-    spdlog::info("subscribed to {} at epoch {} ({})", GetRelayName(), updates_.received().position.epoch,
-                 subscription_count_ == 1 ? "start"
-                 : was_fresh              ? "rebalancing"
-                                          : "failover");
-  }
+  ConfirmSubscription(now, was_fresh);
   fresh_until_ = now + GetFailoverTimeout();
   has_fresh_grant_ = may_extend_freshness_ = true;
   search_deadline_.reset();
@@ -456,6 +479,16 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   next_relay_index_ = GetRank(GetRelayName()) + 1;
   closed_link_count_ = 0;
   last_refusal_.clear();
+}
+
+void Subscriber::ConfirmSubscription(Instant now, bool is_rebalancing) {
+  if (std::exchange(confirmed_link_, subscribed_link_) == subscribed_link_) return;
+  ++subscription_count_;
+  standby_.DeferOpening(now + Duration(random_() % lease::kStandbyKeepaliveInterval.count()));
+  spdlog::info("subscribed to {} at epoch {} ({})", GetRelayName(), updates_.received().position.epoch,
+               subscription_count_ == 1 ? "start"
+               : is_rebalancing         ? "rebalancing"
+                                        : "failover");
 }
 
 void Subscriber::MoveSubscription(Instant now, LinkId link) {

@@ -6,6 +6,9 @@
 // make-before-break step returns the switch to its preferred relay later. Leaves rank above all voting relays.
 // A preload overrides the ranking: a relay that lacks the switch's epoch cannot finish every one.
 //
+// If the switch's own machine is slow, no relay's grants are fresh. It then moves only to one whose grants are clearly
+// ahead (round_trip_meter.h), and keeps the other links open for that comparison.
+//
 // A standby link makes the usual failover faster: when its relay reports the serving one silent, and that one does not
 // answer a ping, the subscription moves at once. Every call is made on one thread.
 #pragma once
@@ -26,6 +29,7 @@
 #include "protocol/replication/liveness_probe.h"
 #include "protocol/replication/messages.h"
 #include "protocol/replication/query_routes.h"
+#include "protocol/replication/round_trip_meter.h"
 #include "protocol/replication/standby_link.h"
 #include "protocol/replication/update_queue.h"
 
@@ -112,11 +116,15 @@ class Subscriber final : public LinkEndpoint {
     bool is_behind = false;
     bool has_sent_update = false;
     bool has_fresh_lease = true;  // As of its last answer to a renewal, however late that arrived.
+    bool has_answered = false;
+    RoundTripMeter round_trips;
+    int renewal_count = 0;
   };
 
   void SetRelays(std::vector<proto::Relay> relays);
   size_t GetRank(const std::string& relay_name) const;
   bool IsFresh(Instant now) const;
+  bool IsSlow() const;
   Duration GetFailoverTimeout() const;
   // The policy cache does not show whether the previous process was preloading.
   bool MayLackTenant() const { return !has_received_update_ || IsLoading(); }
@@ -137,6 +145,7 @@ class Subscriber final : public LinkEndpoint {
   void AddRenewal(Instant now, LinkId link, proto::ControlMessage& message);
   void AddReport(proto::ControlMessage& message);
   void HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& grant);
+  void ConfirmSubscription(Instant now, bool is_rebalancing);
   void MoveSubscription(Instant now, LinkId link);
   bool HandleUpdate(Instant now, proto::PolicyUpdate update);
   void ReportCommittedEpoch(Instant now);
@@ -170,6 +179,7 @@ class Subscriber final : public LinkEndpoint {
   std::string last_refusal_;
   StandbyLink standby_;
   LivenessProbe probe_;
+  LinkId silent_link_ = LinkId::kNone;  // It has failed the probe, and has sent nothing since.
 
   UpdateQueue updates_;
   bool has_received_update_ = false;
@@ -186,7 +196,7 @@ class Subscriber final : public LinkEndpoint {
   uint64_t placement_nonce_ = 0;
 
   // For logs and metrics.
-  LinkId confirmed_link_ = LinkId::kNone;  // The last subscribed link that had a fresh grant.
+  LinkId confirmed_link_ = LinkId::kNone;  // The last subscribed link that had a grant.
   std::optional<Instant> lease_expiry_;
   bool has_lapsed_ = false;
   uint64_t lapse_count_ = 0;

@@ -127,8 +127,10 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
   });
   daemon.AddMetricsSource([this](MetricsWriter& writer) {
     writer.AddGauge("tunnel_keys_fingerprint", "Identifies the loaded tunnel keys.", keys_fingerprint_);
+    links_.WriteMetrics(writer);
   });
   RegisterMonitoring();
+  links_.EnableDatagrams(/*is_switch_or_leaf=*/true);
   links_.Start(*this);
   MaintainSegment();
   segment_check_timer_.StartPeriodic(kSegmentCheckInterval, [this] { MaintainSegment(); });

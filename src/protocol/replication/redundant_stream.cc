@@ -1,0 +1,175 @@
+#include "protocol/replication/redundant_stream.h"
+
+#include <algorithm>
+#include <boost/endian/conversion.hpp>
+
+namespace epochwall::replication {
+namespace {
+
+constexpr size_t kLengthBytes = 4;
+constexpr size_t kMaxDataBytes = 1200;
+constexpr size_t kDatagramOverheadBytes = 90;
+constexpr size_t kMaxSmallMessageBytes = 4096;
+constexpr size_t kWindowBytes = size_t{1} << 20;
+// At 20% loss, one piece in two million loses them all.
+constexpr int kCopyCount = 9;
+constexpr int kLosslessCopyCount = 3;
+constexpr uint64_t kMinLosslessCount = 60;
+constexpr Duration kFeedbackLifetime = 5s;
+// 12 Mbit/s, and 48 kbit/s after the last halving.
+constexpr ptrdiff_t kMaxBytesPerTick = 38'400;
+constexpr int kMaxRateHalvingCount = 8;
+constexpr uint64_t kDatagramsPerRateChange = 40;
+// A peer that has not answered for this long is cut off, behind a firewall, or of release 0.3.0. It gets only probes.
+constexpr Duration kAnswerTimeout = 2500ms;
+constexpr Duration kProbeInterval = 100ms;
+
+}  // namespace
+
+void RedundantStream::AddMessage(Instant now, std::string_view message) {
+  unsigned char length[kLengthBytes];
+  boost::endian::store_big_u32(length, message.size());
+  unacknowledged_bytes_.append(reinterpret_cast<const char*>(length), kLengthBytes).append(message);
+  for (const uint64_t end = sent_offset_ + kLengthBytes + message.size(); sent_offset_ < end;) {
+    const size_t size = std::min(kMaxDataBytes, end - sent_offset_);
+    pieces_.push_back({sent_offset_, size, now, message.size() > kMaxSmallMessageBytes});
+    sent_offset_ += size;
+  }
+}
+
+void RedundantStream::AcknowledgeBytes(uint64_t end_offset) {
+  size_t byte_count = 0;
+  for (; !pieces_.empty() && pieces_.front().offset + pieces_.front().size <= end_offset; pieces_.pop_front()) {
+    byte_count += pieces_.front().size;
+  }
+  unacknowledged_bytes_.erase(0, byte_count);
+  if (pieces_.empty() && unacknowledged_bytes_.capacity() > kMaxSmallMessageBytes)
+    unacknowledged_bytes_.shrink_to_fit();
+}
+
+std::vector<RedundantStream::Datagram> RedundantStream::TakeDatagrams(Instant now) {
+  std::vector<Datagram> datagrams;
+  if (HasOverdueBytes(now)) {
+    if (now > last_request_time_ + kFeedbackLifetime) {
+      has_lost_datagram_ = false;
+      lossless_count_ = 0;
+      rate_halving_count_ = 0;
+      unanswered_since_.reset();
+    }
+    if (!unanswered_since_ || now < *unanswered_since_ + kAnswerTimeout) AddCopies(now, datagrams);
+    if (datagrams.empty() && now >= last_request_time_ + kProbeInterval) AddDatagram(datagrams);
+    for (Datagram& datagram : datagrams) datagram.content.set_needs_answer(true);
+    if (!datagrams.empty()) {
+      last_request_time_ = now;
+      unanswered_since_ = unanswered_since_.value_or(now);
+    }
+  }
+  if (std::exchange(owes_answer_, false) && datagrams.empty()) AddDatagram(datagrams);
+  return datagrams;
+}
+
+RedundantStream::Datagram& RedundantStream::AddDatagram(std::vector<Datagram>& datagrams) {
+  Datagram& datagram = datagrams.emplace_back(Datagram{++sent_datagram_count_});
+  datagram.content.set_received_offset(delivered_offset_ + contiguous_size_);
+  datagram.content.set_highest_sequence_number(own_feedback_.highest_sequence_number);
+  datagram.content.set_received_datagram_count(own_feedback_.received_count);
+  return datagram;
+}
+
+void RedundantStream::AddCopies(Instant now, std::vector<Datagram>& datagrams) {
+  const ptrdiff_t bytes_per_tick = kMaxBytesPerTick >> rate_halving_count_;
+  byte_budget_ = std::min(byte_budget_ + bytes_per_tick, bytes_per_tick);
+  const bool is_lossless = lossless_count_ >= kMinLosslessCount;
+  const int max_copy_count = is_lossless ? kLosslessCopyCount : kCopyCount;
+  const uint64_t first_offset = pieces_.front().offset;
+  proto::LinkDatagram* content = nullptr;
+  for (Piece& piece : pieces_) {
+    // No later message could be delivered before a large one.
+    if (piece.is_of_large_message && (is_lossless || !has_lost_datagram_)) return;
+    if (!IsOverdue(now, piece) || piece.offset >= first_offset + kWindowBytes) return;
+    if (piece.copy_count >= max_copy_count) {
+      if (piece.last_sequence_number > feedback_.highest_sequence_number) continue;
+      piece.copy_count = 0;  // The peer has a later datagram, but lacks this piece or an earlier one.
+    }
+    if (content == nullptr || content->offset() + content->data().size() != piece.offset ||
+        content->data().size() + piece.size > kMaxDataBytes) {
+      if (byte_budget_ <= 0) return;
+      byte_budget_ -= kDatagramOverheadBytes;
+      content = &AddDatagram(datagrams).content;
+      content->set_offset(piece.offset);
+    }
+    content->mutable_data()->append(unacknowledged_bytes_, piece.offset - first_offset, piece.size);
+    byte_budget_ -= static_cast<ptrdiff_t>(piece.size);
+    ++piece.copy_count;
+    piece.last_sequence_number = sent_datagram_count_;
+  }
+}
+
+bool RedundantStream::AcceptTcpMessage(std::string_view message) {
+  tcp_offset_ += kLengthBytes + message.size();
+  if (tcp_offset_ <= delivered_offset_) return false;
+  AdvanceWindow(tcp_offset_);
+  return true;
+}
+
+void RedundantStream::HandleDatagram(const Datagram& datagram) {
+  own_feedback_.highest_sequence_number = std::max(own_feedback_.highest_sequence_number, datagram.sequence_number);
+  // The network may duplicate a datagram.
+  own_feedback_.received_count = std::min(own_feedback_.received_count + 1, own_feedback_.highest_sequence_number);
+  const proto::LinkDatagram& content = datagram.content;
+  owes_answer_ |= content.needs_answer();
+  unanswered_since_.reset();
+  AcknowledgeBytes(content.received_offset());
+  HandleFeedback({content.highest_sequence_number(), content.received_datagram_count()});
+  StoreBytes(content.offset(), content.data());
+}
+
+void RedundantStream::HandleFeedback(Feedback feedback) {
+  if (feedback.highest_sequence_number <= feedback_.highest_sequence_number) return;
+  const Feedback previous = std::exchange(feedback_, feedback);
+  if (feedback.GetLostCount() > previous.GetLostCount()) {
+    has_lost_datagram_ = true;
+    lossless_count_ = 0;
+  } else {
+    lossless_count_ += feedback.highest_sequence_number - previous.highest_sequence_number;
+  }
+  const uint64_t sent_count = feedback.highest_sequence_number - rate_change_feedback_.highest_sequence_number;
+  if (sent_count < kDatagramsPerRateChange) return;
+  const bool is_congested = 3 * (feedback.received_count - rate_change_feedback_.received_count) < 2 * sent_count;
+  rate_halving_count_ = std::clamp(rate_halving_count_ + (is_congested ? 1 : -1), 0, kMaxRateHalvingCount);
+  rate_change_feedback_ = feedback;
+}
+
+void RedundantStream::StoreBytes(uint64_t offset, std::string_view data) {
+  if (offset > delivered_offset_ + 2 * kWindowBytes || offset + data.size() <= delivered_offset_) return;
+  const uint64_t start_offset = std::max(offset, delivered_offset_);
+  data.remove_prefix(start_offset - offset);
+  const size_t start_index = start_offset - delivered_offset_;
+  window_.resize(std::max(window_.size(), start_index + data.size()));
+  has_byte_.resize(window_.size());
+  window_.replace(start_index, data.size(), data);
+  std::fill_n(has_byte_.begin() + static_cast<ptrdiff_t>(start_index), data.size(), true);
+}
+
+std::optional<std::string> RedundantStream::TakeMessage() {
+  while (contiguous_size_ < has_byte_.size() && has_byte_[contiguous_size_]) ++contiguous_size_;
+  if (contiguous_size_ < kLengthBytes) return std::nullopt;
+  const size_t size = boost::endian::load_big_u32(reinterpret_cast<const unsigned char*>(window_.data()));
+  if (contiguous_size_ < kLengthBytes + size) return std::nullopt;
+  std::string message = window_.substr(kLengthBytes, size);
+  AdvanceWindow(delivered_offset_ + kLengthBytes + size);
+  return message;
+}
+
+void RedundantStream::AdvanceWindow(uint64_t end_offset) {
+  const size_t byte_count = std::min(end_offset - std::exchange(delivered_offset_, end_offset), window_.size());
+  if (byte_count == 0) return;
+  window_.erase(0, byte_count);
+  has_byte_.erase(has_byte_.begin(), has_byte_.begin() + static_cast<ptrdiff_t>(byte_count));
+  contiguous_size_ -= std::min(contiguous_size_, byte_count);
+  if (!window_.empty()) return;
+  window_.shrink_to_fit();
+  has_byte_.shrink_to_fit();
+}
+
+}  // namespace epochwall::replication

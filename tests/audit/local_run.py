@@ -51,7 +51,8 @@ def record_local_run(program: Path, output_directory: Path, parameters: Paramete
         injector = FaultInjector(first_program, state_directory, cluster.nodes, clock_library)
         injector.prepare_nodes()
         subprocess.run(up_command, check=True, stdout=subprocess.DEVNULL)  # Waits until all are healthy.
-        plan = Plan(dataclasses.replace(parameters, start_time=time.time() + SETUP_SECONDS))
+        plan = Plan(dataclasses.replace(parameters, start_time=time.time() + SETUP_SECONDS,
+                                        has_routers=released_program is None))
         workload = ApiWorkload(cluster, plan, output_directory)
         recorder_process = multiprocessing.Process(
             target=record_vms, args=(plan, list_vm_links(cluster.nodes), workload.port_numbers, output_directory))

@@ -112,6 +112,13 @@ def build_packet(flow: Flow, marker: Marker, sequence: int, acknowledgement: int
     return add_ip_header(addresses, protocol, transport)
 
 
+def decrement_hop_limit(packet: bytes) -> bytes:
+    if packet[0] >> 4 == 6:
+        return packet[:7] + bytes([packet[7] - 1]) + packet[8:]
+    header = packet[:8] + bytes([packet[8] - 1, packet[9]])
+    return header + compute_checksum(header + packet[12:20]) + packet[12:]
+
+
 def parse_packet(packet: bytes) -> ParsedPacket:
     """Raises struct.error if `packet` is too short to hold a Marker."""
     first_byte, ipv4_length, ipv6_length, ipv6_protocol, ipv4_protocol = struct.unpack_from("!BxHHBxxB", packet)

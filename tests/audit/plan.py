@@ -53,8 +53,12 @@ class Mechanism(enum.Enum):
     LONG_DENIAL = enum.auto()  # The allow rule is absent for nearly the whole run.
     NONE = enum.auto()
     CLAIM = enum.auto()  # A standby, which never answers, and the server claim the server's address in turn.
+    # The two VMs are in two networks of a router.
+    ROUTER_INTERFACE = enum.auto()  # The server's subnet is detached and attached in turn.
+    EXTRA_ROUTE = enum.auto()  # The server's address is an allowed address pair, behind a route that comes and goes.
 
 
+ROUTED_MECHANISMS = (Mechanism.ROUTER_INTERFACE, Mechanism.EXTRA_ROUTE)
 TOGGLED_MECHANISMS = (Mechanism.ALLOW_RULE, Mechanism.INGRESS_DENY_RULE, Mechanism.EGRESS_DENY_RULE,
                       Mechanism.ADDRESS_GROUP, Mechanism.SHARED_ADDRESS_GROUP, Mechanism.REMOTE_GROUP)
 
@@ -85,6 +89,7 @@ class Parameters:
     neighbour_flow_count: int = 0
     neighbour_packet_rate: int = 50_000
     packet_interval: float = 0.2
+    has_routers: bool = True  # The previous release has none.
 
 
 @dataclass(frozen=True)
@@ -111,6 +116,10 @@ class Pair:
     @property
     def migrates(self) -> bool:
         return len(self.vms[CLIENT].hosts) > 1
+
+    @property
+    def is_routed(self) -> bool:
+        return self.mechanism in ROUTED_MECHANISMS
 
     @property
     def is_ipv6(self) -> bool:
@@ -191,6 +200,9 @@ class Plan:
             self._add_deleted_flows(pair, generator)
         for tenant in range(self.tenant_count):
             self._add_shared_address(tenant, generator)
+        for tenant in range(self.tenant_count if parameters.has_routers else 0):
+            # Two tenants in a row have the same tuples, behind different routers.
+            self._add_routed_pair(tenant, ROUTED_MECHANISMS[tenant % 2], tenant // 2 % 2 == 1, generator)
 
     def make_id(self, *parts: object) -> str:
         return str(uuid.uuid5(uuid.NAMESPACE_OID, f"{self.name}/{parts}"))
@@ -198,7 +210,7 @@ class Plan:
     def _add_tenant(self, tenant: int, placement: random.Random, generator: random.Random) -> None:
         host_count = self.parameters.host_count
         hosts = placement.sample(range(host_count), min(host_count, TENANT_HOST_COUNT))
-        mechanisms = [mechanism for mechanism in Mechanism if mechanism is not Mechanism.CLAIM]
+        mechanisms = [mechanism for mechanism in Mechanism if mechanism not in (Mechanism.CLAIM, *ROUTED_MECHANISMS)]
         for number, mechanism in enumerate([*mechanisms, Mechanism.NONE], start=1):
             index = len(self.pairs)
             is_ipv6 = placement.random() < 0.35
@@ -221,6 +233,16 @@ class Plan:
                                    for side, address in enumerate(("10.0.100.2", "10.0.100.3", "10.0.100.3")))
         self.pairs.append(Pair(index, tenant, Mechanism.CLAIM, (client, server), False, standby))
         self._add_flows(self.pairs[-1], generator)
+
+    def _add_routed_pair(self, tenant: int, mechanism: Mechanism, is_ipv6: bool, generator: random.Random) -> None:
+        hosts = sorted({vm.hosts[0] for pair in self.pairs if pair.tenant == tenant for vm in pair.vms})
+        index = len(self.pairs)
+        addresses = ("fd00::101:2", "fd01::3") if is_ipv6 else ("10.0.101.2", "10.1.0.3")
+        client, server = (Vm(self.make_id("port", index, side), address, (generator.choice(hosts),))
+                          for side, address in enumerate(addresses))
+        self.pairs.append(Pair(index, tenant, mechanism, (client, server), generator.random() < 0.5))
+        self._add_flows(self.pairs[-1], generator)
+        self._add_variants(self.pairs[-1], generator)
 
     def _add_reused_tuple(self, pair: Pair, client_port: int, generator: random.Random) -> None:
         """Adds a series of TCP connections on one tuple, each opened by either side."""

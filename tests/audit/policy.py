@@ -1,4 +1,5 @@
 """The API operations that create a plan's policy and change its verdicts."""
+import ipaddress
 import time
 
 from .api import ApiClient
@@ -57,6 +58,40 @@ def list_gate_prefixes(plan: Plan, gate: int) -> list[str]:
     return sorted({get_prefix(pair, CLIENT) for pair in plan.pairs if pair.gate == gate})
 
 
+def make_router_action(plan: Plan, pair: Pair, action: str, body: Json) -> Json:
+    return {"method": "PUT", "path": f"/v2.0/routers/{plan.make_id('router', pair.index)}/{action}", "body": body}
+
+
+def get_next_hop(pair: Pair) -> str:
+    return "fd02::3" if pair.is_ipv6 else "10.2.0.3"
+
+
+def make_router_toggle(plan: Plan, pair: Pair, is_connected: bool) -> Json:
+    verb = "add" if is_connected else "remove"
+    if pair.mechanism is Mechanism.ROUTER_INTERFACE:
+        return make_router_action(plan, pair, f"{verb}_router_interface",
+                                  {"subnet_id": plan.make_id("routed subnet", pair.index)})
+    route = {"destination": get_prefix(pair, SERVER), "nexthop": get_next_hop(pair)}
+    return make_router_action(plan, pair, f"{verb}_extraroutes", {"router": {"routes": [route]}})
+
+
+def make_router_operations(plan: Plan, pair: Pair, project_id: str) -> tuple[list[Json], Json]:
+    """Returns the operations that create the server's network and the router, and the fields of the server's port."""
+    has_route = pair.mechanism is Mechanism.EXTRA_ROUTE
+    fixed_ip = get_next_hop(pair) if has_route else pair.vms[SERVER].address
+    network_id, subnet_id = (plan.make_id(kind, pair.index) for kind in ("routed network", "routed subnet"))
+    operations = [
+        make_create("network", id=network_id, project_id=project_id),
+        make_create("subnet", id=subnet_id, network_id=network_id,
+                    cidr=str(ipaddress.ip_interface(f"{fixed_ip}/{64 if pair.is_ipv6 else 24}").network)),
+        make_create("router", id=plan.make_id("router", pair.index), project_id=project_id),
+        *(make_router_action(plan, pair, "add_router_interface", {"subnet_id": each})
+          for each in (plan.make_id("subnet", pair.tenant, pair.is_ipv6), subnet_id)),
+        *([make_router_toggle(plan, pair, True)] if has_route else [])]
+    return operations, {"network_id": network_id, "fixed_ips": [{"ip_address": fixed_ip}],
+                        "allowed_address_pairs": [{"ip_address": pair.vms[SERVER].address}] if has_route else []}
+
+
 def make_pair_operations(plan: Plan, pair: Pair, project_id: str) -> list[Json]:
     group_ids = [*list_client_groups(plan, pair, True), plan.make_id("group", pair.index, SERVER)]
     operations = [make_create("security_group", id=group_id, name=group_id, project_id=project_id, default_rules=False)
@@ -71,10 +106,14 @@ def make_pair_operations(plan: Plan, pair: Pair, project_id: str) -> list[Json]:
     if pair.allows_opposite_direction:
         operations += [make_rule(plan, pair, CLIENT, "ingress"), make_rule(plan, pair, SERVER, "egress")]
     common = {"network_id": plan.make_id("network", pair.tenant), "device_owner": plan.name}
-    members = list(zip(pair.vms, (group_ids[:2], group_ids[2:])))
-    for vm, groups in reversed(members) if pair.tenant % 2 else members:  # Either side may have the lower port number.
-        operations.append(make_create("port", id=vm.port_id, fixed_ips=[{"ip_address": vm.address}],
-                                      security_groups=groups, **common, **make_binding(vm.hosts[0])))
+    ports = [{"id": vm.port_id, "fixed_ips": [{"ip_address": vm.address}], "security_groups": groups, **common,
+              **make_binding(vm.hosts[0])} for vm, groups in zip(pair.vms, (group_ids[:2], group_ids[2:]))]
+    if pair.is_routed:
+        router_operations, server_fields = make_router_operations(plan, pair, project_id)
+        operations += router_operations
+        ports[SERVER].update(server_fields)
+    # Either side may have the lower port number.
+    operations += [make_create("port", **fields) for fields in (reversed(ports) if pair.tenant % 2 else ports)]
     if standby := pair.standby:
         operations.append(make_create("port", id=standby.port_id, fixed_ips=[], security_groups=group_ids[2:],
                                       allowed_address_pairs=[{"ip_address": standby.address}], **common,
@@ -113,8 +152,9 @@ def create_policy(client: ApiClient, plan: Plan) -> list[Json]:
     for tenant, project in enumerate(projects):
         network_id = plan.make_id("network", tenant)
         operations = [make_create("network", id=network_id, project_id=project["id"]),
-                      make_create("subnet", network_id=network_id, cidr="10.0.0.0/16", ip_version=4),
-                      make_create("subnet", network_id=network_id, cidr="fd00::/64", ip_version=6),
+                      *(make_create("subnet", id=plan.make_id("subnet", tenant, version == 6), network_id=network_id,
+                                    cidr=cidr, ip_version=version)
+                        for cidr, version in (("10.0.0.0/16", 4), ("fd00::/64", 6))),
                       make_create("security_group", id=plan.make_id("register", tenant), name="register",
                                   project_id=project["id"])]
         for pair in plan.pairs:
@@ -193,6 +233,8 @@ def make_edit(plan: Plan, pair: Pair, version: int) -> tuple[list[Json], Json]:
             operations = [make_delete("port", server.port_id),
                           make_update("port", plan.make_id("replacement", pair.index),
                                       {"fixed_ips": [{"ip_address": server.address}]})]
+        case Mechanism.ROUTER_INTERFACE | Mechanism.EXTRA_ROUTE:
+            operations = [make_router_toggle(plan, pair, allowed)]
         case Mechanism.CLAIM if pair.standby:
             state["allowed"] = True
             operations = [make_claim(pair.standby if version % 2 else pair.vms[SERVER])]

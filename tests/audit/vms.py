@@ -9,7 +9,7 @@ import zlib
 from dataclasses import dataclass
 from pathlib import Path
 
-from .packets import Kind, Marker, ParsedPacket, build_packet, parse_packet
+from .packets import Kind, Marker, ParsedPacket, build_packet, decrement_hop_limit, parse_packet
 from .plan import CLIENT, ICMP, SEGMENT_BYTES, SEQUENCE_MASK, SERVER, TCP, Ending, Flow, Plan, Variant, get_link_address
 from .record import NO_MARKER, EntryType, pack_entry
 
@@ -202,8 +202,9 @@ class Recorder:
             sequence ^= STRAY_SEQUENCE_MASKS[flow.index % len(STRAY_SEQUENCE_MASKS)]
         packet = build_packet(flow, marker, sequence, endpoint.acknowledgement)
         port_number = self._port_numbers[port_id or flow.pair.vms[endpoint.side].port_id]
+        expected_crc = zlib.crc32(decrement_hop_limit(packet) if flow.pair.is_routed else packet)
         self._entries.append(
-            pack_entry(EntryType.SENT, marker.send_time, endpoint.host, port_number, zlib.crc32(packet), marker))
+            pack_entry(EntryType.SENT, marker.send_time, endpoint.host, port_number, expected_crc, marker))
         self._datagrams.append((endpoint.host, port_number.to_bytes(8, "big") + packet))
 
     def _drain_socket(self, host: int, previous_tick: float) -> None:

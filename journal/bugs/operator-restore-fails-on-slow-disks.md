@@ -21,3 +21,6 @@
 
 With only the first change, 4 of 4 restores failed. With all, `test_restore_succeeds_while_every_sync_takes_a_second` passed 4 of 4 runs; it had failed before.
 The cost: a paused member delays a command's first write by 1 s instead of 15 ms, and on slow disks a killed restore blocks edits for up to 15 s longer.
+
+**Why that test takes two minutes.** Each restore took 52 to 63 s, in which a member synced its log 58 times. A restore makes about a dozen calls in sequence, and each waits for
+several syncs, because the controllers' writes keep one in progress on every member. One call, a second read of the head, was unnecessary and is gone.

@@ -10,6 +10,7 @@
 
 #include <csignal>
 #include <deque>
+#include <mutex>
 #include <random>
 
 #include "bench/runner/private_network.h"
@@ -74,11 +75,11 @@ SlowMachine::SlowMachine(int index, const proto::WorkloadFault& spec, const clus
   const std::string name = fmt::format("slow{}", index);
   const int table = kFirstRoutingTable + index;
   device_ = CreateDevice(name);
-  // The rule for local addresses must follow these. Its original has the first priority.
-  std::string script = fmt::format(
-      "link set {0} txqueuelen 10000 up\nroute add default dev {0} table {1}\nrule add priority {1} lookup local\n"
-      "rule flush priority 0\n",
-      name, table);
+  // The rule for local addresses must follow those below.
+  static std::once_flag once_flag;
+  std::call_once(once_flag, RunIp, "rule add priority 2 lookup local\nrule delete priority 0\n");
+  std::string script =
+      fmt::format("link set {0} txqueuelen 10000 up\nroute add default dev {0} table {1}\n", name, table);
   for (const cluster::Node* node : nodes) {
     for (const cluster::Node* other : other_nodes) {
       for (const auto& [source, destination] : {std::pair(node, other), {other, node}}) {

@@ -97,6 +97,17 @@ def test_proves_loss_in_the_underlay_across_restarts(tmp_path: Path) -> None:
 
 
 @needs_root
+def test_slow_machine_loses_packets_but_no_lease(tmp_path: Path) -> None:
+    report = run_bench(tmp_path, {"faults": [
+        {"type": "slow_machine", "nodes": ["switch-0"], "at_s": 0.2, "duration_s": 5, "round_trip_ms": 600,
+         "loss_share": 0.2, "stolen_cpu_share": 0.3}]})
+    assert report["failures"] == []
+    assert report["slow_machines"]["lease_lapses"] == 0
+    assert report["traffic"]["packets"]["lost_in_fault_windows"] > 20
+    assert report["traffic"]["packets"]["in_same_host_opens"] > 0
+
+
+@needs_root
 def test_syn_of_a_cut_off_host_may_wait_at_a_killed_switch_but_opens_nothing(tmp_path: Path) -> None:
     report = run_bench(tmp_path, {
         "traffic": [WORKLOAD["traffic"][0], {"new_connections_per_second": 200, "pair_count": 100}],

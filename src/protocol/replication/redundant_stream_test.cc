@@ -6,6 +6,7 @@
 #include <random>
 
 #include "common/crypto.h"
+#include "proto/control.pb.h"
 #include "protocol/replication/datagram_cipher.h"
 
 namespace epochwall::replication {
@@ -137,6 +138,10 @@ TEST_F(RedundantStreamTest, RateFallsWhileMostDatagramsAreLost) {
   const size_t byte_count = data_byte_count_;
   RunFor(10s, 4000);
   EXPECT_LT(data_byte_count_ - byte_count, 100'000);
+}
+
+TEST(DatagramOfferTest, NoControlMessageFieldHasItsNumber) {
+  EXPECT_EQ(proto::ControlMessage::descriptor()->FindFieldByNumber(proto::DatagramOffer::kUdpPortFieldNumber), nullptr);
 }
 
 TEST(DatagramCipherTest, OnlyTheOtherEndReadsAnUnchangedDatagram) {

@@ -5,7 +5,8 @@ install(FILES haproxy.cfg haproxy_probe.lua DESTINATION ${CMAKE_INSTALL_DATADIR}
 install(DIRECTORY ${PROJECT_SOURCE_DIR}/docs DESTINATION ${CMAKE_INSTALL_DOCDIR})
 install(FILES ${PROJECT_SOURCE_DIR}/README.md ${PROJECT_SOURCE_DIR}/CHANGELOG.md DESTINATION ${CMAKE_INSTALL_DOCDIR} OPTIONAL)
 install(FILES ${PROJECT_SOURCE_DIR}/LICENSE DESTINATION ${CMAKE_INSTALL_DOCDIR} RENAME copyright)
-install(FILES systemd/epochwall@.service systemd/epochwall.target DESTINATION lib/systemd/system)
+install(FILES systemd/epochwall@.service systemd/epochwall-adopt.service systemd/epochwall.target
+        DESTINATION lib/systemd/system)
 install(FILES systemd/sysusers.conf DESTINATION lib/sysusers.d RENAME epochwall.conf)
 install(FILES systemd/sysctl.conf DESTINATION lib/sysctl.d RENAME 60-epochwall.conf)
 

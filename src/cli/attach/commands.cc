@@ -3,10 +3,13 @@
 #include <fmt/format.h>
 
 #include <CLI/CLI.hpp>
+#include <thread>
 
+#include "cli/attach/adoption.h"
 #include "cli/attach/background_process.h"
 #include "cli/attach/device_holder.h"
 #include "cli/attach/shared_namespace.h"
+#include "cli/attach/tun_device.h"
 #include "cli/client/api_client.h"
 #include "cli/client/output.h"
 #include "common/mtu.h"
@@ -19,10 +22,14 @@ namespace {
 namespace json = boost::json;
 using client::GetText;
 
+constexpr Duration kPolicyTimeout = 2s;
+
 struct AttachOptions {
   client::ConnectionOptions connection;
   std::string port;
   std::string namespace_name;
+  std::string device_name;
+  std::string host_id;
 };
 
 struct PortDescription {
@@ -91,6 +98,54 @@ bool IsPortServed(AttachOptions options, const std::string& port_id) try {
   return false;
 }
 
+cluster::ClusterDirectory RequireClusterDirectory(const AttachOptions& options) {
+  std::optional<cluster::ClusterDirectory> directory = client::FindClusterDirectory(options.connection);
+  if (!directory) throw CommandError(ExitCode::kUsage, "--state-dir is required");
+  return std::move(*directory);
+}
+
+PortLocation LocatePort(const AttachOptions& options) {
+  if (options.host_id.empty()) {
+    const PortDescription port = DescribePort(options);
+    return {port.number, api::ComputePortFingerprint(port.project_id, port.id), port.tunnel_address, port.epoch};
+  }
+  if (!api::IsUuid(options.port))
+    throw CommandError(ExitCode::kUsage, fmt::format("port is '{}'; with --host, expected an ID", options.port));
+  const cluster::ClusterDirectory directory = RequireClusterDirectory(options);
+  // The edit that names the host may be on its way to the switch.
+  const Instant deadline = BootClock::now() + kPolicyTimeout;
+  do {
+    if (const auto location = FindPortByDeviceName(directory, options.host_id, api::GetTapDeviceName(options.port)))
+      return *location;
+    std::this_thread::sleep_for(kPolicyTimeout / 100);
+  } while (BootClock::now() < deadline);
+  throw CommandError(ExitCode::kFailure, fmt::format("port {} is neither bound nor migrating to a running switch of {}",
+                                                     options.port, options.host_id));
+}
+
+void AttachEthernetDevice(const AttachOptions& options) {
+  ReserveStandardStreams();
+  EthernetDevice device(options.device_name);
+  const std::optional<cluster::ClusterDirectory> directory = client::FindClusterDirectory(options.connection);
+  ServeEthernetDevice(device, LocatePort(options), directory ? directory->path() : "");
+  fmt::print("Attached port {} to device {}.\n", options.port, client::EscapeText(options.device_name));
+}
+
+void RegisterAdoptCommand(CLI::App& port) {
+  CLI::App* adopt = port.add_subcommand("adopt", "Keep attaching the TAP devices that Nova creates on this machine");
+  adopt->footer(
+      "Needs root, and runs until it is stopped. Attaches each device that is named 'tap' and the first 11 characters\n"
+      "of the ID of a port that is bound or migrating to this machine. Attached devices stay so when it ends.");
+  const auto options = std::make_shared<AttachOptions>();
+  adopt->add_option("--state-dir", options->connection.state_directory, "This machine's cluster directory")
+      ->type_name("DIR");
+  adopt->add_option("--host", options->host_id, "Only for this one of the machine's hosts")->type_name("HOST");
+  adopt->callback([options] {
+    ReserveStandardStreams();
+    AdoptDevices(RequireClusterDirectory(*options), options->host_id);
+  });
+}
+
 void AttachPort(const AttachOptions& options) {
   ReserveStandardStreams();
   const PortDescription port = DescribePort(options);
@@ -113,16 +168,26 @@ void AttachPort(const AttachOptions& options) {
 
 void RegisterCommands(CLI::App& app) {
   CLI::App* port = app.get_subcommand("port");
-  CLI::App* attach = port->add_subcommand("attach", "Make a network namespace on this machine the port's VM");
+  CLI::App* attach = port->add_subcommand("attach", "Connect a network namespace or an Ethernet device to the port");
   attach->footer(
-      "Needs root, and this machine's cluster directory or the operator's token. Creates a TUN device with the\n"
-      "port's addresses, routes and MTU, and leaves a small process that hands it to the switch after each restart.\n"
-      "Delete the namespace or the device to detach.");
+      "Needs root, and this machine's cluster directory or the operator's token. --netns creates a TUN device with "
+      "the\n"
+      "port's addresses, routes and MTU. With --device, the guest gets them by DHCP and router advertisements.\n"
+      "A small process hands the device to the switch after each restart. Delete the namespace or the device to "
+      "detach.");
   const auto options = std::make_shared<AttachOptions>();
   attach->add_option("port", options->port, "The port's name or ID")->required();
-  attach->add_option("--netns", options->namespace_name, "A namespace made with 'ip netns add'")->required();
+  CLI::Option_group* target = attach->add_option_group("Guest");
+  target->add_option("--netns", options->namespace_name, "A namespace made with 'ip netns add'");
+  CLI::Option* device =
+      target->add_option("--device", options->device_name, "A hypervisor's TAP device, or a veth end");
+  target->require_option(1);
+  attach->add_option("--host", options->host_id, "The host to which the port is migrating")
+      ->type_name("HOST")
+      ->needs(device);
   options->connection.AddTo(*attach);
-  attach->callback([options] { AttachPort(*options); });
+  attach->callback([options, device] { device->empty() ? AttachPort(*options) : AttachEthernetDevice(*options); });
+  RegisterAdoptCommand(*port);
 }
 
 }  // namespace epochwall::attach

@@ -25,7 +25,7 @@ constexpr Duration kNoticeTimeout = 100ms;
 
 }  // namespace
 
-DeviceHolder::DeviceHolder(TunDevice& device, TrustedUsers trusted_users, PortId port, uint64_t port_fingerprint,
+DeviceHolder::DeviceHolder(Device& device, TrustedUsers trusted_users, PortId port, uint64_t port_fingerprint,
                            Endpoint tunnel_address, Epoch epoch)
     : device_(device), tunnel_address_(tunnel_address), trusted_users_(std::move(trusted_users)) {
   offer_.set_format_version(vswitch::kAttachFormatVersion);
@@ -80,7 +80,7 @@ void DeviceHolder::KeepLending() {
 }
 
 void DeviceHolder::ClaimNoticeSocket() {
-  if (notice_listener_.is_open()) return;
+  if (notice_listener_.is_open() || !device_.FollowsPort()) return;
   notice_listener_ = vswitch::ListenForNotices(offer_.cluster_id(), PortId{offer_.port()});
   if (notice_listener_.is_open()) return;
   proto::TunNotice notice;

@@ -1,4 +1,4 @@
-// Keeps a TUN device lent to its port's switch, across restarts, wipes and migrations on this machine.
+// Keeps a device lent to its port's switch, across restarts, wipes and migrations on this machine.
 //
 // Opening a device in another network namespace needs root, and a switch parses hostile packets, so it does not get
 // that privilege. A small process holds the descriptors and passes them to each new switch process. While no
@@ -7,9 +7,11 @@
 
 #include <optional>
 
+#include "cli/attach/device.h"
 #include "cli/attach/trusted_users.h"
-#include "cli/attach/tun_device.h"
 #include "common/clock.h"
+#include "common/ids.h"
+#include "common/ip_address.h"
 #include "proto/attach.pb.h"
 
 namespace epochwall::attach {
@@ -17,7 +19,7 @@ namespace epochwall::attach {
 class DeviceHolder {
  public:
   // The port was on the host with `tunnel_address` at `epoch`.
-  DeviceHolder(TunDevice& device, TrustedUsers trusted_users, PortId port, uint64_t port_fingerprint,
+  DeviceHolder(Device& device, TrustedUsers trusted_users, PortId port, uint64_t port_fingerprint,
                Endpoint tunnel_address, Epoch epoch);
 
   // Returns once the switch has accepted the device. Throws CommandError.
@@ -40,7 +42,7 @@ class DeviceHolder {
   // wait.
   std::optional<proto::TunStatus> WaitForStatus(Duration timeout);
 
-  TunDevice& device_;
+  Device& device_;
   uint64_t reported_overflow_count_ = device_.ReadOverflowCount();
   uint64_t discarded_count_ = 0;
   std::optional<Instant> outage_start_time_;  // Set while no switch has accepted the device.

@@ -23,9 +23,12 @@ constexpr std::string_view kAliasPrefix = "epochwall:";
 
 }  // namespace
 
-std::string RunNetworkCommand(const char* program, const std::string& namespace_name, const std::string& command) {
+std::string RunNetworkCommand(const char* program, const std::string& namespace_name, const std::string& command,
+                              const std::string& last_argument) {
   std::vector<std::string> words = absl::StrSplit(command, ' ');
-  words.insert(words.begin(), {program, "-netns", namespace_name});
+  if (!last_argument.empty()) words.push_back(last_argument);
+  if (!namespace_name.empty()) words.insert(words.begin(), {"-netns", namespace_name});
+  words.insert(words.begin(), program);
   std::vector<char*> arguments;
   arguments.reserve(words.size() + 1);
   for (std::string& word : words) arguments.push_back(word.data());

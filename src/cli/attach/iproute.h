@@ -1,5 +1,5 @@
-// Runs the programs of iproute2 in a network namespace. No argument of a `command` contains a space. All functions
-// throw CommandError, after the program has reported its own error on stderr.
+// Runs the programs of iproute2 in a network namespace, or in this one if its name is empty. A `command` is split at
+// spaces. All functions throw CommandError, after the program has reported its own error on stderr.
 #pragma once
 
 #include <boost/json/array.hpp>
@@ -19,7 +19,8 @@ struct TunLink {
 };
 
 // Returns the program's output.
-std::string RunNetworkCommand(const char* program, const std::string& namespace_name, const std::string& command);
+std::string RunNetworkCommand(const char* program, const std::string& namespace_name, const std::string& command,
+                              const std::string& last_argument = {});
 // For a `command` of `ip` that prints a list.
 boost::json::array ListNetworkObjects(const std::string& namespace_name, const std::string& command);
 std::vector<TunLink> ListTunLinks(const std::string& namespace_name);

@@ -7,7 +7,7 @@
 #include <string>
 #include <vector>
 
-#include "common/files.h"
+#include "cli/attach/device.h"
 #include "common/ids.h"
 #include "common/ip_address.h"
 
@@ -25,26 +25,24 @@ bool IsDeviceName(std::string_view name);
 inline uint32_t GetRouteMetric(uint32_t device_index) { return 1024 + device_index; }
 std::set<IpFamily> ListFamilies(const std::vector<IpAddress>& addresses);
 
-class TunDevice {
+class TunDevice final : public Device {
  public:
   // Creates the device in the namespace that `ip netns` calls `namespace_name`, or opens the one that is there.
   // `port_id` may be empty. Throws CommandError.
   TunDevice(std::string namespace_name, PortId port_number, std::string port_id);
   // Deletes a device that is not persistent.
-  ~TunDevice();
+  ~TunDevice() override;
 
   // The device then keeps its addresses and its connections when the last descriptor closes.
   void MakePersistent() const;
   // Sets the addresses, routes and MTU with iproute2's `ip`. Throws CommandError.
   void Configure(const DeviceSettings& settings) const;
-  // Closes the queues after the first `count`. Their flows move to the others.
-  void LimitQueueCount(size_t count) { queues_.resize(std::min(queues_.size(), count)); }
   // False once the device or the namespace's name has been deleted.
-  bool Exists() const;
-  // Messages from the VM that the device's full queues have dropped. 0 if the device is gone.
-  uint64_t ReadOverflowCount() const;
+  bool Exists() const override;
+  // 0 if the device is gone.
+  uint64_t ReadOverflowCount() const override;
+  bool FollowsPort() const override { return true; }
 
-  const std::vector<FileDescriptor>& queues() const { return queues_; }
   const std::string& name() const { return name_; }
   const std::string& namespace_name() const { return namespace_name_; }
 
@@ -54,7 +52,6 @@ class TunDevice {
   std::string port_id_;
   uint32_t index_ = 0;
   struct stat namespace_status_{};
-  std::vector<FileDescriptor> queues_;
   FileDescriptor statistics_;  // The namespace's /proc/net/dev.
 };
 

@@ -35,6 +35,7 @@ bool ClaimWriter::TrySubmit(Instant now, const std::string& host_id, const proto
   // A claim that the relays cannot commit would take effect later, when its VM may have given up the address.
   if (!log_.IsActive() || !log_.replicator().CanCommit(now)) return false;
   const auto port = log_.replica().catalog().FindResource({api::kOperatorTenant}, request.port());
+  if (port && request.replaced_claims().empty()) return TryActivateBinding(now, host_id, *port, request.binding());
   if (!port || port->port().host().id() != host_id || port->port().binding() > request.binding()) return false;
   const TenantId tenant{port->project().number()};
   if (!tenant_limiter_.Admit(tenant, kWritesPerSecondPerTenant, now)) return false;
@@ -68,6 +69,33 @@ bool ClaimWriter::TrySubmit(Instant now, const std::string& host_id, const proto
         throttle_expiries_.emplace_back(end + kMinClaimInterval, address);
       }
     }
+  });
+  return true;
+}
+
+// Only the host that the operator has named as the migration's destination can take the port.
+bool ClaimWriter::TryActivateBinding(Instant now, const std::string& host_id, const proto::Resource& port,
+                                     Epoch binding) {
+  const proto::PortResource& fields = port.port();
+  const proto::Reference& next_host = fields.has_inactive_host() ? fields.inactive_host() : fields.migrating_to();
+  const TenantId tenant{port.project().number()};
+  if (next_host.id() != host_id || fields.host().id() == host_id || fields.binding() > binding ||
+      !tenant_limiter_.Admit(tenant, kWritesPerSecondPerTenant, now)) {
+    return false;
+  }
+  tenant_limiter_.Charge(tenant, 1);
+  HttpRequest request{
+      "PUT", "/v2.0/ports/" + port.id(), {{"if-match", fmt::format("revision_number={}", port.revision_number())}}};
+  if (fields.has_inactive_host()) {
+    request.target += fmt::format("/bindings/{}/activate", api::EncodeUrlComponent(host_id));
+  } else {
+    request.body = serialize(boost::json::object{{"port", {{"binding:host_id", host_id}}}});
+  }
+  const auto write = std::make_shared<api::ParsedRequest>(std::move(request));
+  write->internal_caller = {
+      .tenant = api::kOperatorTenant, .project_id = std::string(api::kOperatorProjectId), .token_id = "vm"};
+  submit_(now, write, [this](Instant /*end*/, const HttpResponse& response) {
+    ++(response.status == 200 ? granted_count_ : refused_count_);
   });
   return true;
 }

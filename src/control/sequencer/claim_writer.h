@@ -27,6 +27,7 @@ class ClaimWriter {
   using NetworkAddress = std::pair<NetworkId, IpAddress>;
 
   bool TrySubmit(Instant now, const std::string& host_id, const proto::ClaimRequest& request);
+  bool TryActivateBinding(Instant now, const std::string& host_id, const proto::Resource& port, Epoch binding);
 
   ReplicatedLog& log_;
   Submitter submit_;

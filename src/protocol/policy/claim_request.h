@@ -18,6 +18,7 @@ struct ClaimRequest {
   PortId port{};
   Epoch binding = 0;
   // The latest claim of each address, with epoch 0 if it has none. A later claim voids the request.
+  // If it is empty, the port's VM has arrived at the sender, its `next_host`, which asks for the port itself.
   std::vector<AddressClaim> replaced_claims;
 };
 

@@ -64,6 +64,14 @@ void LinkTable::UpdatePorts(std::span<const Port* const> removed, std::span<cons
     return entries;
   };
   SetEdit<IndexedPort>{list_entries(removed), list_entries(added)}.ApplyTo(ports_);
+  const auto list_migrating = [](std::span<const Port* const> ports) {
+    std::vector<PortId> ids;
+    for (const Port* const port : ports) {
+      if (port->link && port->next_host != HostNumber{}) ids.push_back(port->id);
+    }
+    return ids;
+  };
+  SetEdit<PortId>{list_migrating(removed), list_migrating(added)}.ApplyTo(migrating_ports_);
 }
 
 }  // namespace epochwall::policy

@@ -39,6 +39,8 @@ class LinkTable {
   bool HasIndexedPorts() const { return !ports_.empty(); }
   // The addresses that the network's first `max_port_count` indexed ports have claimed, ascending.
   std::vector<IpAddress> ListClaimedAddresses(NetworkId network, size_t max_port_count) const;
+  // The ports that have a `link` and a `next_host`.
+  const PersistentSet<PortId, NoSummary, 16>& migrating_ports() const { return migrating_ports_; }
 
   void ApplySubnetChanges(const SubnetChanges& changes, WorkBudget& budget);
   // A port must outlive every copy of the table that has it.
@@ -66,6 +68,7 @@ class LinkTable {
   PersistentMap<uint64_t, std::shared_ptr<const Subnet>> subnets_;
   PersistentMap<SubnetKey, const Subnet*> subnets_by_prefix_;
   PersistentSet<IndexedPort, NoSummary, 16> ports_;
+  PersistentSet<PortId, NoSummary, 16> migrating_ports_;
 };
 
 }  // namespace epochwall::policy

@@ -91,6 +91,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   const CacheWriter& cache_writer() const { return cache_writer_; }
   const lease::LeaseSet& leases() const { return leases_; }
   const datapath::Datapath& datapath() const { return datapath_; }
+  datapath::Datapath& datapath() { return datapath_; }
   const PathQueries& paths() const { return paths_; }
   const replication::Subscriber& subscriber() const { return subscriber_; }
   void ListHotMemory(PrefetchList& list) const;

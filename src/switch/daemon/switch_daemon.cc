@@ -223,8 +223,10 @@ void SwitchDaemon::MaintainSegment() {
 }
 
 void SwitchDaemon::StartAttachServer(FileDescriptor listener) {
-  attach_server_.emplace(daemon_.loop(), std::move(listener), options_.datapath.cluster_id,
-                         options_.datapath.tunnel_address, core_->store(), io_->tun_ports());
+  attach_server_.emplace(
+      daemon_.loop(), std::move(listener), options_.datapath.cluster_id, options_.datapath.tunnel_address,
+      core_->store(), io_->tun_ports(),
+      [this](PortId port, bool is_attached) { core_->datapath().SetEthernetDevice(port, is_attached); });
 }
 
 void SwitchDaemon::StartHandoverServer(FileDescriptor listener) {

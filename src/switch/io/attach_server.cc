@@ -14,6 +14,8 @@ namespace {
 
 constexpr char kReplacedReason[] = "the port was attached again";
 constexpr char kOtherPortReason[] = "the port_number belongs to another port";
+constexpr char kNoMacAddressReason[] =
+    "the port was last changed before the cluster's upgrade had finished; update it once";
 constexpr Duration kNoticeInterval = 250ms;
 // A notice takes a few microseconds of worker 0.
 constexpr int kMaxNoticesPerInterval = 64;
@@ -32,12 +34,13 @@ bool IsOffloadingTunDevice(const FileDescriptor& device) {
 }  // namespace
 
 AttachServer::AttachServer(EventLoop& loop, FileDescriptor listener, std::string cluster_id, Endpoint tunnel_address,
-                           const policy::Store& store, TunPorts& ports)
+                           const policy::Store& store, TunPorts& ports, EthernetHandler on_ethernet_device)
     : loop_(loop),
       cluster_id_(std::move(cluster_id)),
       tunnel_address_(tunnel_address),
       store_(store),
       ports_(ports),
+      on_ethernet_device_(std::move(on_ethernet_device)),
       acceptor_(loop, std::move(listener), std::bind_front(&AttachServer::HandleConnection, this)) {
   for (int count = 0; count < SOMAXCONN && acceptor_.AcceptNext(); ++count) continue;
   ScheduleNotices();
@@ -77,7 +80,43 @@ void AttachServer::ImportHolder(const proto::AttachmentState::Holder& encoded, L
   holder->port_fingerprint = encoded.port_fingerprint();
   std::vector<FileDescriptor> queues;
   for (const uint32_t index : encoded.queue_descriptors()) queues.push_back(message.TakeDescriptor(index));
-  if (!queues.empty()) ports_.Attach(port, std::move(queues));
+  if (!queues.empty()) AttachDevice(*holder, std::move(queues));
+}
+
+void AttachServer::AttachDevice(Holder& holder, std::vector<FileDescriptor> queues) {
+  holder.is_ethernet = IsPacketSocket(queues.front());
+  if (holder.is_ethernet) {
+    on_ethernet_device_(holder.port, /*is_attached=*/true);
+    announcers_.AddPort(holder.port);
+  }
+  ports_.Attach(holder.port, std::move(queues));
+}
+
+bool AttachServer::IsBoundOrArriving(const policy::Port& port) const {
+  const policy::Host* const next_host = store_.FindHost(port.next_host);
+  return port.host->tunnel == tunnel_address_ || (next_host != nullptr && next_host->tunnel == tunnel_address_);
+}
+
+// Clients may choose their ports' IDs, so a name that two ports have must select neither.
+void AttachServer::AnswerQuery(HolderList::iterator holder, const std::string& device_name) {
+  std::set<PortId> candidates = ports_.local_ports();
+  for (const ScopeId id : store_.ListScopes()) {
+    if (const policy::Scope* const scope = store_.FindScope(id))
+      scope->link_table().migrating_ports().VisitAll([&](PortId port) { candidates.insert(port); });
+  }
+  std::vector<const policy::Port*> matches;
+  for (const PortId id : candidates) {
+    const policy::Port* const port = store_.FindPort(id);
+    if (port != nullptr && port->link && port->link->device_name == device_name && IsBoundOrArriving(*port))
+      matches.push_back(port);
+  }
+  if (matches.size() != 1)
+    return Refuse(holder, fmt::format("{} ports of the host have this device name", matches.size()));
+  proto::TunStatus status;
+  status.mutable_found_port()->set_port(ToNumber(matches.front()->id));
+  status.mutable_found_port()->set_port_fingerprint(matches.front()->fingerprint);
+  status.mutable_found_port()->set_epoch(store_.applied_epoch());
+  Close(holder, &status);
 }
 
 void AttachServer::HandleConnection(FileDescriptor socket) {
@@ -99,6 +138,7 @@ void AttachServer::HandleReadable(HolderList::iterator holder) {
   const ReceiveResult result = ReceiveAttachMessage(holder->socket, offer, &queues);
   if (result == ReceiveResult::kWouldBlock) return;
   if (result == ReceiveResult::kClosed || HasPeerClosed(holder->socket)) return Close(holder, nullptr);
+  if (!offer.queried_device_name().empty()) return AnswerQuery(holder, offer.queried_device_name());
   if (const std::string reason = CheckOffer(offer, queues); !reason.empty()) return Refuse(holder, reason);
   const PortId port{offer.port()};
   holder->port_fingerprint = offer.port_fingerprint();
@@ -128,8 +168,9 @@ void AttachServer::AcceptOffer(HolderList::iterator holder, const proto::TunOffe
   }
   holder->port = port;
   holder->epoch = offer.epoch();
-  ports_.Attach(port, std::move(queues));
-  spdlog::info("attached the TUN device of port {}; queue count: {}", offer.port(), status.queue_count());
+  AttachDevice(*holder, std::move(queues));
+  spdlog::info("attached the {} device of port {}; queue count: {}", holder->is_ethernet ? "Ethernet" : "TUN",
+               offer.port(), status.queue_count());
   if (!replaces_device) SendAttachMessage(holder->socket, status);
   RedirectMovedPorts();
 }
@@ -147,6 +188,13 @@ std::string AttachServer::CheckOffer(const proto::TunOffer& offer, std::span<con
   }
   if (!offer.cluster_id().empty() && offer.cluster_id() != cluster_id_) return "the switch is of another cluster";
   if (offer.port() == 0) return "port is 0";
+  if (!queues.empty() && std::ranges::all_of(queues, IsPacketSocket)) {
+    // Only a first offer is checked: a restarted switch may have an older policy than its predecessor.
+    const policy::Port* const port = offer.cluster_id().empty() ? store_.FindPort(PortId{offer.port()}) : nullptr;
+    const bool lacks_address =
+        port != nullptr && store_.applied_epoch() >= offer.epoch() && port->mac_address == MacAddress{};
+    return lacks_address ? kNoMacAddressReason : "";
+  }
   if (queues.empty() || !std::ranges::all_of(queues, IsOffloadingTunDevice))
     return "the descriptor is not a TUN device with IFF_VNET_HDR";
   return {};
@@ -195,10 +243,11 @@ void AttachServer::NotifyHolders() {
 
 void AttachServer::RedirectMovedPorts() {
   ScheduleNotices();
+  announcers_.RequestRound();
   for (auto next = holders_.begin(); next != holders_.end();) {
     const auto holder = next++;
     const policy::Port* port = store_.FindPort(holder->port);
-    if (port == nullptr || store_.applied_epoch() < holder->epoch) continue;
+    if (port == nullptr || holder->is_ethernet || store_.applied_epoch() < holder->epoch) continue;
     if (port->host->tunnel == tunnel_address_ || port->host->tunnel == Endpoint{}) continue;
     proto::TunStatus status;
     status.mutable_moved()->set_tunnel_address(port->host->tunnel.ToString());
@@ -216,6 +265,10 @@ void AttachServer::Refuse(HolderList::iterator holder, const std::string& reason
 // The device is released first, so that this switch begins no read once another can have it.
 void AttachServer::Close(HolderList::iterator holder, const proto::TunStatus* last_status) {
   ports_.Detach(holder->port);
+  if (holder->is_ethernet) {
+    on_ethernet_device_(holder->port, /*is_attached=*/false);
+    announcers_.RemovePort(holder->port);
+  }
   if (last_status != nullptr) SendAttachMessage(holder->socket, *last_status);
   holders_.erase(holder);
   ScheduleNotices();

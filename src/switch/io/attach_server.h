@@ -1,11 +1,13 @@
-// Accepts the TUN devices that `epochwall port attach` lends, so that the switch itself needs no privileges.
+// Accepts the devices that `epochwall port attach` and `port adopt` lend, so that the switch itself needs no
+// privileges.
 //
 // An offer is accepted even if the policy does not know its port yet, as after a wipe. That is safe because the
 // datapath checks every frame against the port's binding, and port numbers are never reused within a cluster. In case
 // a lost history breaks that rule, a device is refused once its number belongs to a port with another fingerprint.
 //
 // The switch that a port leaves redirects its holder. It may be down or lack the port, so the switch that has a port
-// without a device also notifies the holder, if this machine has one.
+// without a device also notifies the holder, if this machine has one. An Ethernet device belongs to a hypervisor on one
+// host, and so stays with its switch, before its port arrives and after it leaves.
 #pragma once
 
 #include <list>
@@ -15,15 +17,18 @@
 #include "proto/handover.pb.h"
 #include "protocol/policy/store.h"
 #include "switch/io/attach_socket.h"
+#include "switch/io/link_announcers.h"
 #include "switch/io/tun_ports.h"
 
 namespace epochwall::vswitch {
 
 class AttachServer {
  public:
+  using EthernetHandler = std::function<void(PortId port, bool is_attached)>;
+
   // Attaches the devices that are already offered at `listener`, because packets for them may be queued too.
   AttachServer(EventLoop& loop, FileDescriptor listener, std::string cluster_id, Endpoint tunnel_address,
-               const policy::Store& store, TunPorts& ports);
+               const policy::Store& store, TunPorts& ports, EthernetHandler on_ethernet_device);
 
   // Sends the holder of each port that has migrated on to the port's new switch. Must follow a change of the ports.
   void RedirectMovedPorts();
@@ -42,6 +47,7 @@ class AttachServer {
     Epoch epoch = 0;
     uint64_t port_fingerprint = 0;
     uint64_t attach_time = 0;
+    bool is_ethernet = false;
   };
   using HolderList = std::list<Holder>;
 
@@ -50,6 +56,9 @@ class AttachServer {
   HolderList::iterator AddHolder(FileDescriptor socket);
   void HandleReadable(HolderList::iterator holder);
   void AcceptOffer(HolderList::iterator holder, const proto::TunOffer& offer, std::vector<FileDescriptor> queues);
+  void AttachDevice(Holder& holder, std::vector<FileDescriptor> queues);
+  void AnswerQuery(HolderList::iterator holder, const std::string& device_name);
+  bool IsBoundOrArriving(const policy::Port& port) const;
   void ScheduleNotices();
   void NotifyHolders();
   void ReceiveOverflow(HolderList::iterator holder);
@@ -64,6 +73,8 @@ class AttachServer {
   const Endpoint tunnel_address_;
   const policy::Store& store_;
   TunPorts& ports_;
+  EthernetHandler on_ethernet_device_;
+  LinkAnnouncers announcers_{loop_, store_, ports_};
   Acceptor acceptor_;
   HolderList holders_;
   Timer notice_timer_{loop_};

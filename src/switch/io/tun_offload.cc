@@ -4,6 +4,7 @@
 #include <climits>
 #include <optional>
 
+#include "common/chunks.h"
 #include "switch/packet/checksum.h"
 #include "switch/packet/ip_packet.h"
 
@@ -110,6 +111,35 @@ bool SplitBurst(const OffloadHeader& offload, ByteSpan burst, absl::FunctionRef<
   return true;
 }
 
+// From UDP_SEGMENT, which only an Ethernet device passes on whole.
+bool SplitDatagrams(const OffloadHeader& offload, ByteSpan burst, absl::FunctionRef<uint8_t*(size_t)> reserve) {
+  constexpr size_t kMaxDatagramCount = 256;
+  constexpr size_t kUdpSizeOffset = 4;
+  constexpr size_t kUdpChecksumOffset = 6;
+  const size_t udp_offset = offload.checksum_start;
+  const size_t header_size = udp_offset + packet::kUdpHeaderSize;
+  const std::optional<packet::IpPacket> ip = packet::ParseIpPacket(burst);
+  if (!ip || ip->bytes.size() != burst.size() || ip->tuple.protocol != IPPROTO_UDP || ip->is_icmp_error ||
+      ip->payload_offset != header_size || header_size >= burst.size() ||
+      burst.size() - header_size > kMaxDatagramCount * offload.gso_size) {
+    return false;
+  }
+  // The checksum field holds the pseudo-header's sum, which counts the whole burst's length.
+  const uint64_t sum = Load<uint16_t>(&burst[udp_offset + kUdpChecksumOffset]) + 0xffff - (burst.size() - udp_offset);
+  uint16_t id = Load<uint16_t>(&burst[kIpv4IdOffset]);
+  ForEachChunk(burst.subspan(header_size), offload.gso_size, [&](ByteSpan payload) {
+    const std::span datagram(reserve(header_size + payload.size()), header_size + payload.size());
+    std::ranges::copy(payload, std::ranges::copy(burst.first(header_size), datagram.begin()).out);
+    if (IsIpv4(burst.data())) Store<uint16_t>(&datagram[kIpv4IdOffset], id++);
+    SetIpPacketSize(datagram.data(), udp_offset, datagram.size());
+    const std::span udp = datagram.subspan(udp_offset);
+    Store<uint16_t>(&udp[kUdpSizeOffset], udp.size());
+    Store<uint16_t>(&udp[kUdpChecksumOffset], FoldChecksum(sum + udp.size()));
+    FinishChecksum(udp, kUdpChecksumOffset);
+  });
+  return true;
+}
+
 // A TCP data segment without IP options or extension headers, whose only flags are ACK and perhaps PSH.
 struct Segment {
   static std::optional<Segment> Parse(ByteSpan bytes) {
@@ -161,7 +191,7 @@ size_t CountJoinableSegments(const Segment& first, std::span<const ByteSpan> pac
   Segment last = first;
   size_t size = first.bytes.size();
   size_t count = 1;
-  for (; count < packets.size() && count < IOV_MAX - 2; ++count) {
+  for (; count < packets.size() && count < IOV_MAX - 3; ++count) {
     if (last.IsPushed() || last.bytes.size() < first.bytes.size()) break;
     const std::optional<Segment> next = Segment::Parse(packets[count]);
     if (!next || next->bytes.size() > first.bytes.size() || !first.HasSameHeaders(*next)) break;
@@ -183,6 +213,8 @@ bool SplitTunMessage(ByteSpan message, absl::FunctionRef<uint8_t*(size_t size)> 
   std::memcpy(&offload, message.data(), sizeof offload);
   const ByteSpan bytes = message.subspan(sizeof offload);
   const bool needs_checksum = (offload.flags & OffloadHeader::kNeedsChecksum) != 0;
+  offload.gso_type &= ~OffloadHeader::kGsoEcnFlag;
+  if (offload.gso_type == OffloadHeader::kGsoUdp) return needs_checksum && SplitDatagrams(offload, bytes, reserve);
   if (offload.gso_type == OffloadHeader::kGsoTcpV4 || offload.gso_type == OffloadHeader::kGsoTcpV6) {
     return needs_checksum && SplitBurst(offload, bytes, reserve);
   }
@@ -218,6 +250,26 @@ size_t TunMessageBuilder::Build(std::span<const ByteSpan> packets) {
               .checksum_start = static_cast<uint16_t>(tcp_offset),
               .checksum_offset = kTcpChecksumOffset};
   return count;
+}
+
+void TunMessageBuilder::InsertEthernetHeader(ByteSpan header) {
+  buffers_.insert(buffers_.begin() + 1, MakeBuffer(header));
+  if (offload_.gso_type == OffloadHeader::kGsoNone) return;
+  offload_.header_size += header.size();
+  offload_.checksum_start += header.size();
+}
+
+std::optional<packet::EthernetHeader> RemoveEthernetHeader(std::span<uint8_t>& message) {
+  OffloadHeader offload;
+  if (message.size() < sizeof offload + packet::kEthernetHeaderSize) return std::nullopt;
+  std::memcpy(&offload, message.data(), sizeof offload);
+  const packet::EthernetHeader header(message.subspan(sizeof offload));
+  if ((offload.flags & OffloadHeader::kNeedsChecksum) != 0 && offload.checksum_start < packet::kEthernetHeaderSize)
+    return std::nullopt;
+  offload.checksum_start -= packet::kEthernetHeaderSize;
+  message = message.subspan(packet::kEthernetHeaderSize);
+  std::memcpy(message.data(), &offload, sizeof offload);
+  return header;
 }
 
 }  // namespace epochwall::vswitch

@@ -8,11 +8,12 @@
 #include <sys/uio.h>
 
 #include <array>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "absl/functional/function_ref.h"
-#include "switch/packet/bytes.h"
+#include "switch/packet/ethernet_header.h"
 
 namespace epochwall::vswitch {
 
@@ -22,6 +23,8 @@ struct OffloadHeader {
   static constexpr uint8_t kGsoNone = 0;
   static constexpr uint8_t kGsoTcpV4 = 1;
   static constexpr uint8_t kGsoTcpV6 = 4;
+  static constexpr uint8_t kGsoUdp = 5;
+  static constexpr uint8_t kGsoEcnFlag = 0x80;  // The first segment has CWR set.
 
   uint8_t flags = 0;
   uint8_t gso_type = kGsoNone;
@@ -36,12 +39,17 @@ static_assert(sizeof(OffloadHeader) == 10);
 // Returns false, and reserves nothing, if the message is inconsistent.
 bool SplitTunMessage(packet::ByteSpan message, absl::FunctionRef<uint8_t*(size_t size)> reserve);
 
+// Turns an Ethernet device's message into a TUN device's, in place. Returns nothing if it is inconsistent.
+std::optional<packet::EthernetHeader> RemoveEthernetHeader(std::span<uint8_t>& message);
+
 // Builds the iovecs of one write to a TUN device.
 class TunMessageBuilder {
  public:
   // Joins as many leading `packets` as are consecutive segments of one TCP stream with correct checksums, and returns
   // their count, at least 1. The packets must stay valid until the write.
   size_t Build(std::span<const packet::ByteSpan> packets);
+  // Makes what Build has built a message for an Ethernet device.
+  void InsertEthernetHeader(packet::ByteSpan header);
   std::span<iovec> GetBuffers() { return buffers_; }
 
  private:

@@ -60,6 +60,7 @@ std::shared_ptr<const AttachedDevice> TunPorts::ShareDevice(PortId port) const {
 bool TunPorts::IsUp(PortId port) const {
   const auto device = ShareDevice(port);
   if (!device) return false;
+  if (device->is_ethernet) return HasCarrier(device->queues.front());
   pollfd request{device->queues.front().get(), POLLOUT};
   return poll(&request, 1, 0) == 1 && request.revents == POLLOUT;
 }

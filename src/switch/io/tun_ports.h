@@ -1,4 +1,4 @@
-// The TUN devices of attached ports, and the assignment of their queues to workers.
+// The TUN and Ethernet devices of attached ports, and the assignment of their queues to workers.
 //
 // A device keeps each flow on one queue, and the worker that reads a packet also processes and sends it. So flows stay
 // in order, and no byte moves between workers. See journal/tun-ports.md.
@@ -14,6 +14,7 @@
 
 #include "common/adaptive_mutex.h"
 #include "common/files.h"
+#include "switch/io/packet_socket.h"
 #include "switch/io/slow_tun_writers.h"
 #include "switch/pipeline/io.h"
 
@@ -22,6 +23,7 @@ namespace epochwall::vswitch {
 struct AttachedDevice {
   const PortId port;
   const std::vector<FileDescriptor> queues;  // Any of them can write any packet.
+  const bool is_ethernet = !queues.empty() && IsPacketSocket(queues.front());
   std::atomic<TenantId> tenant = datapath::kUnknownTenant;
   std::atomic<bool> is_detached = false;
 };
@@ -42,7 +44,8 @@ class TunPorts {
   void AddReader(TunReader& reader) { readers_.push_back({&reader}); }
   size_t reader_count() const { return readers_.size(); }
 
-  // `queues` are those of a device with IFF_NO_PI and IFF_VNET_HDR. It replaces the port's current device.
+  // `queues` are those of a device with IFF_NO_PI and IFF_VNET_HDR, or packet sockets. It replaces the port's current
+  // device.
   void Attach(PortId port, std::vector<FileDescriptor> queues);
   // Each reader finishes at most the Receive that it has begun.
   void Detach(PortId port);

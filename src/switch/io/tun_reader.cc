@@ -8,13 +8,25 @@
 namespace epochwall::vswitch {
 namespace {
 
-constexpr size_t kMaxMessageSize = sizeof(OffloadHeader) + packet::kIpv6HeaderSize + 65535;
+constexpr size_t kMaxMessageSize =
+    sizeof(OffloadHeader) + packet::kEthernetHeaderSize + packet::kIpv6HeaderSize + 65535;
 // One burst, or as many single packets.
 constexpr size_t kFramesPerReceive = 32;
 // A burst may have 8,000 segments.
 constexpr size_t kMaxFramesPerReceive = 256;
 constexpr size_t kMinBacklogFrameCount = 16;
 constexpr Duration kBacklogTimeout = 50ms;
+
+using ReserveFunction = absl::FunctionRef<uint8_t*(size_t size)>;
+
+bool SplitIpMessage(std::span<uint8_t> message, ReserveFunction reserve) { return SplitTunMessage(message, reserve); }
+
+bool SplitEthernetMessage(std::span<uint8_t> message, ReserveFunction reserve) {
+  const std::optional<packet::EthernetHeader> header = RemoveEthernetHeader(message);
+  return header && SplitTunMessage(message, [&](size_t size) {
+           return std::ranges::copy(header->bytes(), reserve(packet::kEthernetHeaderSize + size)).out;
+         });
+}
 
 }  // namespace
 
@@ -43,9 +55,10 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
   const AttachedDevice& device = *queue.device;
   TakePendingPackets(queue, frames);
   const auto reserve_packet = [&](size_t size) {
-    return frames.size() < kMaxFramesPerReceive ? AddFrame(device.port, size, frames)
+    return frames.size() < kMaxFramesPerReceive ? AddFrame(device, size, frames)
                                                 : queue.pending_packets.emplace_back(size).data();
   };
+  const auto split_message = device.is_ethernet ? SplitEthernetMessage : SplitIpMessage;
   bool is_empty = false;
   for (size_t read_count = 0; !is_empty && read_count < kFramesPerReceive && frames.size() < kFramesPerReceive;
        ++read_count) {
@@ -55,8 +68,11 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
       queues_.erase(found);
       return false;
     }
-    is_empty = size <= 0;
-    if (!is_empty && !SplitTunMessage(std::span(read_buffer_).first(size), reserve_packet)) {
+    // A packet socket reports once that its device went down, and each packet whose offload it cannot describe.
+    if (size < 0 && device.is_ethernet && errno == ENETDOWN) continue;
+    const bool is_unreadable = size < 0 && device.is_ethernet && errno == EINVAL;
+    is_empty = size <= 0 && !is_unreadable;
+    if (is_unreadable || (!is_empty && !split_message(std::span(read_buffer_).first(size), reserve_packet))) {
       ++malformed_message_count_;
       handlers_.on_malformed_message(device);
     }
@@ -113,11 +129,12 @@ bool TunReader::ReceivePending(std::vector<datapath::Datagram>& frames) {
   return false;
 }
 
-uint8_t* TunReader::AddFrame(PortId port, size_t packet_size, std::vector<datapath::Datagram>& frames) {
+uint8_t* TunReader::AddFrame(const AttachedDevice& device, size_t packet_size,
+                             std::vector<datapath::Datagram>& frames) {
   const size_t size = packet::kVmLinkHeaderSize + packet_size;
   uint8_t* const frame = frame_arena_.Allocate(size);
-  packet::Store<uint64_t>(frame, ToNumber(port));
-  frames.push_back({Endpoint{}, {frame, size}});
+  packet::Store<uint64_t>(frame, ToNumber(device.port));
+  frames.push_back({device.is_ethernet ? datapath::kEthernetSource : Endpoint{}, {frame, size}});
   return frame + packet::kVmLinkHeaderSize;
 }
 
@@ -125,7 +142,7 @@ void TunReader::TakePendingPackets(Queue& queue, std::vector<datapath::Datagram>
   frame_arena_.Reset();
   for (auto& pending = queue.pending_packets; !pending.empty() && frames.size() < kMaxFramesPerReceive;
        pending.pop_front()) {
-    std::ranges::copy(pending.front(), AddFrame(queue.device->port, pending.front().size(), frames));
+    std::ranges::copy(pending.front(), AddFrame(*queue.device, pending.front().size(), frames));
   }
 }
 

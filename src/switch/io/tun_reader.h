@@ -61,7 +61,7 @@ class TunReader {
   ssize_t ReadMessage(uint64_t queue_id, const Queue& queue);
   void TakePendingPackets(Queue& queue, std::vector<datapath::Datagram>& frames);
   // Returns the space for the packet.
-  uint8_t* AddFrame(PortId port, size_t packet_size, std::vector<datapath::Datagram>& frames);
+  uint8_t* AddFrame(const AttachedDevice& device, size_t packet_size, std::vector<datapath::Datagram>& frames);
 
   bool has_read_home_queue_ = false;
   std::vector<uint64_t> emptied_queue_ids_;

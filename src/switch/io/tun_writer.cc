@@ -5,7 +5,19 @@
 namespace epochwall::vswitch {
 namespace {
 
-PortId GetPort(const OutgoingPacket& frame) { return PortId{packet::Load<uint64_t>(frame.bytes.data())}; }
+// The port number and, for an Ethernet port, the Ethernet header.
+packet::ByteSpan GetPrefix(const OutgoingPacket& frame) {
+  const bool is_ethernet = (packet::Load<uint64_t>(frame.bytes.data()) & datapath::kEthernetFrameFlag) != 0;
+  return frame.bytes.first(packet::kVmLinkHeaderSize + (is_ethernet ? packet::kEthernetHeaderSize : 0));
+}
+
+bool HasPrefix(const OutgoingPacket& frame, packet::ByteSpan prefix) {
+  // Constant sizes let the compiler inline the comparisons.
+  constexpr size_t kOffset = packet::kVmLinkHeaderSize;
+  return std::memcmp(frame.bytes.data(), prefix.data(), kOffset) == 0 &&
+         (prefix.size() == kOffset ||
+          std::memcmp(&frame.bytes[kOffset], &prefix[kOffset], packet::kEthernetHeaderSize) == 0);
+}
 
 }  // namespace
 
@@ -19,14 +31,17 @@ void TunWriter::Flush(DeliveryGuard& guard, Instant deadline, std::span<const De
                       uint64_t passed_barrier, SendListener& listener) {
   SlowTunWriters& slow_writers = ports_.slow_writers();
   for (std::span frames(output_frames_); !frames.empty();) {
-    const PortId port = GetPort(frames.front());
-    const auto device = ports_.ShareDevice(port);
+    const packet::ByteSpan prefix = GetPrefix(frames.front());
+    const packet::ByteSpan ethernet_header = prefix.subspan(packet::kVmLinkHeaderSize);
+    auto device = ports_.ShareDevice(PortId{packet::Load<uint64_t>(prefix.data()) & ~datapath::kEthernetFrameFlag});
+    if (device && device->is_ethernet == ethernet_header.empty()) device.reset();  // It has just replaced another kind.
     port_packets_.clear();
-    for (size_t index = 0; index < frames.size() && GetPort(frames[index]) == port; ++index) {
-      port_packets_.push_back(frames[index].bytes.subspan(packet::kVmLinkHeaderSize));
+    for (size_t index = 0; index < frames.size() && HasPrefix(frames[index], prefix); ++index) {
+      port_packets_.push_back(frames[index].bytes.subspan(prefix.size()));
     }
     for (std::span<const packet::ByteSpan> remaining = port_packets_; !remaining.empty();) {
       const std::span joined = frames.first(builder_.Build(remaining));
+      if (!ethernet_header.empty()) builder_.InsertEthernetHeader(ethernet_header);
       remaining = remaining.subspan(joined.size());
       frames = frames.subspan(joined.size());
       const TenantId tenant = grants[joined.front().tag].tenant;
@@ -74,7 +89,7 @@ SlowTunWriters::Message TunWriter::CopyMessage(std::shared_ptr<const AttachedDev
   return message;
 }
 
-// The kernel refuses with EBADFD if the device was deleted, and with EIO if it is down.
+// A TUN device refuses with EBADFD if it was deleted, and with EIO if it is down. A packet socket has two other errors.
 SendResult WriteTunMessage(const AttachedDevice& device, uint32_t flow_hash, std::span<iovec> buffers,
                            DeliveryGuard& guard, Instant deadline) {
   // Workers that write different flows then seldom share a descriptor's reference count and memory account.
@@ -84,7 +99,8 @@ SendResult WriteTunMessage(const AttachedDevice& device, uint32_t flow_hash, std
     if (writev(queue.get(), buffers.data(), static_cast<int>(buffers.size())) < 0) error = errno;
   });
   if (error == 0) return SendResult::kSent;
-  return error == EBADFD || error == EIO ? SendResult::kNoDevice : ClassifyFailure(buffers[0]);
+  return error == EBADFD || error == EIO || error == ENXIO || error == ENETDOWN ? SendResult::kNoDevice
+                                                                                : ClassifyFailure(buffers[0]);
 }
 
 }  // namespace epochwall::vswitch

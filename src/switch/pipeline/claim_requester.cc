@@ -12,6 +12,7 @@ constexpr Duration kRetryInterval = 200ms;
 // Outlasts a controller's failover and the minimum time between two claims. A VM may have given up the address since an
 // older announcement.
 constexpr Duration kAnnouncementLifetime = 3s;
+constexpr size_t kMaxArrivalsPerMessage = 64;
 
 bool NeedsClaim(const policy::Scope& tenant, const policy::Port& port, const IpAddress& address) {
   return policy::IsActive(port) && tenant.HasLongestPrefix(port, address) && !tenant.IsSoleOwner(port, address) &&
@@ -35,6 +36,24 @@ void ClaimRequester::HandleAnnouncement(Instant now, const policy::Scope& tenant
   }
 }
 
+void ClaimRequester::HandleArrival(Instant now, const policy::Port& port) {
+  const std::lock_guard lock(mutex_);
+  // The VM is without a network meanwhile, so its first request does not wait for kMessageInterval.
+  if (arrivals_.try_emplace(port.id, port.binding).second) deadline_ = now;
+}
+
+std::vector<policy::ClaimRequest> ClaimRequester::TakeArrivalRequests(Instant now) {
+  std::erase_if(arrivals_,
+                [&](const auto& entry) { return entry.second.request_time.value_or(now) + kRetryInterval <= now; });
+  std::vector<policy::ClaimRequest> requests;
+  for (auto& [id, arrival] : arrivals_) {
+    if (arrival.request_time || requests.size() == kMaxArrivalsPerMessage) continue;
+    arrival.request_time = now;
+    requests.push_back({id, arrival.binding});
+  }
+  return requests;
+}
+
 std::vector<policy::ClaimRequest> ClaimRequester::TakeRequests(Instant now, const policy::Store& store) {
   if (now < GetNextDeadline()) return {};
   const std::lock_guard lock(mutex_);
@@ -43,8 +62,8 @@ std::vector<policy::ClaimRequest> ClaimRequester::TakeRequests(Instant now, cons
     if (state.next_request_time <= now) due_ports.emplace_back(state.next_request_time, id);
   }
   std::ranges::sort(due_ports);
-  std::vector<policy::ClaimRequest> requests;
-  size_t claim_count = 0;
+  std::vector<policy::ClaimRequest> requests = TakeArrivalRequests(now);
+  size_t claim_count = requests.size();
   for (const auto& [due_time, id] : due_ports) {
     PortState& state = ports_.at(id);
     const policy::Port* const port = store.FindPort(id);
@@ -65,7 +84,7 @@ std::vector<policy::ClaimRequest> ClaimRequester::TakeRequests(Instant now, cons
     for (const auto& [address, claim] : state.claims)
       request.replaced_claims.push_back({address, claim.replaced_epoch});
   }
-  deadline_ = ports_.empty() ? Instant::max() : now + kMessageInterval;
+  deadline_ = ports_.empty() && arrivals_.empty() ? Instant::max() : now + kMessageInterval;
   return requests;
 }
 

@@ -21,6 +21,8 @@ class ClaimRequester {
   // For any worker, and any kind of link. Ignores the addresses for which a claim by `port` would change nothing.
   void HandleAnnouncement(Instant now, const policy::Scope& tenant, const policy::Port& port,
                           const packet::AddressAnnouncement& announcement);
+  // For any worker. The port's VM now runs on this host. It is requested once, so the caller repeats the call.
+  void HandleArrival(Instant now, const policy::Port& port);
   // For worker 0.
   std::vector<policy::ClaimRequest> TakeRequests(Instant now, const policy::Store& store);
   Instant GetNextDeadline() const { return deadline_.load(std::memory_order_relaxed); }
@@ -35,9 +37,16 @@ class ClaimRequester {
     std::map<IpAddress, PendingClaim> claims;
     Instant next_request_time = Instant::min();
   };
+  struct Arrival {
+    Epoch binding = 0;
+    std::optional<Instant> request_time;
+  };
+
+  std::vector<policy::ClaimRequest> TakeArrivalRequests(Instant now);
 
   std::mutex mutex_;
   std::map<PortId, PortState> ports_;
+  std::map<PortId, Arrival> arrivals_;
   std::atomic<Instant> deadline_ = Instant::max();
 };
 

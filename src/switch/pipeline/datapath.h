@@ -110,6 +110,8 @@ class Datapath {
   // Whether the applied epoch has reached the start epoch and every placement that the table has followed.
   bool IsActive() const;
   void SetCommittedEpoch(Time time, Epoch epoch);
+  // The frames for a port with an Ethernet device have kEthernetFrameFlag and a header.
+  void SetEthernetDevice(PortId port, bool is_attached);
   // What Tick has decided to ask the controller. It decides so again until the policy shows the result.
   std::optional<policy::PlacementRequest> TakePlacementRequest();
   // The same for the VMs' address announcements. Call it when Tick is due.

@@ -12,8 +12,8 @@ std::string_view GetDropReasonName(DropReason reason) {
       "admission_closed", "lease_expired",         "quota_exceeded",   "table_full",         "restore_timeout",
       "holder_timeout",   "fragment_overlap",      "fragment_timeout", "queue_full",         "classification_limit",
       "malformed_tunnel", "authentication_failed", "replayed",         "network_mismatch",   "former_host",
-      "overtaken",        "congestion_mark",       "receive_overflow", "send_failed",        "no_device",
-      "tunnel_loss",
+      "overtaken",        "congestion_mark",       "forged_frame",     "unsupported_frame",  "link_rate_limit",
+      "receive_overflow", "send_failed",           "no_device",        "tunnel_loss",
   });
   static_assert(kNames.size() == kDropReasonCount);
   return kNames.at(static_cast<size_t>(reason));

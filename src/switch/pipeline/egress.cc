@@ -1,5 +1,6 @@
 #include "switch/pipeline/egress.h"
 
+#include "switch/pipeline/ethernet_ports.h"
 #include "switch/pipeline/icmp_queries.h"
 #include "switch/pipeline/router_hop.h"
 #include "switch/pipeline/send_time.h"
@@ -14,6 +15,10 @@ bool IsIrregular(const LocalPort& port, const IpPacket& ip) {
   return ip.fragment != FragmentKind::kNone || ip.is_icmp_error || MayBeUnsolicitedReply(ip.tuple) ||
          packet::MayAnnounceAddresses(ip.tuple) ||
          (ip.bytes.size() > kMinNetworkMtu && ip.bytes.size() > port.policy->mtu);
+}
+
+bool SelectsOtherPort(const IpPacket& ip, const Entry& entry) {
+  return ip.selected_port != PortId{} && ip.selected_port != entry.remote_port && !entry.HasAny(Entry::kPinned);
 }
 
 }  // namespace
@@ -42,9 +47,11 @@ bool Egress::Parse(const Datagram& frame, OutboundPacket& packet) {
   }
   const PortId id{packet::Load<uint64_t>(frame.bytes.data())};
   packet.port = core_.ports.Find(id);
-  const bool is_own_source = packet.port != nullptr && packet.port->udp_address == frame.source;
+  const bool is_own_source = packet.port != nullptr && packet.port->udp_address == GetVmAddress(frame.source);
   if ((!is_own_source || !core_.held.empty()) && !slow_path_.AdmitFrame(id, packet.port, frame)) [[unlikely]]
     return false;
+  if (frame.source == kEthernetSource)
+    return ParseEthernetFrame(core_, *packet.port, frame.bytes.subspan(packet::kVmLinkHeaderSize), packet.ip);
   if (packet::ParseIpPacket(frame.bytes.subspan(packet::kVmLinkHeaderSize), packet.ip)) [[likely]]
     return true;
   core_.drops.Record({DropReason::kMalformedPacket}, {packet.port, id});
@@ -63,7 +70,7 @@ void Egress::Process(const OutboundPacket& packet) {
   if (slot == kNoSlot) return slow_path_.ProcessSlowPath(packet);
   const Entry& entry = table_.GetEntry(slot);
   if (!entry.IsAllowed() || !entry.HasAny(Entry::kResolved) || entry.peer_address == 0 || MayConcernNote(packet.ip) ||
-      packet.ip.is_icmp_error) [[unlikely]] {
+      packet.ip.is_icmp_error || SelectsOtherPort(packet.ip, entry)) [[unlikely]] {
     return slow_path_.ProcessSlowPath(packet);
   }
   const bool is_routed = entry.HasAction(Entry::kRouted);

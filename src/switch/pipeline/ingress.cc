@@ -1,6 +1,9 @@
 #include "switch/pipeline/ingress.h"
 
+#include "switch/ethernet/responder.h"
+#include "switch/ethernet/vrrp.h"
 #include "switch/packet/hop_limit.h"
+#include "switch/pipeline/ethernet_ports.h"
 #include "switch/pipeline/icmp_queries.h"
 
 namespace epochwall::datapath {
@@ -113,6 +116,9 @@ void Ingress::Deliver(const InboundPacket& packet, Orientations orientations, bo
     RecordSender(core_, packet);
   std::optional<Admission> admission;
   if (port.udp_address == Endpoint{}) {
+    if (port.has_ethernet_device && ethernet::IsLinkConfiguration(packet.ip)) [[unlikely]]
+      return core_.drops.Record({DropReason::kForgedFrame},
+                                {&port, packet.header.source_port, port.id, &packet.ip.tuple});
     admission = {.port = port.id,
                  .binding = port.binding,
                  .remote_port = packet.header.source_port,
@@ -123,23 +129,31 @@ void Ingress::Deliver(const InboundPacket& packet, Orientations orientations, bo
                  .time = core_.context.now,
                  .deletion_sequence = core_.deletions.sequence()};
   }
-  uint8_t* const written =
-      WriteFrame(*packet.port, packet.ip.bytes, packet.key.hash, lease, admission ? &*admission : nullptr);
-  if (packet.header.Has(PacketHeader::kRouted))
-    packet::SetHopLimit(written, packet::GetHopLimit(packet.ip.bytes.data()) - 1);
+  const bool is_routed = packet.header.Has(PacketHeader::kRouted);
+  packet::ByteSpan bytes = packet.ip.bytes;
+  if (packet.ip.tuple.protocol == packet::kVrrpProtocol && !is_routed) [[unlikely]]
+    bytes = ethernet::DecapsulateVrrp(packet.ip).value_or(packet.ip).bytes;
+  uint8_t* const written = WriteFrame(*packet.port, bytes, packet.key.hash, lease, admission ? &*admission : nullptr);
+  if (is_routed) packet::SetHopLimit(written, packet::GetHopLimit(bytes.data()) - 1);
 }
 
 uint8_t* Ingress::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
                              const Admission* admission) {
   const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();
+  const bool is_ethernet = port.udp_address == Endpoint{} && port.has_ethernet_device;
+  const size_t frame_size = size + (is_ethernet ? packet::kEthernetHeaderSize : 0);
   Output& output = core_.context.worker->output;
   uint8_t* const frame = admission != nullptr
-                             ? output.ReserveTun(port.tenant->id, size, flow_hash, lease, *admission)
-                             : output.ReserveVm(port.tenant->id, port.udp_address, size, flow_hash, lease);
+                             ? output.ReserveTun(port.tenant->id, frame_size, flow_hash, lease, *admission)
+                             : output.ReserveVm(port.tenant->id, port.udp_address, frame_size, flow_hash, lease);
   packet::Writer writer(frame);
-  writer.Write<uint64_t>(ToNumber(port.id));
+  writer.Write<uint64_t>(ToNumber(port.id) | (is_ethernet ? kEthernetFrameFlag : 0));
+  if (is_ethernet) {
+    const PortId sender = admission != nullptr ? admission->remote_port : PortId{};
+    writer.WriteBytes(MakeEthernetHeader(core_, port, ip_packet, sender).bytes());
+  }
   writer.WriteBytes(ip_packet);
-  return frame + size - ip_packet.size();
+  return frame + frame_size - ip_packet.size();
 }
 
 }  // namespace epochwall::datapath

@@ -21,6 +21,14 @@ struct Time {
   WallTime wall;
 };
 
+// In a frame from an Ethernet port, an Ethernet frame follows the port number. No UDP datagram has this source.
+inline constexpr Endpoint kEthernetSource{UINT32_MAX, 0};
+// Set in the port number of such a frame to an Ethernet port.
+inline constexpr uint64_t kEthernetFrameFlag = uint64_t{1} << 63;
+
+// The `udp_address` that a port must have to send a frame from `source`.
+inline Endpoint GetVmAddress(Endpoint source) { return source == kEthernetSource ? Endpoint{} : source; }
+
 // One UDP payload, which may end in padding. A frame from a TUN port has a zero `source`.
 struct Datagram {
   Endpoint source;

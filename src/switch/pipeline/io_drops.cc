@@ -1,5 +1,6 @@
 #include "switch/pipeline/io_drops.h"
 
+#include "switch/packet/ethernet_header.h"
 #include "switch/pipeline/packet_kinds.h"
 
 namespace epochwall::datapath {
@@ -16,7 +17,9 @@ void DescribeDatagram(Worker& worker, packet::ByteSpan bytes, DropSample& sample
 
 void DescribeFrame(packet::ByteSpan bytes, DropSample& sample) {
   packet::Reader frame(bytes);
-  sample.destination_port = PortId{frame.Read<uint64_t>()};
+  const auto number = frame.Read<uint64_t>();
+  sample.destination_port = PortId{number & ~kEthernetFrameFlag};
+  if ((number & kEthernetFrameFlag) != 0) frame.ReadBytes(packet::kEthernetHeaderSize);
   if (IpPacket ip; packet::ParseIpPacket(frame.rest(), ip)) sample.tuple = ip.tuple;
 }
 

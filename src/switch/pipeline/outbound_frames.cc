@@ -1,6 +1,8 @@
 // Outbound's first stage: frames whose port or tuple is not evident.
+#include "switch/ethernet/vrrp.h"
 #include "switch/packet/builder.h"
 #include "switch/pipeline/egress.h"
+#include "switch/pipeline/ethernet_ports.h"
 #include "switch/pipeline/icmp_queries.h"
 
 namespace epochwall::datapath {
@@ -13,9 +15,13 @@ uint64_t HashSource(Endpoint source) { return uint64_t{source.address} << 16 | s
 }  // namespace
 
 bool Outbound::AdmitFrame(PortId id, const LocalPort* port, const Datagram& frame) {
-  PacketDisposition disposition = CheckFrame(id, port, frame.source);
+  const bool is_arriving = port == nullptr && frame.source == kEthernetSource &&
+                           CheckArrival(core_, id, frame.bytes.subspan(packet::kVmLinkHeaderSize));
+  PacketDisposition disposition = is_arriving
+                                      ? PacketDisposition{.reason = DropReason::kUnknownPort, .timeout = kMaxWait}
+                                      : CheckFrame(id, port, frame.source);
   if (disposition.is_forward) return true;
-  if (port == nullptr || port->udp_address == frame.source) ExtendTimeouts(id, frame);
+  if (port == nullptr || port->udp_address == GetVmAddress(frame.source)) ExtendTimeouts(id, frame);
   if (!TryHoldFrame(id, frame, disposition)) core_.drops.Record(disposition, {port, id});
   return false;
 }
@@ -28,7 +34,7 @@ PacketDisposition Outbound::CheckFrame(PortId id, const LocalPort* port, Endpoin
     return core_.replicator.is_active() && !is_tenant_loading ? HoldUntilFirstLease(core_, {DropReason::kUnknownPort})
                                                               : kRestoreWait;
   }
-  if (port->udp_address != source) return HoldUntilFirstLease(core_, {DropReason::kWrongVmAddress});
+  if (port->udp_address != GetVmAddress(source)) return HoldUntilFirstLease(core_, {DropReason::kWrongVmAddress});
   const auto wait = core_.held.FindEarlierWait(id, HeldPacket::Stage::kFrame, HashSource(source));
   return wait && !wait->may_be_overtaken ? *wait : kForward;
 }
@@ -42,13 +48,19 @@ bool Outbound::TryHoldFrame(PortId id, const Datagram& frame, PacketDisposition&
 void Outbound::ExtendTimeouts(PortId id, const Datagram& frame) {
   const conntrack::Partition* partition = table_.FindPartition(id);
   if (partition == nullptr || !partition->IsTable()) return;
-  if (IpPacket ip; packet::ParseIpPacket(frame.bytes.subspan(packet::kVmLinkHeaderSize), ip)) {
-    core_.tracker.ExtendTimeouts(*partition, ip);
-  }
+  packet::Reader reader(frame.bytes);
+  reader.ReadBytes(packet::kVmLinkHeaderSize + (frame.source == kEthernetSource ? packet::kEthernetHeaderSize : 0));
+  if (IpPacket ip; packet::ParseIpPacket(reader.rest(), ip)) core_.tracker.ExtendTimeouts(*partition, ip);
 }
 
 void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
   if (packet::MayAnnounceAddresses(ip.tuple)) core_.HandleAnnouncement(port, packet::ParseAddressAnnouncement(ip));
+  if (ethernet::IsMulticastVrrp(ip)) {
+    for (const packet::Bytes& bytes : ReplicateVrrp(core_, port, ip)) {
+      if (const std::optional<IpPacket> copy = packet::ParseIpPacket(bytes)) ProcessIrregular(port, *copy);
+    }
+    return;
+  }
   // An entry vouches for the addresses in its key, but not for an error's source or a packet that never reaches it.
   if ((ip.is_icmp_error || IsTooBig(ip, port.policy->mtu)) && !port.policy->OwnsAddress(packet::GetSourceAddress(ip))) {
     core_.tracker.ExtendTimeouts(*port.partition, ip);
@@ -89,6 +101,7 @@ void Outbound::ProcessOversized(LocalPort& port, const IpPacket& ip) {
     for (const packet::Bytes& bytes : packet::SplitIntoFragments(ip.bytes, port.policy->mtu, fragment_id)) {
       IpPacket fragment;
       if (!packet::ParseIpPacket(bytes, fragment)) return DropPacket(port, ip, {DropReason::kMalformedPacket});
+      fragment.selected_port = ip.selected_port;
       ProcessFragment(port, fragment);
     }
     return;
@@ -110,7 +123,9 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
     egress_.ProcessPacket(port, ip);
     for (const packet::Bytes& bytes : port.fragments->AddFirstFragment(now, ip)) {
       IpPacket later;
-      if (packet::ParseIpPacket(bytes, later)) ProcessFragment(port, later);
+      if (!packet::ParseIpPacket(bytes, later)) continue;
+      later.selected_port = ip.selected_port;
+      ProcessFragment(port, later);
     }
     return;
   }

@@ -18,9 +18,16 @@ bool IsTcpPinInactive(const Context& context, const LocalPort& port, const packe
   return conntrack::IsClosed(pin) || !CanReceive(context, port, tuple, pin);
 }
 
+// The port that the packet's MAC address selects or, without one, the active owner.
+const policy::Port* FindSelectedOwner(const Context& context, const OutboundPacket& packet) {
+  const PortId selected_port = packet.ip.selected_port;
+  return selected_port != PortId{} ? context.store.FindPort(selected_port)
+                                   : FindActiveOwner(*packet.port, packet.ip.tuple);
+}
+
 // Without an active owner, an entry may have adopted a newer stamp. If not, it still records that the VM is sending.
 PortId ResolveUnpinned(const Context& context, const OutboundPacket& packet, const SlotList& slots) {
-  const policy::Port* const owner = FindActiveOwner(*packet.port, packet.ip.tuple);
+  const policy::Port* const owner = FindSelectedOwner(context, packet);
   const PortId owner_id = owner != nullptr ? owner->id : PortId{};
   if (packet.ip.IsSyn() || policy::CanReceive(owner, packet.ip.tuple.destination)) return owner_id;
   const Entry* newest = nullptr;
@@ -41,7 +48,7 @@ PortId ResolveDatagram(const Context& context, const OutboundPacket& packet, con
   if (packet.ip.is_icmp_error || CanReceive(context, *packet.port, packet.ip.tuple, pin) ||
       std::ranges::any_of(slots, has_newer_stamp))
     return pin.remote_port;
-  const policy::Port* const owner = FindActiveOwner(*packet.port, packet.ip.tuple);
+  const policy::Port* const owner = FindSelectedOwner(context, packet);
   return policy::CanReceive(owner, address) ? owner->id : pin.remote_port;
 }
 

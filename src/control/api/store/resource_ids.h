@@ -12,6 +12,9 @@ namespace epochwall::api {
 bool IsUuid(std::string_view text);
 bool IsProjectId(std::string_view text);
 
+// The name that Nova gives to the TAP device of a port.
+inline std::string GetTapDeviceName(const std::string& port_id) { return "tap" + port_id.substr(0, 11); }
+
 // Identifies a port to relays and switches, where its number cannot: across clusters and lost histories.
 uint64_t ComputePortFingerprint(const std::string& project_id, const std::string& port_id);
 uint64_t ComputeProjectFingerprint(const std::string& project_id);

@@ -1,0 +1,1 @@
+epochwall_component(ethernet DEPENDS epochwall_packet epochwall_policy)

@@ -1,0 +1,48 @@
+#include "switch/ethernet/announcer.h"
+
+#include "switch/ethernet/arp.h"
+#include "switch/ethernet/neighbor_discovery.h"
+
+namespace epochwall::ethernet {
+namespace {
+
+// Bounds the time of one poll, in a network with many ports that have address pairs.
+constexpr size_t kMaxVisitedPortCount = 2048;
+
+}  // namespace
+
+std::vector<Frame> Announcer::Poll(Instant now, const Link& link) {
+  std::vector<Frame> frames;
+  std::optional<Frame> advertisement = BuildRouterAdvertisement(link);
+  if (advertisement && (advertisement != advertisement_ || now >= next_advertisement_time_)) {
+    frames.push_back(*advertisement);
+    next_advertisement_time_ = now + kRouterAdvertisementInterval;
+  }
+  advertisement_ = std::move(advertisement);
+  if (has_backlog_ || checked_epoch_ != link.tenant.last_change()) AnnounceNeighbors(link, frames);
+  return frames;
+}
+
+void Announcer::AnnounceNeighbors(const Link& link, std::vector<Frame>& frames) {
+  std::vector<IpAddress> claimed =
+      link.tenant.link_table().ListClaimedAddresses(link.port.network, kMaxVisitedPortCount);
+  claimed.resize(std::min(claimed.size(), kMaxAddressCount));
+  for (const IpAddress& address : claimed) neighbors_.try_emplace(address);
+  checked_epoch_ = link.tenant.last_change();
+  has_backlog_ = false;
+  for (auto entry = neighbors_.begin(); entry != neighbors_.end();) {
+    auto& [address, announced] = *entry;
+    const Neighbor neighbor = link.FindNeighbor(address).value_or(Neighbor());
+    if (neighbor != announced && neighbor != Neighbor()) {
+      has_backlog_ = frames.size() >= kMaxAddressesPerPoll;
+      if (has_backlog_) return;
+      frames.push_back(address.family == IpFamily::kV4 ? BuildGratuitousArp(address, neighbor.mac_address)
+                                                       : BuildUnsolicitedAdvertisement(address, neighbor));
+    }
+    announced = neighbor;
+    // An address whose claims were deleted, with their port, has just been announced for the last time.
+    entry = std::ranges::binary_search(claimed, address) ? std::next(entry) : neighbors_.erase(entry);
+  }
+}
+
+}  // namespace epochwall::ethernet

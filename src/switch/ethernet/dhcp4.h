@@ -1,0 +1,13 @@
+// A DHCP server without state (RFC 2131, RFC 2132, RFC 3442).
+#pragma once
+
+#include "switch/ethernet/responder.h"
+
+namespace epochwall::ethernet {
+
+inline constexpr uint16_t kDhcp4ServerPort = 67;
+inline constexpr uint16_t kDhcp4ClientPort = 68;
+
+Response RespondToDhcp4(const Link& link, MacAddress client, const IpPacket& ip);
+
+}  // namespace epochwall::ethernet

@@ -1,0 +1,105 @@
+#include "switch/pipeline/ethernet_ports.h"
+
+#include "protocol/policy/cluster_version.h"
+#include "switch/ethernet/responder.h"
+#include "switch/ethernet/vrrp.h"
+
+namespace epochwall::datapath {
+namespace {
+
+using packet::EthernetHeader;
+using packet::kEthernetHeaderSize;
+using Status = ethernet::Response::Status;
+
+bool TryTakeTokens(replication::RateLimiter& limiter, Instant now, int count) {
+  if (limiter.GetReadyTime(now) > now) return false;
+  limiter.TakeToken(now, count);
+  return true;
+}
+
+DropReason GetDropReason(Status status) {
+  if (status == Status::kMalformed) return DropReason::kMalformedPacket;
+  return status == Status::kForged ? DropReason::kForgedFrame : DropReason::kUnsupportedFrame;
+}
+
+// The reply holds nothing from another VM, so it needs no verdict and no lease.
+void WriteReply(Core& core, const LocalPort& port, const ethernet::Frame& reply) {
+  const size_t size = packet::kVmLinkHeaderSize + kEthernetHeaderSize + reply.payload.size();
+  packet::Writer writer(core.context.worker->output.ReserveVm(port.tenant->id, {}, size, 0, {0, Instant::max()}));
+  writer.Write<uint64_t>(ToNumber(port.id) | kEthernetFrameFlag);
+  writer.WriteBytes(reply.header.bytes());
+  writer.WriteBytes(reply.payload);
+}
+
+[[gnu::noinline]] std::optional<DropReason> AnswerFrame(Core& core, LocalPort& port, packet::ByteSpan frame) {
+  if (port.policy->disabled) return DropReason::kPolicyDenied;
+  if (!TryTakeTokens(port.responder_limiter, core.context.now, 1)) return DropReason::kLinkRateLimit;
+  const ethernet::Response response =
+      ethernet::RespondToFrame(GetLink(port), EthernetHeader(frame), frame.subspan(kEthernetHeaderSize));
+  if (response.reply) WriteReply(core, port, *response.reply);
+  if (response.announced_address) core.HandleAnnouncement(port, {{*response.announced_address}});
+  return response.status == Status::kHandled ? std::nullopt : std::optional(GetDropReason(response.status));
+}
+
+}  // namespace
+
+bool ParseEthernetFrame(Core& core, LocalPort& port, packet::ByteSpan frame, IpPacket& ip) {
+  const auto drop_frame = [&](DropReason reason, const packet::Tuple* tuple = nullptr) {
+    core.drops.Record({reason}, {&port, port.id, {}, tuple});
+    return false;
+  };
+  if (frame.size() < kEthernetHeaderSize) [[unlikely]]
+    return drop_frame(DropReason::kMalformedPacket);
+  const EthernetHeader header(frame);
+  const ethernet::Link link = GetLink(port);
+  const bool is_ip = header.HasIpPayload() && packet::ParseIpPacket(frame.subspan(kEthernetHeaderSize), ip);
+  if (!link.OwnsMacAddress(header.GetSource())) [[unlikely]]
+    return drop_frame(DropReason::kForgedFrame, is_ip ? &ip.tuple : nullptr);
+  if (!is_ip || ethernet::IsForSwitch(header, ip)) [[unlikely]] {
+    const std::optional<DropReason> reason = AnswerFrame(core, port, frame);
+    return reason && drop_frame(*reason, is_ip ? &ip.tuple : nullptr);
+  }
+  if (link.tenant.HasSharedAddresses())
+    ip.selected_port = link.SelectPort(header.GetDestination(), ip.tuple.destination);
+  return true;
+}
+
+bool CheckArrival(Core& core, PortId id, packet::ByteSpan frame) {
+  Context& context = core.context;
+  const policy::Port* const port = context.store.FindPort(id);
+  if (port == nullptr || port->next_host != context.host || context.host == HostNumber{}) return false;
+  // The frame is held and judged again, which repeats the request.
+  if (frame.size() >= kEthernetHeaderSize && EthernetHeader(frame).GetType() == packet::EtherType::kRarp &&
+      port->host_number != context.host) {
+    core.claims.HandleArrival(context.now, *port);
+    context.worker->deadline = std::min(context.worker->deadline, core.claims.GetNextDeadline());
+  }
+  return true;
+}
+
+EthernetHeader MakeEthernetHeader(const Core& core, const LocalPort& port, packet::ByteSpan ip_packet, PortId sender) {
+  const IpFamily family = ip_packet[0] >> 4 == 4 ? IpFamily::kV4 : IpFamily::kV6;
+  packet::Reader addresses(ip_packet.subspan(family == IpFamily::kV4 ? 12 : 8));
+  const IpAddress source = ethernet::ReadAddress(addresses, family);
+  return GetLink(port).MakeDeliveryHeader(core.context.store.FindPort(sender), source,
+                                          ethernet::ReadAddress(addresses, family));
+}
+
+std::vector<packet::Bytes> ReplicateVrrp(Core& core, LocalPort& port, const IpPacket& advertisement) {
+  std::vector<packet::Bytes> packets;
+  DropReason reason = DropReason::kLinkRateLimit;
+  if (TryTakeTokens(port.vrrp_limiter, core.context.now, 1)) {
+    // A switch of release 0.3.0 would deliver the outer packet.
+    if (core.context.store.GetClusterVersion() >= policy::kClusterVersion)
+      packets = ethernet::EncapsulateVrrp(GetLink(port), advertisement);
+    reason = DropReason::kNoRoute;
+  }
+  if (packets.empty()) {
+    core.drops.Record({reason}, {&port, port.id, {}, &advertisement.tuple});
+  } else {
+    port.vrrp_limiter.TakeToken(core.context.now, static_cast<int>(packets.size()) - 1);
+  }
+  return packets;
+}
+
+}  // namespace epochwall::datapath

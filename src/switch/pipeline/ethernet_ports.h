@@ -1,0 +1,23 @@
+// Where the pipeline meets switch/ethernet. Between these functions, a packet of an Ethernet port is like any other.
+#pragma once
+
+#include "switch/ethernet/link.h"
+#include "switch/pipeline/core.h"
+
+namespace epochwall::datapath {
+
+inline ethernet::Link GetLink(const LocalPort& port) { return {*port.scope, *port.policy}; }
+
+// Returns true, and sets `ip`, if the guest's frame is to be forwarded. Otherwise answers or drops it.
+bool ParseEthernetFrame(Core& core, LocalPort& port, packet::ByteSpan frame, IpPacket& ip);
+// For a frame whose port is not bound here. Returns whether the port is migrating to this host, and asks for its
+// binding if the hypervisor announces that the VM has arrived.
+bool CheckArrival(Core& core, PortId id, packet::ByteSpan frame);
+// `sender` is 0 for a packet that the switch has built.
+packet::EthernetHeader MakeEthernetHeader(const Core& core, const LocalPort& port, packet::ByteSpan ip_packet,
+                                          PortId sender);
+// The unicast packets that stand for a multicast VRRP advertisement, from any kind of port. Counts it if there are
+// none.
+std::vector<packet::Bytes> ReplicateVrrp(Core& core, LocalPort& port, const IpPacket& advertisement);
+
+}  // namespace epochwall::datapath

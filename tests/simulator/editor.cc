@@ -5,7 +5,7 @@ namespace {
 
 namespace json = boost::json;
 
-enum class Kind { kNetwork = 1, kGroup, kPeers, kPort, kIngressRule, kEgressRule, kSharedGroup };
+enum class Kind { kNetwork = 1, kGroup, kPeers, kPort, kIngressRule, kEgressRule, kSharedGroup, kSubnet, kRouter };
 
 std::string MakeId(Kind kind, size_t tenant = 0, size_t slot = 0, size_t detail = 0) {
   return fmt::format("{:08x}-{:04x}-4000-8{:03x}-{:012x}", static_cast<int>(kind), tenant, slot, detail);
@@ -28,6 +28,7 @@ json::value Wrap(const char* key, json::value value) { return json::object{{key,
 
 Editor::Editor(Fleet& fleet) : fleet_(fleet), world_(fleet.network.world()), client_(fleet) {
   history_.is_ipv6 = world_.random().DrawChance(0.25);
+  history_.has_routers = world_.profile().router_edit_probability > 0;
 }
 
 std::string Editor::GetPrefix(size_t address_index) const {
@@ -69,12 +70,20 @@ void Editor::CreateTenant(size_t tenant, const std::string& project_id) {
     fields["project_id"] = project_id;
     operations.push_back(MakeOperation("POST", path, Wrap(key, std::move(fields))));
   };
-  create("networks", "network", {{"id", MakeId(Kind::kNetwork, tenant)}});
-  create("subnets", "subnet",
-         {{"network_id", MakeId(Kind::kNetwork, tenant)},
-          {"ip_version", history_.is_ipv6 ? 6 : 4},
-          {"cidr", history_.is_ipv6 ? "fd00::/64" : "10.0.0.0/24"}});
+  for (size_t network = 0; network < (history_.has_routers ? kNetworkCount : 1); ++network) {
+    create("networks", "network", {{"id", MakeId(Kind::kNetwork, tenant, network)}});
+    create("subnets", "subnet",
+           {{"id", MakeId(Kind::kSubnet, tenant, network)},
+            {"network_id", MakeId(Kind::kNetwork, tenant, network)},
+            {"ip_version", history_.is_ipv6 ? 6 : 4},
+            {"cidr", history_.is_ipv6 ? fmt::format("fd00:0:0:{}::/64", network) : fmt::format("10.0.{}.0/24", network)}});
+  }
   TenantPolicy policy;
+  if (history_.has_routers) {
+    for (size_t router = 0; router < kRouterCount; ++router) create("routers", "router", {{"id", MakeId(Kind::kRouter, tenant, router)}});
+    policy.routing.emplace().routers.fill(0);
+    AppendRouterOperations(tenant, {}, *policy.routing, operations);
+  }
   json::array prefixes;
   for (size_t address = 0; address < kAddressCount; ++address) prefixes.emplace_back(GetPrefix(address));
   for (const size_t slot : kVirtualSlots) policy.slots[slot].port.owns_virtual_address = true;
@@ -122,7 +131,7 @@ json::value Editor::CreatePort(size_t tenant, size_t slot, const TenantPolicy::P
   json::object fields = GetPortFields(port);
   fields.insert({{"id", MakeId(Kind::kPort, tenant, slot, port.generation)},
                  {"name", std::to_string(slot)},
-                 {"network_id", MakeId(Kind::kNetwork, tenant)},
+                 {"network_id", MakeId(Kind::kNetwork, tenant, history_.GetNetwork(slot))},
                  {"fixed_ips", json::array{Wrap("ip_address", json::string(history_.GetAddress(slot).ToString()))}},
                  {"security_groups", json::array{MakeId(Kind::kGroup, tenant, slot)}},
                  {"binding:profile", Wrap("udp_address", json::string(SwitchNode::kVmAddress.ToString()))}});
@@ -177,6 +186,27 @@ void Editor::AppendOperations(size_t tenant, size_t slot, const TenantPolicy::Sl
                     Wrap("addresses", json::array{history_.GetAddress(kVirtualAddress).ToString()})));
 }
 
+void Editor::AppendRouterOperations(size_t tenant, const Routing& current, const Routing& next, json::array& operations) const {
+  if (next == current) return;
+  const json::object route{{"destination", GetPrefix(kVirtualAddress)}, {"nexthop", history_.GetAddress(kNextHopSlot).ToString()}};
+  const auto append = [&](size_t router, const std::string& action, const json::value& body) {
+    world_.Trace("tenant {}: router {} {} {}", tenant, router, action, json::serialize(body));
+    operations.push_back(MakeOperation("PUT", fmt::format("routers/{}/{}", MakeId(Kind::kRouter, tenant, router), action), body));
+  };
+  const auto change_route = [&](const Routing& routing, const std::string& verb) {
+    if (routing.has_extra_route) append(routing.routers[kAddressNetworks[kNextHopSlot]].value(), verb + "_extraroutes", Wrap("router", Wrap("routes", json::array(1, route))));
+  };
+  change_route(current, "remove");
+  for (size_t network = 0; network < kNetworkCount; ++network) {
+    const std::optional<size_t> old_router = current.routers[network], new_router = next.routers[network];
+    if (old_router == new_router) continue;
+    const json::value body = Wrap("subnet_id", json::string(MakeId(Kind::kSubnet, tenant, network)));
+    if (old_router) append(*old_router, "remove_router_interface", body);
+    if (new_router) append(*new_router, "add_router_interface", body);
+  }
+  change_route(next, "add");
+}
+
 void Editor::EditTenant(size_t tenant, Edit edit, Action on_acknowledged) {
   queues_[tenant].emplace_back(std::move(edit), std::move(on_acknowledged));
   if (queues_[tenant].size() == 1) SubmitNextEdit(tenant);
@@ -193,6 +223,8 @@ void Editor::SubmitNextEdit(size_t tenant) {
     if (is_new || !port.owns_virtual_address) port.claim_number = 0;
     AppendOperations(tenant, slot, policy.slots[slot], operations);
   }
+  if (const std::optional<Routing>& routing = history_.tenants[tenant].GetLatest().routing; routing && policy.routing)
+    AppendRouterOperations(tenant, *routing, *policy.routing, operations);
   const Action finish = [this, tenant] {
     queues_[tenant].front().second();
     queues_[tenant].pop_front();
@@ -256,7 +288,7 @@ const Attachment* Editor::ResolveOwner(size_t tenant, size_t address) const {
   if (address != kVirtualAddress) return &attachments_[tenant][address];
   TenantPolicy acknowledged;
   for (size_t slot = 0; slot < kSlotCount; ++slot) acknowledged.slots[slot].port = attachments_[tenant][slot].settings;
-  const std::optional<size_t> slot = acknowledged.FindActiveSlot(address);
+  const std::optional<size_t> slot = acknowledged.FindActiveSlot({}, address);
   return slot ? &attachments_[tenant][*slot] : nullptr;
 }
 

@@ -45,7 +45,7 @@ class Editor {
   void CheckStoredPolicy();
 
   const Attachment& GetAttachment(size_t tenant, size_t slot) const { return attachments_[tenant][slot]; }
-  // The port that receives new connections to `address`, or null.
+  // The port that receives new connections to `address` if routers are disregarded, or null.
   const Attachment* ResolveOwner(size_t tenant, size_t address) const;
   // 0 if the port is not registered yet.
   PortId FindPort(const VmId& vm) const;
@@ -57,6 +57,7 @@ class Editor {
   void CreateTenant(size_t tenant, const std::string& project_id);
   void SubmitNextEdit(size_t tenant);
   void AppendOperations(size_t tenant, size_t slot, const TenantPolicy::Slot& next, boost::json::array& operations);
+  void AppendRouterOperations(size_t tenant, const Routing& current, const Routing& next, boost::json::array& operations) const;
   void SubmitTenantPolicy(size_t tenant, const TenantPolicy& policy, const boost::json::array& operations, Action next);
   void UpdateAttachment(const VmId& vm, PortId id, const TenantPolicy::Port& settings);
 

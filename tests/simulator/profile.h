@@ -32,6 +32,7 @@ struct Profile {
   double duplication_probability = 0.02;
   double moving_vms_probability = 0.4;  // That a run has port edits at all.
   double port_edit_probability = 0.06;
+  double router_edit_probability = 0;  // Unless it is 0, each tenant has several networks and routers.
   Duration max_edit_interval = 600ms;
   size_t initial_flow_count = 0;
   size_t max_live_flow_count = 24;
@@ -81,11 +82,21 @@ constexpr Profile MakeWorkersProfile() {
   return profile;
 }
 
+constexpr Profile AddRouters(Profile profile, std::string_view name) {
+  profile.name = name;
+  profile.router_edit_probability = 0.2;
+  return profile;
+}
+
+inline constexpr Profile kDefaultProfile{.name = "default", .min_required_share = 0.25, .min_forbidden_share = 0.27, .min_restored_share = 0.06};
+
 inline constexpr std::array kProfiles{
-    Profile{.name = "default", .min_required_share = 0.25, .min_forbidden_share = 0.27, .min_restored_share = 0.06},
+    kDefaultProfile,
     kRecoveryProfile,
     MakeCollisionsProfile(),
     MakeWorkersProfile(),
+    AddRouters(kDefaultProfile, "routers"),
+    AddRouters(kRecoveryProfile, "routers-recovery"),
     Profile{.name = "leases",
             .min_required_share = 0.16,
             .min_forbidden_share = 0.2,

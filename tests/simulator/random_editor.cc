@@ -20,7 +20,9 @@ void RandomEditor::ScheduleEdit(Duration max_delay, uint64_t period, Action edit
 
 void RandomEditor::EditTenant(size_t tenant) {
   const auto edit = [this, tenant](TenantPolicy& policy) {
-    if (edits_ports_ && world_.random().DrawChance(world_.profile().port_edit_probability)) {
+    if (policy.routing && world_.random().DrawChance(world_.profile().router_edit_probability)) {
+      EditRouting(tenant, *policy.routing);
+    } else if (edits_ports_ && world_.random().DrawChance(world_.profile().port_edit_probability)) {
       EditPort(tenant, policy);
       if (world_.random().DrawChance(0.3)) EditPort(tenant, policy);
     } else if (!TryClaim(tenant, policy)) {
@@ -65,6 +67,19 @@ bool RandomEditor::EditRules(size_t tenant, TenantPolicy& policy) {
   egress = denied_half == 0;
   ingress = denied_half == 1;
   return true;
+}
+
+void RandomEditor::EditRouting(size_t tenant, Routing& routing) {
+  Random& random = world_.random();
+  const size_t router = random.DrawIndex(kRouterCount);
+  if (random.DrawChance(0.3)) {
+    routing.has_extra_route = !routing.has_extra_route;
+  } else if (tenant == 0 || random.DrawChance(0.55)) {
+    routing.routers.fill(router);
+  } else {
+    routing.routers[random.DrawIndex(kNetworkCount)] = random.DrawChance(0.5) ? std::optional(router) : std::nullopt;
+  }
+  routing.has_extra_route &= routing.routers[kAddressNetworks[kNextHopSlot]].has_value();
 }
 
 void RandomEditor::EditPort(size_t tenant, TenantPolicy& policy) {

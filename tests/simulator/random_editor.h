@@ -2,6 +2,7 @@
 //
 // Tenant 0 always allows connections from a lower to a higher slot, and its VMs only migrate. Those of tenant 1 are
 // also replaced, disabled and unbound, and gain, claim and lose the virtual address.
+// With routers, tenant 0's networks move together from one to the other, and those of tenant 1 also move apart.
 #pragma once
 
 #include "editor.h"
@@ -22,6 +23,7 @@ class RandomEditor {
   // Returns false if it drew no edit.
   bool EditRules(size_t tenant, TenantPolicy& policy);
   bool TryClaim(size_t tenant, TenantPolicy& policy);
+  void EditRouting(size_t tenant, Routing& routing);
   void EditPort(size_t tenant, TenantPolicy& policy);
 
   World& world_;

@@ -17,6 +17,10 @@ size_t RouteChecker::GetPeerAddress(const Tuple& tuple) const {
   return context_.vms.record().flows[tuple.flow].addresses[1 - tuple.side];
 }
 
+VmAddress RouteChecker::GetLocalEnd(const Tuple& tuple) const {
+  return {context_.editor.ports().at(tuple.port), context_.vms.record().flows[tuple.flow].addresses[tuple.side]};
+}
+
 bool RouteChecker::MayHavePolicy(const Tuple& tuple, size_t host, RealTime since,
                                  absl::FunctionRef<bool(const TenantPolicy&)> predicate) const {
   const size_t tenant = context_.vms.record().flows[tuple.flow].tenant;
@@ -27,7 +31,7 @@ bool RouteChecker::MayHavePolicy(const Tuple& tuple, size_t host, RealTime since
 RouteChecker::Ports RouteChecker::ListActiveOwners(const Tuple& tuple, size_t host, RealTime since) const {
   Ports owners;
   MayHavePolicy(tuple, host, since, [&](const TenantPolicy& policy) {
-    const std::optional<size_t> slot = policy.FindActiveSlot(GetPeerAddress(tuple));
+    const std::optional<size_t> slot = policy.FindActiveSlot(GetLocalEnd(tuple), GetPeerAddress(tuple));
     const size_t tenant = context_.vms.record().flows[tuple.flow].tenant;
     owners.insert(slot ? context_.editor.FindPort({tenant, *slot, policy.slots[*slot].port.generation}) : PortId{});
     return false;
@@ -37,7 +41,7 @@ RouteChecker::Ports RouteChecker::ListActiveOwners(const Tuple& tuple, size_t ho
 
 bool RouteChecker::MayBeUnreachable(const Tuple& tuple, PortId peer, size_t host, RealTime since) const {
   const VmAddress end{context_.editor.ports().at(peer), GetPeerAddress(tuple)};
-  return MayHavePolicy(tuple, host, since, [&](const TenantPolicy& policy) { return !policy.CanReceive(end); });
+  return MayHavePolicy(tuple, host, since, [&](const TenantPolicy& policy) { return !policy.CanReceiveFrom(GetLocalEnd(tuple), end); });
 }
 
 bool RouteChecker::MustUnpin(const Tuple& tuple, PortId peer, const SentPacket& sent) const {
@@ -45,7 +49,7 @@ bool RouteChecker::MustUnpin(const Tuple& tuple, PortId peer, const SentPacket& 
   return sent.segment.kind == kDatagram &&
          context_.fleet.GetSyncTime(context_.fleet.switches[sent.host], sent.time) > tuple.received_at &&
          !MayHavePolicy(tuple, sent.host, sent.time, [&](const TenantPolicy& policy) {
-           return policy.CanReceive(end) || !policy.FindActiveSlot(end.address);
+           return policy.CanReceiveFrom(GetLocalEnd(tuple), end) || !policy.FindActiveSlot(GetLocalEnd(tuple), end.address);
          });
 }
 
@@ -307,8 +311,7 @@ void RouteChecker::CheckReplication(Tuple& tuple, const Connection& connection, 
   const End& end = connection.ends[tuple.side];
   const PortId peer = connection.ports[1 - tuple.side];
   const bool may_be_sole_owner = GetPeerAddress(tuple) != kVirtualAddress ||
-                                 MayHavePolicy(tuple, node.index(), since, [](const TenantPolicy& policy) {
-                                   return policy.CountVirtualOwners() <= 1;
+                                 MayHavePolicy(tuple, node.index(), since, [&](const TenantPolicy& policy) { return !policy.HasRivalOwners(GetLocalEnd(tuple));
                                  });
   KeepCandidates(tuple, {may_be_sole_owner ? kNoPin : peer, peer}, since, /*is_replicated=*/true);
   if (may_be_sole_owner || end.was_restored || end.ended_at >= since) return;

@@ -90,6 +90,7 @@ class RouteChecker {
   // Whether `node` has had the only table of the tuple's port, fully restored, since that time.
   bool HasCurrentTable(const Tuple& tuple, size_t host, RealTime since) const;
   size_t GetPeerAddress(const Tuple& tuple) const;
+  VmAddress GetLocalEnd(const Tuple& tuple) const;
 
   const OracleContext& context_;
   const ReplicaMonitor& replicas_;

@@ -10,10 +10,13 @@ from support.cluster import Cluster
 from support.programs import run_client
 
 MODULES = ["test_allowed_address_pair", "test_extensions", "test_networks", "test_networks_negative", "test_ports",
-           "test_security_groups", "test_security_groups_negative", "test_tags", "test_versions"]
+           "test_routers", "test_routers_negative", "test_security_groups", "test_security_groups_negative",
+           "test_tags", "test_versions"]
 OPERATOR_MODULES = ["admin.test_negative_quotas", "admin.test_quotas"]
-ROUTER_TESTS = ["test_port_list_filter_by_router_id", "TagsExtTest"]
-MIN_PASSED_COUNT = 144
+# These need an external network.
+GATEWAY_TESTS = ["test_port_list_filter_by_router_id", "TagsExtTest",
+                 "test_router_add_gateway_invalid_network_returns_404"]
+MIN_PASSED_COUNT = 165
 # Tempest sleeps 10 s at each deletion of a subnet, so the workers are mostly idle.
 WORKER_COUNT = min(16, 3 * len(os.sched_getaffinity(0)))
 
@@ -23,7 +26,7 @@ PLUGIN_MODULES = [
     "test_security_groups_negative", "test_subnets", "test_timestamp", "admin.test_networks", "admin.test_ports",
     "admin.test_quotas", "admin.test_quotas_negative", "admin.test_security_groups", "admin.test_tag"]
 EXCLUDED_PLUGIN_TESTS = [
-    "subnetpool", "TestTimeStampWithL3",
+    "subnetpool", "TestTimeStampWithL3", "floatingip",
     # These fill the default quotas, one request at a time.
     "test_max_allowed_sg_amount", "quota_increased", "quota_decrease_less_than_created",
     # See "Differences from Neutron" in docs/api.md.
@@ -63,12 +66,12 @@ def count_passed_tests(directory: Path, package: str, modules: list[str], exclud
     return sum(map(int, re.findall(r"(\d+) passed", output)))
 
 
-def test_network_api_tests_that_need_no_router_pass(cluster: Cluster, tmp_path: Path) -> None:
+def test_network_api_tests_that_need_no_gateway_pass(cluster: Cluster, tmp_path: Path) -> None:
     # Tempest knows the tags of networks by an alias that Neutron has since replaced with standard-attr-tag.
     write_config(cluster, tmp_path, "tag")
-    passed_count = count_passed_tests(tmp_path, "tempest.api.network", MODULES, ROUTER_TESTS, "-n", WORKER_COUNT)
+    passed_count = count_passed_tests(tmp_path, "tempest.api.network", MODULES, GATEWAY_TESTS, "-n", WORKER_COUNT)
     # A test class locks its accounts, and there is only one operator.
-    passed_count += count_passed_tests(tmp_path, "tempest.api.network", OPERATOR_MODULES, ROUTER_TESTS)
+    passed_count += count_passed_tests(tmp_path, "tempest.api.network", OPERATOR_MODULES, GATEWAY_TESTS)
     assert passed_count >= MIN_PASSED_COUNT
 
 

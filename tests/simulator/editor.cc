@@ -72,15 +72,17 @@ void Editor::CreateTenant(size_t tenant, const std::string& project_id) {
   };
   for (size_t network = 0; network < (history_.has_routers ? kNetworkCount : 1); ++network) {
     create("networks", "network", {{"id", MakeId(Kind::kNetwork, tenant, network)}});
-    create("subnets", "subnet",
-           {{"id", MakeId(Kind::kSubnet, tenant, network)},
-            {"network_id", MakeId(Kind::kNetwork, tenant, network)},
-            {"ip_version", history_.is_ipv6 ? 6 : 4},
-            {"cidr", history_.is_ipv6 ? fmt::format("fd00:0:0:{}::/64", network) : fmt::format("10.0.{}.0/24", network)}});
+    create(
+        "subnets", "subnet",
+        {{"id", MakeId(Kind::kSubnet, tenant, network)},
+         {"network_id", MakeId(Kind::kNetwork, tenant, network)},
+         {"ip_version", history_.is_ipv6 ? 6 : 4},
+         {"cidr", history_.is_ipv6 ? fmt::format("fd00:0:0:{}::/64", network) : fmt::format("10.0.{}.0/24", network)}});
   }
   TenantPolicy policy;
   if (history_.has_routers) {
-    for (size_t router = 0; router < kRouterCount; ++router) create("routers", "router", {{"id", MakeId(Kind::kRouter, tenant, router)}});
+    for (size_t router = 0; router < kRouterCount; ++router)
+      create("routers", "router", {{"id", MakeId(Kind::kRouter, tenant, router)}});
     policy.routing.emplace().routers.fill(0);
     AppendRouterOperations(tenant, {}, *policy.routing, operations);
   }
@@ -186,15 +188,20 @@ void Editor::AppendOperations(size_t tenant, size_t slot, const TenantPolicy::Sl
                     Wrap("addresses", json::array{history_.GetAddress(kVirtualAddress).ToString()})));
 }
 
-void Editor::AppendRouterOperations(size_t tenant, const Routing& current, const Routing& next, json::array& operations) const {
+void Editor::AppendRouterOperations(size_t tenant, const Routing& current, const Routing& next,
+                                    json::array& operations) const {
   if (next == current) return;
-  const json::object route{{"destination", GetPrefix(kVirtualAddress)}, {"nexthop", history_.GetAddress(kNextHopSlot).ToString()}};
+  const json::object route{{"destination", GetPrefix(kVirtualAddress)},
+                           {"nexthop", history_.GetAddress(kNextHopSlot).ToString()}};
   const auto append = [&](size_t router, const std::string& action, const json::value& body) {
     world_.Trace("tenant {}: router {} {} {}", tenant, router, action, json::serialize(body));
-    operations.push_back(MakeOperation("PUT", fmt::format("routers/{}/{}", MakeId(Kind::kRouter, tenant, router), action), body));
+    operations.push_back(
+        MakeOperation("PUT", fmt::format("routers/{}/{}", MakeId(Kind::kRouter, tenant, router), action), body));
   };
   const auto change_route = [&](const Routing& routing, const std::string& verb) {
-    if (routing.has_extra_route) append(routing.routers[kAddressNetworks[kNextHopSlot]].value(), verb + "_extraroutes", Wrap("router", Wrap("routes", json::array(1, route))));
+    if (routing.has_extra_route)
+      append(routing.routers[kAddressNetworks[kNextHopSlot]].value(), verb + "_extraroutes",
+             Wrap("router", Wrap("routes", json::array(1, route))));
   };
   change_route(current, "remove");
   for (size_t network = 0; network < kNetworkCount; ++network) {

@@ -57,7 +57,8 @@ class Editor {
   void CreateTenant(size_t tenant, const std::string& project_id);
   void SubmitNextEdit(size_t tenant);
   void AppendOperations(size_t tenant, size_t slot, const TenantPolicy::Slot& next, boost::json::array& operations);
-  void AppendRouterOperations(size_t tenant, const Routing& current, const Routing& next, boost::json::array& operations) const;
+  void AppendRouterOperations(size_t tenant, const Routing& current, const Routing& next,
+                              boost::json::array& operations) const;
   void SubmitTenantPolicy(size_t tenant, const TenantPolicy& policy, const boost::json::array& operations, Action next);
   void UpdateAttachment(const VmId& vm, PortId id, const TenantPolicy::Port& settings);
 

@@ -22,8 +22,8 @@ inline constexpr std::array<size_t, 3> kVirtualSlots{1, 2, 3};
 constexpr bool MayOwnAddress(size_t slot, size_t address) {
   return address == kVirtualAddress ? std::ranges::count(kVirtualSlots, slot) != 0 : address == slot;
 }
-// With routers, the addresses are in the subnets of three networks. Only an extra route leads to the last slot's copy of
-// the virtual address.
+// With routers, the addresses are in the subnets of three networks. Only an extra route leads to the last slot's copy
+// of the virtual address.
 inline constexpr size_t kNetworkCount = 3;
 inline constexpr size_t kRouterCount = 2;
 inline constexpr std::array<size_t, kAddressCount> kAddressNetworks{0, 1, 1, 2, 1};
@@ -54,10 +54,13 @@ struct Routing {
     return kAddressNetworks[end.address] == network || has_extra_route ? routers[network] : std::nullopt;
   }
   bool AreConnected(const VmAddress& one, const VmAddress& other) const {
-    return kAddressNetworks[one.vm.slot] == kAddressNetworks[other.vm.slot] || (FindRouter(one) && FindRouter(one) == FindRouter(other));
+    return kAddressNetworks[one.vm.slot] == kAddressNetworks[other.vm.slot] ||
+           (FindRouter(one) && FindRouter(one) == FindRouter(other));
   }
   // Whether the route, and not the attached subnet, receives the packets of `source` for the virtual address.
-  bool SelectsExtraRoute(const VmAddress& source) const { return AreConnected(source, {{.slot = kNextHopSlot}, kVirtualAddress}); }
+  bool SelectsExtraRoute(const VmAddress& source) const {
+    return AreConnected(source, {{.slot = kNextHopSlot}, kVirtualAddress});
+  }
 
   std::array<std::optional<size_t>, kNetworkCount> routers;  // To which each network is attached.
   bool has_extra_route = false;  // To the virtual address through kNextHopSlot, in the router of that slot's network.
@@ -90,20 +93,27 @@ struct TenantPolicy {
     return port.generation == end.vm.generation && port.is_enabled &&
            (end.address == kVirtualAddress ? port.owns_virtual_address : end.address == end.vm.slot);
   }
-  bool AreConnected(const VmAddress& one, const VmAddress& other) const { return !routing || routing->AreConnected(one, other); }
+  bool AreConnected(const VmAddress& one, const VmAddress& other) const {
+    return !routing || routing->AreConnected(one, other);
+  }
   bool Allows(const VmAddress& opener, const VmAddress& responder) const {
-    return Owns(opener) && Owns(responder) && AreConnected(opener, responder) && !slots[opener.vm.slot].denied_egress[responder.address] &&
+    return Owns(opener) && Owns(responder) && AreConnected(opener, responder) &&
+           !slots[opener.vm.slot].denied_egress[responder.address] &&
            !slots[responder.vm.slot].denied_ingress[opener.address];
   }
   bool CanReceive(const VmAddress& end) const { return Owns(end) && slots[end.vm.slot].port.is_bound; }
-  bool CanReceiveFrom(const VmAddress& source, const VmAddress& end) const { return CanReceive(end) && AreConnected(source, end); }
+  bool CanReceiveFrom(const VmAddress& source, const VmAddress& end) const {
+    return CanReceive(end) && AreConnected(source, end);
+  }
   // The slot of the address's active owner. Without `routing`, `source` does not matter.
   std::optional<size_t> FindActiveSlot(const VmAddress& source, size_t address) const {
     const bool uses_extra_route = routing && address == kVirtualAddress && routing->SelectsExtraRoute(source);
     std::optional<size_t> active_slot;
     for (size_t slot = 0; slot < kSlotCount; ++slot) {
       const Port& port = slots[slot].port;
-      if (!CanReceiveFrom(source, {{.slot = slot, .generation = port.generation}, address}) || (uses_extra_route && slot != kNextHopSlot)) continue;
+      if (!CanReceiveFrom(source, {{.slot = slot, .generation = port.generation}, address}) ||
+          (uses_extra_route && slot != kNextHopSlot))
+        continue;
       const Port& rival = slots[active_slot.value_or(slot)].port;
       if (!active_slot ||
           std::pair(port.claim_number, rival.creation_number) > std::pair(rival.claim_number, port.creation_number)) {
@@ -115,7 +125,8 @@ struct TenantPolicy {
   // Whether `source` can reach several owners of the virtual address that rank by their state and their claims.
   bool HasRivalOwners(const VmAddress& source) const {
     size_t count = 0;
-    for (const size_t slot : kVirtualSlots) count += slots[slot].port.owns_virtual_address && AreConnected(source, {{.slot = slot}, kVirtualAddress});
+    for (const size_t slot : kVirtualSlots)
+      count += slots[slot].port.owns_virtual_address && AreConnected(source, {{.slot = slot}, kVirtualAddress});
     return count > 1 && !(routing && routing->SelectsExtraRoute(source));
   }
   // The port must be able to receive for the virtual address. An edit has at most one claim.
@@ -181,7 +192,8 @@ struct History {
 
   IpAddress GetAddress(size_t index) const {
     const size_t network = GetNetwork(index);
-    return is_ipv6 ? IpAddress{IpFamily::kV6, (0xfd00ULL << 48) + network, 10 + index} : IpAddress::FromV4(0x0a00000a + (network << 8) + index);
+    return is_ipv6 ? IpAddress{IpFamily::kV6, (0xfd00ULL << 48) + network, 10 + index}
+                   : IpAddress::FromV4(0x0a00000a + (network << 8) + index);
   }
   // Of the subnet that has the address, and of the slot with that index.
   size_t GetNetwork(size_t index) const { return has_routers ? kAddressNetworks[index] : 0; }

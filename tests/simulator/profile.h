@@ -88,7 +88,8 @@ constexpr Profile AddRouters(Profile profile, std::string_view name) {
   return profile;
 }
 
-inline constexpr Profile kDefaultProfile{.name = "default", .min_required_share = 0.25, .min_forbidden_share = 0.27, .min_restored_share = 0.06};
+inline constexpr Profile kDefaultProfile{
+    .name = "default", .min_required_share = 0.25, .min_forbidden_share = 0.27, .min_restored_share = 0.06};
 
 inline constexpr std::array kProfiles{
     kDefaultProfile,

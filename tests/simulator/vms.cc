@@ -261,9 +261,12 @@ std::optional<std::pair<size_t, PortId>> Vms::IdentifyDelivery(const SwitchNode&
     return std::nullopt;
   }
   const History& history = editor_.history();
-  const bool is_routed = history.GetNetwork(found->second.slot) != history.GetNetwork(editor_.ports().at(sent.port).slot);
-  if (const int hop_limit = frame[packet::kVmLinkHeaderSize + (history.is_ipv6 ? 7 : 8)]; hop_limit != (is_routed ? 63 : 64)) {
-    world_.ReportViolation("route", world_.now(), fmt::format("flow {} packet {} arrived with hop limit {}", sent.flow, *index, hop_limit));
+  const bool is_routed =
+      history.GetNetwork(found->second.slot) != history.GetNetwork(editor_.ports().at(sent.port).slot);
+  if (const int hop_limit = frame[packet::kVmLinkHeaderSize + (history.is_ipv6 ? 7 : 8)];
+      hop_limit != (is_routed ? 63 : 64)) {
+    world_.ReportViolation("route", world_.now(),
+                           fmt::format("flow {} packet {} arrived with hop limit {}", sent.flow, *index, hop_limit));
   }
   return std::pair(*index, port);
 }

@@ -41,7 +41,8 @@ RouteChecker::Ports RouteChecker::ListActiveOwners(const Tuple& tuple, size_t ho
 
 bool RouteChecker::MayBeUnreachable(const Tuple& tuple, PortId peer, size_t host, RealTime since) const {
   const VmAddress end{context_.editor.ports().at(peer), GetPeerAddress(tuple)};
-  return MayHavePolicy(tuple, host, since, [&](const TenantPolicy& policy) { return !policy.CanReceiveFrom(GetLocalEnd(tuple), end); });
+  return MayHavePolicy(tuple, host, since,
+                       [&](const TenantPolicy& policy) { return !policy.CanReceiveFrom(GetLocalEnd(tuple), end); });
 }
 
 bool RouteChecker::MustUnpin(const Tuple& tuple, PortId peer, const SentPacket& sent) const {
@@ -49,7 +50,8 @@ bool RouteChecker::MustUnpin(const Tuple& tuple, PortId peer, const SentPacket& 
   return sent.segment.kind == kDatagram &&
          context_.fleet.GetSyncTime(context_.fleet.switches[sent.host], sent.time) > tuple.received_at &&
          !MayHavePolicy(tuple, sent.host, sent.time, [&](const TenantPolicy& policy) {
-           return policy.CanReceiveFrom(GetLocalEnd(tuple), end) || !policy.FindActiveSlot(GetLocalEnd(tuple), end.address);
+           return policy.CanReceiveFrom(GetLocalEnd(tuple), end) ||
+                  !policy.FindActiveSlot(GetLocalEnd(tuple), end.address);
          });
 }
 
@@ -311,7 +313,8 @@ void RouteChecker::CheckReplication(Tuple& tuple, const Connection& connection, 
   const End& end = connection.ends[tuple.side];
   const PortId peer = connection.ports[1 - tuple.side];
   const bool may_be_sole_owner = GetPeerAddress(tuple) != kVirtualAddress ||
-                                 MayHavePolicy(tuple, node.index(), since, [&](const TenantPolicy& policy) { return !policy.HasRivalOwners(GetLocalEnd(tuple));
+                                 MayHavePolicy(tuple, node.index(), since, [&](const TenantPolicy& policy) {
+                                   return !policy.HasRivalOwners(GetLocalEnd(tuple));
                                  });
   KeepCandidates(tuple, {may_be_sole_owner ? kNoPin : peer, peer}, since, /*is_replicated=*/true);
   if (may_be_sole_owner || end.was_restored || end.ended_at >= since) return;

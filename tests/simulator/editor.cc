@@ -29,6 +29,7 @@ json::value Wrap(const char* key, json::value value) { return json::object{{key,
 Editor::Editor(Fleet& fleet) : fleet_(fleet), world_(fleet.network.world()), client_(fleet) {
   history_.is_ipv6 = world_.random().DrawChance(0.25);
   history_.has_routers = world_.profile().router_edit_probability > 0;
+  has_zone_labels_ = world_.profile().fault_mix == FaultMix::kZones && world_.random().DrawChance(0.5);
 }
 
 std::string Editor::GetPrefix(size_t address_index) const {
@@ -43,6 +44,7 @@ bool Editor::CreateTenants() {
     hosts.push_back(json::object{{"host_id", node.GetHostId()},
                                  {"tunnel_address", node.GetTunnelAddress().ToString()},
                                  {"machine", node.name()}});
+    if (has_zone_labels_) hosts.back().as_object()["zone"] = std::to_string(node.index() % kZoneCount);
   }
   client_.Send("POST", "/v1/hosts", Wrap("hosts", hosts), [](Epoch, const json::value&) {});
   json::array operations;

@@ -10,6 +10,7 @@
 namespace epochwall::simulator {
 
 inline constexpr size_t kSwitchCount = 5;
+inline constexpr size_t kZoneCount = 3;  // Node i of each role is in zone i mod kZoneCount.
 using SwitchSet = std::bitset<kSwitchCount>;
 // Nothing that depends on failover or backoff is required this soon after an outage.
 inline constexpr Duration kRecoveryTime = 1500ms;

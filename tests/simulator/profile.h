@@ -12,6 +12,7 @@ enum class FaultMix {
   kGeneral,
   kRecovery,  // Bursts of the faults that cost switches their entries, while most TCP tuples are reused.
   kLeases,    // The scripted sequences that each test one rule of the lease protocol.
+  kZones,     // Whole zones, or a host and its holders, fail and are evacuated. Half of the runs have zone labels.
 };
 
 struct Profile {
@@ -91,6 +92,19 @@ constexpr Profile AddRouters(Profile profile, std::string_view name) {
 inline constexpr Profile kDefaultProfile{
     .name = "default", .min_required_share = 0.25, .min_forbidden_share = 0.27, .min_restored_share = 0.06};
 
+constexpr Profile MakeZonesProfile() {
+  Profile profile = kRecoveryProfile;
+  profile.name = "zones";
+  profile.min_required_share = 0.26;
+  profile.min_forbidden_share = 0.25;
+  profile.min_restored_share = 0.14;
+  profile.fault_mix = FaultMix::kZones;
+  profile.fault_period = 16s;
+  profile.collision_probability = 0.2;
+  profile.port_edit_probability = 0.1;
+  return profile;
+}
+
 inline constexpr std::array kProfiles{
     kDefaultProfile,
     kRecoveryProfile,
@@ -98,6 +112,7 @@ inline constexpr std::array kProfiles{
     MakeWorkersProfile(),
     AddRouters(kDefaultProfile, "routers"),
     AddRouters(kRecoveryProfile, "routers-recovery"),
+    MakeZonesProfile(),
     Profile{.name = "leases",
             .min_required_share = 0.16,
             .min_forbidden_share = 0.2,

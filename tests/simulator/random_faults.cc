@@ -28,6 +28,10 @@ RealTime RandomFaults::ScheduleFaults(Duration duration) {
     ScheduleRecoveryFaults();
     return end_time_ + kMaxRecoveryFaultLength;
   }
+  if (world_.profile().fault_mix == FaultMix::kZones) {
+    ScheduleZoneFaults();
+    return end_time_ + kMaxZoneFaultLength;
+  }
   const bool tests_leases = world_.profile().fault_mix == FaultMix::kLeases;
   const Duration min_gap = tests_leases ? 2s : 0s;
   const Duration max_gap = min_gap + random.DrawDuration(1500ms, 5s);

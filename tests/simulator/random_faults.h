@@ -15,6 +15,7 @@ class RandomFaults {
 
  private:
   static constexpr Duration kMaxRecoveryFaultLength = 5s;
+  static constexpr Duration kMaxZoneFaultLength = 8s;
 
   void ScheduleRecoveryFaults();
   void InjectFault();
@@ -30,6 +31,11 @@ class RandomFaults {
   void WipeAllButOneSilentSwitch(SwitchNode& node);
   void MigrateVms(const SwitchNode& source);
   void DelayCommits();
+  void ScheduleZoneFaults();
+  std::vector<Node*> ListZoneNodes(size_t zone) const;
+  void InjectZoneFault(Duration length);
+  void EvacuateFromSilentHolders(Duration length);
+  void EvacuateAndOpenFlows(SwitchNode& node, Duration length);
   void InjectLeaseFault();
   void DelayGrantsAndCut();
   void WipeSilentSwitch(SwitchNode& node);

@@ -546,5 +546,71 @@ TEST_P(ScenarioTest, SynAfterAResetWithoutAnEntryAwaitsNoSilentOwner) {
   EXPECT_EQ(vms.record().sent[syn].receiver, editor.GetAttachment(kTenant, kVirtualSlots[0]).port);
 }
 
+// Only switch 0 and one holder have the entries of slot 0, which moves to switch 4 while those two are isolated.
+class DeferralTest : public ScenarioTest {
+ protected:
+  static constexpr Duration kOutageLength = 20s;
+
+  void EvacuateWithoutReplicas() {
+    for (const size_t host : {0, 3}) Isolate(host, kOutageLength);
+    DamageSwitches({1, 2, 4});
+    Migrate(0, 4, 100ms);
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DeferralTest, testing::Range<uint64_t>(0, 2));
+
+TEST_P(DeferralTest, HandshakesPassAndTheOnlyCopiesReturn) {
+  const size_t connection = Connect(Protocol::kTcp, 1, 0);
+  const size_t datagram_flow = Connect(Protocol::kUdp, 1, 0);
+  EvacuateWithoutReplicas();
+  const std::array opened{vms.AddFlow(kTenant, Protocol::kTcp, {0, 2}, {}), vms.AddFlow(kTenant, Protocol::kTcp, {2, 0}, {})};
+  for (const size_t flow : opened) vms.Open(flow, kClient);
+  world.RunFor(2500ms);
+  for (const size_t flow : opened) EXPECT_EQ(ExchangePackets(flow), 2);
+  EXPECT_FALSE(SendAndReceive(datagram_flow, kServer));
+  world.RunFor(kOutageLength);
+  for (const size_t flow : {connection, datagram_flow, opened[0], opened[1]}) ExpectOpener(flow, kClient);
+}
+
+// Reverses a connection of which the isolated switches keep the old entry.
+class DeferredReversalTest : public DeferralTest {
+ protected:
+  size_t ReverseConnection() {
+    const size_t flow = Connect(Protocol::kTcp, 1, 0);
+    EvacuateWithoutReplicas();
+    vms.Open(vms.AddFlow(kTenant, Protocol::kTcp, {0, 2}, {}), kClient);
+    world.RunFor(2500ms);
+    Reconnect(flow, kServer);
+    return flow;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, DeferredReversalTest, testing::Range<uint64_t>(0, 2));
+
+TEST_P(DeferredReversalTest, ReturningHoldersUndoNoReversal) {
+  const size_t flow = ReverseConnection();
+  world.RunFor(kOutageLength);
+  DamageSwitches({4});
+  ExpectOpener(flow, kServer);
+}
+
+TEST_P(DeferredReversalTest, LaterTableUsesNoDeferredCopy) {
+  const size_t flow = ReverseConnection();
+  DamageSwitches({1, 2, 4});
+  world.RunFor(kOutageLength);
+  AllowOnlyFrom(1);
+  EXPECT_EQ(ExchangePackets(flow), 0);
+}
+
+TEST_P(DeferredReversalTest, HolderThatBecomesTheHostUsesNoDeferredCopy) {
+  const size_t flow = ReverseConnection();
+  DamageSwitches({1, 2, 4});
+  Migrate(0, 0);
+  world.RunFor(kOutageLength);
+  AllowOnlyFrom(1);
+  EXPECT_EQ(ExchangePackets(flow), 0);
+}
+
 }  // namespace
 }  // namespace epochwall::simulator

@@ -52,6 +52,14 @@ void Traffic::ReuseTuple(size_t flow, double reversal_probability) {
   OpenConnection(flow, is_reversed ? 1 - behaviors_[flow].opener : behaviors_[flow].opener);
 }
 
+void Traffic::ReopenTcpConnections(double share) {
+  for (size_t flow = 0; flow < behaviors_.size(); ++flow) {
+    if (GetFlow(flow).protocol != Protocol::kTcp || !world_.random().DrawChance(share)) continue;
+    for (const Side side : kSides) vms_.Close(flow, side, Vms::CloseMode::kSilent);
+    ReuseTuple(flow, 0.75);
+  }
+}
+
 // An aborted connection has no TIME_WAIT, so its duplicates may arrive after the next connection has opened.
 void Traffic::ScheduleTupleReuse(size_t flow) {
   Random& random = world_.random();

@@ -14,6 +14,8 @@ class Traffic {
   void OpenInitialFlows();
   // Opens a flow between each two VMs of a tenant that both run on `host`, and a few from there to other hosts.
   void OpenFlowsOnHost(size_t host);
+  // Ends a `share` of the TCP connections, and reuses their tuples, mostly in the opposite direction.
+  void ReopenTcpConnections(double share);
   void OpenUdpFlowsToHost(size_t host);
   void OpenFlowsBetweenAllVms();
   void SendFromBothEndsOfEachFlow();

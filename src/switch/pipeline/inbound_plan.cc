@@ -80,13 +80,21 @@ class InboundPlanner {
     return entry.IsAllowed() && plan_.orientations == GetIngressOrientation(entry);
   }
 
+  // A SYN and an exact answer to a noted one are judged alike whatever entry a deferred holder has.
+  bool PollRestore() {
+    const bool is_handshake = plan_.step == HandshakeStep::kNoteSyn || plan_.step == HandshakeStep::kComplete ||
+                              plan_.step == HandshakeStep::kRefuse;
+    return is_handshake ? port_.replicas->AwaitRestoreForHandshake(packet_.key.key)
+                        : port_.replicas->AwaitRestore(packet_.key.key);
+  }
+
   // An entry that has yet to be restored could forbid the packet. Only a TCP sender's confirmed entry decides alone,
   // because a segment can belong to no other connection than the sender's last.
   PacketDisposition CheckRestore() {
     const bool is_confirmed = packet_.header.Has(PacketHeader::kConfirmed);
     if (GetConnection() != kNoSlot || port_.replicas->IsRestored() ||
         (is_confirmed && packet_.key.key.IsTcp() && !packet_.ip.IsSynAck()) ||
-        port_.replicas->AwaitRestore(packet_.key.key)) {
+        PollRestore()) {
       return kForward;
     }
     const auto is_allowed = [&](Orientations orientation) {

@@ -134,10 +134,16 @@ bool MayReceiveFromSource(const Context& context, const InboundPacket& packet, c
   if (!packet.key.key.IsTcp() || ip.IsSyn() || pin == kNoSlot) return true;
   const Slot sent_syn = flow[EntryType::kSentSyn];
   if (sent_syn != kNoSlot && conntrack::AnswersSyn(table.GetEntry(sent_syn).syn, ip)) return true;
-  if (ip.IsSynAck()) return MayRepeatSynAck(context, *packet.port, packet.key, slots, packet.header.source_port, ip);
-  if (table.GetEntry(pin).remote_port == packet.header.source_port) return true;
+  // In a simultaneous open, the pin may have the number of the other SYN.
+  const Slot received_syn = flow[EntryType::kReceivedSyn];
+  const bool is_crossed = received_syn != kNoSlot && table.GetEntry(received_syn).syn.sequence == ip.tcp_sequence &&
+                          table.GetEntry(received_syn).syn.HasAny(conntrack::SynState::kSimultaneousOpen);
+  const bool is_pinned = table.GetEntry(pin).remote_port == packet.header.source_port;
+  if (ip.IsSynAck() && !(is_crossed && is_pinned))
+    return MayRepeatSynAck(context, *packet.port, packet.key, slots, packet.header.source_port, ip);
+  if (is_pinned) return true;
   const bool is_challenge = (conntrack::IsEmptyAck(ip) && sent_syn != kNoSlot) ||
-                            (conntrack::IsEmptyReset(ip) && flow[EntryType::kReceivedSyn] != kNoSlot);
+                            (conntrack::IsEmptyReset(ip) && received_syn != kNoSlot);
   return is_challenge && IsTcpPinInactive(context, *packet.port, ip.tuple.Reverse(), table.GetEntry(pin));
 }
 

@@ -59,14 +59,16 @@ bool ReplicatedPort::AwaitReplication(Slot slot) {
   }
   if (entry.HasAny(Entry::kReplicated)) return true;
   ExpediteEntry(slot);
-  if (CountStreams(Holders::kUndeferred, [](const Stream& stream) {
-        return !stream.IsSilent() && !stream.is_suspended;
-      }) >= GetRequiredAckCount())
+  if (CountAnsweringHolders() >= GetRequiredAckCount())
     return false;
   for (auto& [host, stream] : streams_) {
     if (!stream.HasVersion(entry.version) && !stream.is_suspended) MarkAwaited(stream);
   }
   return false;
+}
+
+size_t ReplicatedPort::CountAnsweringHolders() const {
+  return CountStreams(Holders::kUndeferred, [](const Stream& stream) { return !stream.IsSilent() && !stream.is_suspended; });
 }
 
 size_t ReplicatedPort::GetRequiredAckCount() const {
@@ -76,12 +78,13 @@ size_t ReplicatedPort::GetRequiredAckCount() const {
 
 bool ReplicatedPort::AwaitRestoreQuorum(Slot slot) {
   const Entry& entry = context_.table.GetEntry(slot);
-  const size_t holder_count = streams_.size() - CountStreams(&Stream::is_suspended);
+  const size_t holder_count =
+      CountStreams(Holders::kUndeferred, [](const Stream& stream) { return !stream.is_suspended; });
   const size_t required_count = std::max(GetRequiredAckCount() + 1, holder_count) - 1;
   const auto has_entry = [&](const Stream& stream) { return stream.HasVersion(entry.version); };
-  if (has_placement_ && CountStreams(has_entry) >= required_count) return true;
+  if (has_placement_ && CountStreams(Holders::kUndeferred, has_entry) >= required_count) return true;
   ExpediteEntry(slot);
-  if (CountStreams([](const Stream& stream) { return !stream.IsSilent() && !stream.is_suspended; }) >= required_count)
+  if (CountAnsweringHolders() >= required_count)
     return false;
   for (auto& [host, stream] : streams_) {
     if (!has_entry(stream) && !stream.is_suspended) MarkAwaited(stream);

@@ -100,6 +100,8 @@ class ReplicatedPort {
   }
   size_t CountCompleteReplicas() const;
   size_t GetRequiredCompleteCount() const;
+  // Those whose acknowledgements count.
+  size_t CountAnsweringHolders() const;
   size_t GetRequiredAckCount() const;
   // Only this table can allow copies by a holder that it need not read, and it does so only once it is restored.
   bool MayCopy(const Stream& stream) const { return IsRestored() || stream.needs_read(); }

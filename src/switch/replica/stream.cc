@@ -365,21 +365,28 @@ bool Stream::HandlePushAck(packet::Reader body) {
   return true;
 }
 
-bool Stream::MayBeOutdated(const Record& record) const {
-  if (!record.key.IsTcp()) return false;
-  const Table& table = context_.table;
-  const conntrack::FlowSlots flow = table.FindFlow(partition_, table.Hash(partition_, record.key), record.remote_port);
-  return IsDeferredByOtherTable() || flow[EntryType::kConnection] != conntrack::kNoSlot ||
-         flow[EntryType::kTombstone] != conntrack::kNoSlot;
+// A handshake may have replaced the entry or the pin of a TCP key. It then has left a changed entry or tombstone, which
+// stays until this holder has acknowledged it.
+bool Stream::MergeDeferredRecord(Record record, uint32_t clock) {
+  Table& table = context_.table;
+  if (record.key.IsTcp()) {
+    if (IsDeferredByOtherTable()) return true;
+    for (const Slot slot : table.FindAll(partition_, table.Hash(partition_, record.key))) {
+      const Entry& entry = table.GetEntry(slot);
+      if (entry.IsNote() || entry.version == conntrack::kInitialVersion) continue;
+      if (entry.remote_port == record.remote_port || record.Has(Record::kTombstone)) return true;
+      record.flags &= ~Record::kPinned;
+    }
+  }
+  return MergeRecord(table, partition_, record, clock);
 }
 
 bool Stream::MergeRecords(packet::Reader& body) {
   const uint32_t clock = context_.pages.progress().clock;
   if (listing.deferred_by == 0) return conntrack::MergeRecords(context_.table, partition_, body, clock);
   const conntrack::RecordList records = ReadRecords(context_.table, partition_, body);
-  return body.is_valid() && std::ranges::all_of(records, [&](const Record& record) {
-           return MayBeOutdated(record) || MergeRecord(context_.table, partition_, record, clock);
-         });
+  return body.is_valid() &&
+         std::ranges::all_of(records, [&](const Record& record) { return MergeDeferredRecord(record, clock); });
 }
 
 bool Stream::HandleReadAnswer(packet::Reader body) {

@@ -137,8 +137,8 @@ class Stream {
   bool IsDeferredByOtherTable() const {
     return listing.deferred_by != 0 && (!partition_.IsTable() || listing.deferred_by != partition_.header->writer);
   }
-  // For a record of a deferred holder: whether a TCP handshake may have replaced it.
-  bool MayBeOutdated(const Record& record) const;
+  // Skips what may be outdated. Returns false if the table has no room.
+  bool MergeDeferredRecord(Record record, uint32_t clock);
   bool MergeRecords(packet::Reader& body);
   uint64_t GetPortNumber() const { return ToNumber(partition_.header->port); }
 

@@ -8,7 +8,6 @@ from support.api import Json
 from support.cluster import Cluster
 from support.connection import Connection, open_replicated_connection
 from support.etcd import replace_every_etcd_disk
-from support.known_issues import check_promise, known_issue
 from support.packets import SYN
 from support.vm import Tenant
 from support.waiting import wait_until
@@ -112,9 +111,15 @@ def test_only_the_operator_declares_a_reboot_which_ends_connections(start_cluste
     connection.reverse().open()
 
 
-@known_issue
 def test_a_vm_that_leaves_dead_holders_opens_a_connection(start_cluster: Callable[..., Cluster]) -> None:
-    old_connection = evacuate_from_dead_holders(start_cluster(7))
-    packet = Connection(old_connection.client, old_connection.server).build_packet(True, SYN)
-    old_connection.client.send(packet)
-    check_promise(old_connection.server.is_received(packet, 3), "the SYN waits for the dead holders")
+    """The dead switches keep the only copies of the old connection's entries, and it resumes when they return."""
+    cluster = start_cluster(7)
+    old_connection = evacuate_from_dead_holders(cluster)
+    connection = Connection(old_connection.client, old_connection.server)
+    packet = connection.build_packet(True, SYN)
+    connection.client.send(packet)
+    assert connection.server.is_received(packet, 10)
+    connection.open().assert_flowing()
+    cluster.start()
+    old_connection.wait_until_flowing()
+    connection.assert_flowing()

@@ -77,6 +77,8 @@ struct End {
 
   std::vector<size_t> syn_ack_inputs;  // The VM's SYN-ACKs that its switches got.
 
+  uint64_t last_writer = 0;  // Of the last listed table that had an entry.
+
   // Since `retained_since`.
   SwitchSet confirmed_copy_history;
   bool was_restored = false;

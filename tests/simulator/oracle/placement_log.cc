@@ -87,13 +87,15 @@ void PlacementLog::UpdatePlacement(PortId port) {
   for (const policy::Listing& listing : stored->holders) {
     placement.holders.set(GetSwitchIndex(listing.host));
     placement.listed_since[GetSwitchIndex(listing.host)] = listing.since;
+    placement.deferred_holders[GetSwitchIndex(listing.host)] = listing.deferred_by != 0;
+    placement.deferred_by[GetSwitchIndex(listing.host)] = listing.deferred_by;
   }
   bindings_[port].insert(placement.binding);
   placement.changed_at = world_.now();
   histories_[port].push_back(placement);
-  world_.Trace("epoch {} places port {} on {}, binding {}, holders since {}", stored->epoch, ToNumber(port),
+  world_.Trace("epoch {} places port {} on {}, binding {}, holders since {}, deferred {}", stored->epoch, ToNumber(port),
                placement.host ? fleet_.switches[*placement.host].name() : "no host", placement.binding,
-               placement.listed_since);
+               placement.listed_since, placement.deferred_holders.to_string());
   handle_change_(port, previous);
 }
 

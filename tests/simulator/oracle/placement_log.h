@@ -10,7 +10,8 @@ namespace epochwall::simulator {
 
 // By switch index, where policy::Placement has host numbers.
 struct PortPlacement {
-  SwitchSet GetOtherHolders() const { return host ? SwitchSet(holders).reset(*host) : holders; }
+  // Those that count for a new entry.
+  SwitchSet GetOtherHolders() const { return (host ? SwitchSet(holders).reset(*host) : holders) & ~deferred_holders; }
 
   TenantId tenant{};
   std::optional<size_t> host;
@@ -19,6 +20,8 @@ struct PortPlacement {
   RealTime changed_at{};
   SwitchSet holders;
   std::array<Epoch, kSwitchCount> listed_since{};
+  SwitchSet deferred_holders;
+  std::array<uint64_t, kSwitchCount> deferred_by{};  // As policy::Listing.
   bool is_deleted = false;  // The rest is then the port's last placement.
 };
 
@@ -36,6 +39,10 @@ class PlacementLog {
     const auto found = histories_.find(port);
     return found != histories_.end() &&
            std::ranges::count(found->second, std::optional(host), &PortPlacement::host) != 0;
+  }
+  bool WasBoundBefore(PortId port, RealTime time) const {
+    const auto found = histories_.find(port);
+    return found != histories_.end() && found->second.front().changed_at <= time;
   }
   // The fewest other holders in the last placement that was committed by `time`, or any later one.
   size_t GetMinHolderCount(PortId port, RealTime time) const;

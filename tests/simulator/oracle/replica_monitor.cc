@@ -14,6 +14,14 @@ constexpr Duration kDelistingTime = kMinDelistingDelay + kExchangeTime;
 // A switch avoids a failed holder for a few seconds.
 constexpr Duration kHolderSelectionTime = 4500ms;
 
+bool HasHolderInEachOtherZone(const PortPlacement& placement) {
+  std::bitset<kZoneCount> zones;
+  for (size_t index = 0; index < kSwitchCount; ++index) {
+    if (placement.GetOtherHolders()[index] || placement.host == index) zones.set(index % kZoneCount);
+  }
+  return zones.all();
+}
+
 }  // namespace
 
 const ReplicaMonitor::PortState& ReplicaMonitor::GetState(PortId port) const {
@@ -55,6 +63,8 @@ void ReplicaMonitor::HandlePlacementChange(PortId port, const PortPlacement& pre
   for (size_t holder = 0; holder < kSwitchCount; ++holder) {
     if (placement.listed_since[holder] != previous.listed_since[holder]) state.complete_replicas.reset(holder);
   }
+  state.complete_replicas &= ~placement.deferred_holders;
+  state.synchronized_holders &= ~placement.deferred_holders;
   if (placement.binding == previous.binding) return CheckDelistingDelay(port, previous);
   unrestored_binding_times_[port] = context_.world.now();
   if (previous.host && state.restored_at != RealTime::max()) state.complete_replicas.set(*previous.host);
@@ -69,7 +79,9 @@ void ReplicaMonitor::CheckDelistingDelay(PortId port, const PortPlacement& previ
   for (size_t holder = 0; holder < kSwitchCount; ++holder) {
     // A previous host cannot write to a later listing.
     const Epoch since = previous.listed_since[holder];
-    if (since == 0 || since >= placement.binding || since == placement.listed_since[holder]) continue;
+    const bool is_unchanged = since == placement.listed_since[holder] &&
+                              previous.deferred_holders[holder] == placement.deferred_holders[holder];
+    if (since == 0 || since >= placement.binding || is_unchanged) continue;
     context_.world.ReportViolation("retention", now,
                                    fmt::format("unrestored port {} delisted switch-{} {:.3f} s after its binding",
                                                ToNumber(port), holder, ToSeconds(now - found->second)));
@@ -100,7 +112,8 @@ void ReplicaMonitor::Update() {
       state.restored_at = now;
     }
     if (state.restored_at > now - kReplicationTime) continue;
-    state.synchronized_holders = FindAvailableHolders(port, {now - kReplicationTime, now}).value_or(0);
+    state.synchronized_holders = FindAvailableHolders(port, {now - kReplicationTime, now}).value_or(0) &
+ ~context_.placements.GetPlacement(port).deferred_holders;
     state.complete_replicas |= state.synchronized_holders;
   }
   for (const auto& [key, connection] : context_.ledger.connections()) {
@@ -165,7 +178,8 @@ void ReplicaMonitor::CheckHolderCounts() const {
   const Interval interval{context_.world.now() - kHolderSelectionTime, context_.world.now()};
   for (const auto& [port, state] : ports_) {
     const PortPlacement& placement = context_.placements.GetPlacement(port);
-    if (placement.is_deleted || placement.GetOtherHolders().count() >= kHolderCount ||
+    const bool is_spread = !context_.editor.has_zone_labels() || HasHolderInEachOtherZone(placement);
+    if (placement.is_deleted || (placement.GetOtherHolders().count() >= kHolderCount && is_spread) ||
         state.restored_at > interval.start) {
       continue;
     }
@@ -174,7 +188,7 @@ void ReplicaMonitor::CheckHolderCounts() const {
     });
     if (is_healthy) {
       context_.world.ReportViolation("replication", interval.end,
-                                     fmt::format("port {} has fewer than {} holders", ToNumber(port), kHolderCount));
+                                     fmt::format("port {} has fewer than {} holders, or none in some zone", ToNumber(port), kHolderCount));
     }
   }
 }

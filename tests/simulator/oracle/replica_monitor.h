@@ -1,7 +1,8 @@
 // Decides from the outages and the log when a port's restore must have ended, and checks that replication completes.
 //
 //   replication  A holder that has been available to a restored host for 1 s has exactly the table's entries, but for
-//                those that changed since. In a healthy fleet each port has three holders besides its host.
+//                those that changed since. In a healthy fleet each port has three holders besides its host,
+//                and with zone labels one in each other zone.
 //   retention    A restore abandons a holder only if it could read two complete replicas (one of two holders). An
 //                unrestored port keeps its previous binding's holders for 1.8 s.
 #pragma once

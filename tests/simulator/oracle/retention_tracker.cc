@@ -23,6 +23,13 @@ std::string DescribeCopy(const std::optional<Copy>& copy) {
 }  // namespace
 
 void RetentionTracker::ScanSwitch(const SwitchNode& node) {
+  if (node.is_running()) {
+    for (const auto& [port, partition] : node.GetDatapath().GetTable().partitions()) {
+      const conntrack::PartitionHeader& header = *partition.header;
+      if (header.binding == 0 || header.binding != context_.placements.GetPlacement(port).binding) continue;
+      writers_[port] = {header.binding, header.writer};
+    }
+  }
   for (const auto& [connection, side, copy] : scanners_[node.index()].ScanTable(context_, node)) {
     // One step may delete a table's entry and create another.
     const std::optional<TrackedCopy>& old = connection->ends[side].copies[node.index()];
@@ -70,6 +77,25 @@ void RetentionTracker::HandleWipe(const SwitchNode& node) {
     connection->ends[side].copies[node.index()].reset();
     UpdateListedCopies(*connection, side);
   }
+  for (const auto& [port, vm] : context_.editor.ports()) {
+    const PortPlacement& placement = context_.placements.GetPlacement(port);
+    if (placement.host == node.index() && writers_.erase(port) != 0 && placement.deferred_holders.any())
+      UpdatePortCopies(port);
+  }
+}
+
+uint64_t RetentionTracker::GetWriter(PortId port) const {
+  const auto found = writers_.find(port);
+  const bool is_current = found != writers_.end() && found->second.first == context_.placements.GetPlacement(port).binding;
+  return is_current ? found->second.second : 0;
+}
+
+void RetentionTracker::UpdatePortCopies(PortId port) {
+  for (auto& [key, connection] : context_.ledger.connections()) {
+    for (const Side side : kSides) {
+      if (key.ports[side] == port) UpdateListedCopies(connection, side);
+    }
+  }
 }
 
 SwitchSet RetentionTracker::HandlePlacementChange(PortId port, const PortPlacement& previous) {
@@ -85,7 +111,12 @@ SwitchSet RetentionTracker::HandlePlacementChange(PortId port, const PortPlaceme
     for (const Side side : kSides) {
       if (key.ports[side] != port) continue;
       End& end = connection.ends[side];
-      const SwitchSet previous_copies = end.is_retained ? end.listed_copies : SwitchSet();
+      SwitchSet previous_copies = end.is_retained ? end.listed_copies : SwitchSet();
+      // The table that deferred a holder has ended.
+      const PortPlacement& placement = context_.placements.GetPlacement(port);
+      for (size_t holder = 0; holder < kSwitchCount && connection.protocol == Protocol::kTcp; ++holder) {
+        if (placement.deferred_holders[holder] && placement.deferred_by[holder] != GetWriter(port)) previous_copies.reset(holder);
+      }
       const bool must_remain = (previous_copies & responsive).any();
       UpdateListedCopies(connection, side);
       if (must_remain && !end.is_retained) {
@@ -255,11 +286,16 @@ void RetentionTracker::CheckInvariant(const Connection& connection, Side side) c
 void RetentionTracker::UpdateListedCopies(Connection& connection, Side side) {
   End& end = connection.ends[side];
   const PortPlacement& placement = context_.placements.GetPlacement(connection.ports[side]);
+  const uint64_t writer = GetWriter(connection.ports[side]);
+  if (placement.host && end.copies[*placement.host] && end.copies[*placement.host]->binding == placement.binding)
+    end.last_writer = writer;
   for (size_t host = 0; host < kSwitchCount; ++host) {
     const std::optional<TrackedCopy>& copy = end.copies[host];
+    const bool is_void = placement.deferred_holders[host] && connection.protocol == Protocol::kTcp &&
+                         (placement.deferred_by[host] != writer || end.last_writer == writer);
     end.listed_copies[host] =
         copy && ((placement.host == host && placement.binding == copy->binding) ||
-                 (placement.holders[host] && placement.listed_since[host] <= std::max(copy->binding, copy->listing)));
+                 (placement.holders[host] && !is_void && placement.listed_since[host] <= std::max(copy->binding, copy->listing)));
     end.confirmed_copies[host] = end.listed_copies[host] && copy->is_confirmed;
   }
   end.confirmed_copy_history |= end.confirmed_copies;

@@ -1,7 +1,8 @@
 // Follows which ends retain an entry, and checks that copies appear and vanish only as the specification allows.
 //
 // An end retains an entry until it expires, a new handshake replaces it, or every listed copy is wiped or delisted
-// unread. The checks are:
+// unread. A deferred holder's TCP copy is listed only while the table that deferred it lasts, and has had no entry of
+// its own. The checks are:
 //
 //   retention  A table deletes an entry only after its idle timeout or for a handshake in the opposite direction. A
 //              listed replica deletes a copy only after its table did. A delisting removes the last copy only from a
@@ -33,6 +34,9 @@ class RetentionTracker {
   void CheckDeletion(const Connection& connection, Side side, size_t host) const;
   void CheckInvariant(const Connection& connection, Side side) const;
   void UpdateListedCopies(Connection& connection, Side side);
+  void UpdatePortCopies(PortId port);
+  // Of the table of the port's current binding, or 0.
+  uint64_t GetWriter(PortId port) const;
   void UpdateDatagramFlow(Connection& connection);
   void EndRetention(Connection& connection, Side side);
   bool MayExpire(const Connection& connection, const TrackedCopy& copy) const;
@@ -42,6 +46,7 @@ class RetentionTracker {
 
   const OracleContext& context_;
   std::array<CopyScanner, kSwitchCount> scanners_;
+  std::map<PortId, std::pair<Epoch, uint64_t>> writers_;  // The binding and the writer of each port's last table.
   // By flow and port: the packets that the VM sent, less the IDs that they created.
   absl::flat_hash_map<std::pair<size_t, PortId>, int> unused_datagram_counts_;
 };

@@ -312,9 +312,19 @@ void RouteChecker::CheckReplication(Tuple& tuple, const Connection& connection, 
                                     RealTime since) const {
   const End& end = connection.ends[tuple.side];
   const PortId peer = connection.ports[1 - tuple.side];
+  // A port owns nothing until its first binding.
+  const auto remove_never_bound_owners = [&](TenantPolicy policy) {
+    for (const size_t slot : kVirtualSlots) {
+      TenantPolicy::Port& port = policy.slots[slot].port;
+      const PortId id = context_.editor.FindPort({connection.vms[0].vm.tenant, slot, port.generation});
+      port.owns_virtual_address &=
+          port.is_bound || context_.placements.WasBoundBefore(id, context_.fleet.GetSyncTime(node, since));
+    }
+    return policy;
+  };
   const bool may_be_sole_owner = GetPeerAddress(tuple) != kVirtualAddress ||
                                  MayHavePolicy(tuple, node.index(), since, [&](const TenantPolicy& policy) {
-                                   return !policy.HasRivalOwners(GetLocalEnd(tuple));
+return !remove_never_bound_owners(policy).HasRivalOwners(GetLocalEnd(tuple));
                                  });
   KeepCandidates(tuple, {may_be_sole_owner ? kNoPin : peer, peer}, since, /*is_replicated=*/true);
   if (may_be_sole_owner || end.was_restored || end.ended_at >= since) return;

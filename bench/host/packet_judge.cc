@@ -61,6 +61,7 @@ struct Totals {
   uint64_t late_count = 0;
   uint64_t same_host_open_packet_count = 0;  // Outside the faults of their own host.
   uint64_t slow_same_host_open_packet_count = 0;
+  std::map<uint32_t, RunTime> first_open_by_bundle;
 };
 
 // Returns, for each sequence number, whether it is in one of the ranges.
@@ -89,6 +90,7 @@ class BundleJudge {
     for (const proto::StreamReceipt& receipt : expectation_.receipts()) JudgeSends(receipt);
     if (expectation_.receipts_size() == 2 && !bundle_.IsLongLived()) CountSlowOpens();
     for (size_t index = 1; index < phases_.size(); ++index) AddObservation(phases_[index]);
+    if (bundle_.pattern->is_after_evacuation()) RecordFirstOpen();
   }
 
  private:
@@ -242,6 +244,15 @@ class BundleJudge {
                  "lost a packet sent", time, phase);
   }
 
+  // A SYN-ACK does not count, because it does not show that the client's segments pass.
+  void RecordFirstOpen() {
+    for (const LoggedPacket packet : bundle_.ends[0].received) {
+      if (packet.time == LoggedPacket::kMissing || packet.is_syn) continue;
+      RunTime& first = totals_.first_open_by_bundle.try_emplace(bundle_.id, kEndOfTime).first->second;
+      first = std::min<RunTime>(first, packet.time);
+    }
+  }
+
   void AddObservation(const Phase& phase) {
     const bool is_faulted = std::ranges::any_of(expectation_.excused(), [&](const auto& excuse) {
       return workload::OverlapsWindow(excuse.window(), phase.begin, phase.certain_begin);
@@ -311,6 +322,8 @@ proto::HostFindings JudgePackets(const GuestStack& stack, const proto::HostExpec
                                                            totals.underlay_loss_count_by_bundle.end());
   findings.mutable_late_count_by_bundle()->insert(totals.late_count_by_bundle.begin(),
                                                   totals.late_count_by_bundle.end());
+  findings.mutable_first_open_us_by_bundle()->insert(totals.first_open_by_bundle.begin(),
+                                                     totals.first_open_by_bundle.end());
   findings.mutable_counters()->insert({{"must_deliver", totals.must_deliver_count},
                                        {"must_drop", totals.must_drop_count},
                                        {"must_refuse", totals.must_refuse_count},

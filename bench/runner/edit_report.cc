@@ -83,7 +83,8 @@ class PeriodClassifier {
                                                      : workload::kEndOfTime) {
     std::erase_if(events_, [](const auto& event) {
       return event.entry->type() < proto::WorkloadEvent::EDIT_BURST ||
-             event.entry->type() == proto::WorkloadEvent::MIGRATE_VMS;
+             event.entry->type() == proto::WorkloadEvent::MIGRATE_VMS ||
+             event.entry->type() == proto::WorkloadEvent::EVACUATE_VMS;
     });
   }
 

@@ -7,6 +7,8 @@ namespace {
 
 using workload::MakeWindow;
 
+constexpr uint32_t kMinSurvivableZoneCount = 3;
+
 // Whether a host that was cut off during `window` may have missed one of the edits.
 bool IsEditedDuring(const proto::BundleExpectation& expectation, const proto::TimeWindow& window) {
   return std::ranges::any_of(expectation.transitions(), [&](const proto::BundleExpectation::Transition& transition) {
@@ -44,14 +46,16 @@ void ExpectationBuilder::AddSwitchWindows() {
   for (uint32_t index = 0; index < record_.faults.size(); ++index) {
     const Fault& fault = record_.faults[index];
     if (!fault.ExcusesLoss()) continue;
-    const bool includes_relay = std::ranges::count(fault.nodes, kRelayRole, &cluster::Node::role) > 0;
+    std::map<std::string, size_t> target_counts;
+    for (const cluster::Node* node : fault.nodes) ++target_counts[node->role()];
+    const bool includes_lease_source = target_counts[kRelayRole] > 0 && IsLeaseSource(target_counts);
     for (const cluster::Node* node : fault.nodes) {
       const auto entry = windows_by_switch.find(node->name());
       if (entry == windows_by_switch.end()) continue;
       HostWindows& windows = *entry->second;
       (fault.spec->type() == proto::WorkloadFault::CUT_OFF ? windows.cut_off : windows.down)
           .push_back(MakeExcusedWindow(index));
-      if (!fault.IsPartition() || includes_relay) continue;
+      if (!fault.IsPartition() || includes_lease_source) continue;
       windows.refused.push_back(MakeWindow(fault.begin + fault.slack + workload::kEnforcementDeadline,
                                            fault.end - (fault.is_injected_here ? 0 : fault.slack)));
     }
@@ -59,6 +63,12 @@ void ExpectationBuilder::AddSwitchWindows() {
 }
 
 // A root lease needs a majority of the relays, or one relay, a controller and a majority of etcd.
+bool ExpectationBuilder::IsLeaseSource(std::map<std::string, size_t> node_counts) const {
+  const auto has_majority = [&](const char* role) { return 2 * node_counts[role] > record_.node_counts.at(role); };
+  return has_majority(kRelayRole) ||
+         (node_counts[kRelayRole] > 0 && node_counts[kControllerRole] > 0 && has_majority(kEtcdRole));
+}
+
 bool ExpectationBuilder::CanGetRootLease(RunTime time) const {
   std::set<const cluster::Node*> down_nodes;
   for (const Fault& fault : record_.faults) {
@@ -69,9 +79,7 @@ bool ExpectationBuilder::CanGetRootLease(RunTime time) const {
   if (down_nodes.empty()) return true;
   std::map<std::string, size_t> up_counts = record_.node_counts;
   for (const cluster::Node* node : down_nodes) --up_counts[node->role()];
-  const auto has_majority = [&](const char* role) { return 2 * up_counts[role] > record_.node_counts.at(role); };
-  return has_majority(kRelayRole) ||
-         (up_counts[kRelayRole] > 0 && up_counts[kControllerRole] > 0 && has_majority(kEtcdRole));
+  return IsLeaseSource(std::move(up_counts));
 }
 
 // A window opens with a fault that leaves no root, and closes with the first fault whose end restores one.
@@ -120,6 +128,13 @@ void ExpectationBuilder::AddFaultWindows(uint32_t bundle_index, proto::BundleExp
     excuse(end->down);
     for (const FaultWindow& cut : end->cut_off) {
       if (opens_connections || IsEditedDuring(expectation, cut.window())) *expectation.add_excused() = cut;
+    }
+  }
+  // Without zones, every replica of an evacuated VM's entries may be on the hosts that have failed.
+  if (bundle.pattern.has_continued_bundle() && record_.scenario.workload->zone_count() < kMinSurvivableZoneCount) {
+    for (const uint32_t index : {bundle.client_vm, bundle.server_vm}) {
+      const workload::Vm& vm = record_.scenario.vms[index];
+      if (vm.evacuation != nullptr) excuse(windows_[record_.scenario.vms[vm.previous_vm].host].down);
     }
   }
   if (opens_connections) AddRefusals(bundle, expectation);

@@ -24,6 +24,8 @@ class ExpectationBuilder {
 
   FaultWindow MakeExcusedWindow(uint32_t fault_index) const;
   void AddSwitchWindows();
+  // Whether that many connected nodes of each role can grant leases.
+  bool IsLeaseSource(std::map<std::string, size_t> node_counts) const;
   bool CanGetRootLease(RunTime time) const;
   void AddRootlessWindows();
   void AddFaultWindows(uint32_t bundle_index, proto::BundleExpectation& expectation) const;

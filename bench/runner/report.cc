@@ -188,6 +188,7 @@ json::object BuildReport(const RunRecord& record) {
   report["clock_error"] = DescribeClockError(record);
   report["resources"] = record.resources;
   report["faults"] = DescribeFaults(record, failures);
+  AddRecoverySections(record, report, failures);
   AddEditSections(record, report, failures);
   AddTrafficSections(record, report, failures);
   AddLossSections(record, report);

@@ -19,6 +19,8 @@ std::string FormatSummary(const boost::json::object& report);
 // The parts of BuildReport. They append to `failures` what keeps the run from passing.
 void AddEditSections(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
 void AddTrafficSections(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
+// This one also extends the section "faults".
+void AddRecoverySections(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);
 void AddLossSections(const RunRecord& record, boost::json::object& report);
 // These read the section "enforcement".
 void AddSlowMachineSection(const RunRecord& record, boost::json::object& report, std::vector<std::string>& failures);

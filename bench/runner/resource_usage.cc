@@ -19,6 +19,10 @@ std::optional<double> FindMetric(std::string_view page, std::string_view name) {
   return std::stod(std::string(rest.substr(0, rest.find('\n'))));
 }
 
+uint64_t AdvanceCounter(std::optional<uint64_t>& counter, uint64_t value) {
+  return value - std::min(value, std::exchange(counter, value).value_or(value));
+}
+
 ResourceSample SampleResources(const cluster::NodeList& nodes) {
   ResourceSample sample{.own_cpu_seconds = static_cast<double>(std::clock()) / CLOCKS_PER_SEC};
   for (const HttpResponse& response : cluster::FetchMetrics(nodes)) {

@@ -20,6 +20,8 @@ struct ResourceSample {
 
 // Returns the value of the unlabelled metric `name` in the Prometheus text `page`.
 std::optional<double> FindMetric(std::string_view page, std::string_view name);
+// Returns by how much `value` exceeds `counter`, and stores it there.
+uint64_t AdvanceCounter(std::optional<uint64_t>& counter, uint64_t value);
 
 ResourceSample SampleResources(const cluster::NodeList& nodes);
 // By role: the CPU time between the two samples over the load's `seconds`, and the memory at the second sample.

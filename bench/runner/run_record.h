@@ -8,6 +8,7 @@
 #include "bench/runner/fault_schedule.h"
 #include "bench/runner/heavy/health_sampler.h"
 #include "bench/runner/heavy/heavy_driver.h"
+#include "bench/runner/redundancy_sampler.h"
 #include "bench/workload/machine_counters.h"
 #include "bench/workload/tunnel_balance.h"
 #include "bench/workload/verdict_timeline.h"
@@ -64,6 +65,7 @@ struct RunRecord {
   boost::json::object resources;
   std::vector<HeavyLoadOutcome> heavy_loads;
   std::vector<HealthSample> health_samples;  // Only with heavy loads.
+  std::vector<RedundancySample> redundancy_samples;  // Only with max_redundancy_gap_s.
 };
 
 }  // namespace epochwall::bench

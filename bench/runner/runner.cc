@@ -216,6 +216,8 @@ class Runner {
     std::optional<HealthSampler> health;
     if (!heavy_loads_.empty())
       health.emplace(SelectSampledSwitches(workload_, switches_), directory_.GetNodes(kControllerRole), origin);
+    std::optional<RedundancySampler> redundancy;
+    if (workload_.has_max_redundancy_gap_s()) redundancy.emplace(switches_, directory_.GetNodes(kControllerRole), origin);
     FollowLoad(origin, load_end, edits);
     std::future<ResourceSample> last_sample = std::async(std::launch::async, SampleResources, nodes);
     PrintProgress("Checking that every allowed connection still works, with the server speaking first");
@@ -227,6 +229,7 @@ class Runner {
     switch_counters.Finish(record_.hosts);
     record_.heavy_loads = heavy_driver.TakeOutcomes();
     if (health) record_.health_samples = health->TakeSamples();
+    if (redundancy) record_.redundancy_samples = redundancy->TakeSamples();
     record_.floor_send_times = floor_.TakeSendTimes();
     record_.outcomes = edits.TakeOutcomes();
     record_.resources = SummarizeResources(nodes, first_sample.get(), last_sample.get(), workload_.duration_s());

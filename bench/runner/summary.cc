@@ -119,6 +119,13 @@ std::string FormatLatency(const json::value& report) {
   }
   if (GetNumber(report, "/migrations/count") > 0)
     text += FormatLine("migrations", FormatTimes(report.at("migrations")));
+  if (const json::value* evacuations = report.as_object().if_contains("evacuations"))
+    text += FormatLine("evacuated VMs open", FormatTimes(evacuations->at("first_open")));
+  if (const json::value* redundancy = report.as_object().if_contains("redundancy")) {
+    text += FormatLine("redundancy", fmt::format("back within {:.1f} s, at up to {:.0f} placement epochs a second",
+                                                 GetNumber(*redundancy, "/longest_gap_s"),
+                                                 GetNumber(*redundancy, "/max_placement_epochs_per_second")));
+  }
   text += FormatLine("forwarding", FormatTimes(report.at_pointer("/traffic/forwarding_latency")));
   text += FormatLine("longest stall", FormatTimes(report.at_pointer("/traffic/longest_stall")) + " (over hosts)");
   return text;
@@ -199,9 +206,9 @@ std::string FormatFaults(const json::array& faults) {
     const std::string more = nodes.size() > 1 ? fmt::format(" and {} more", GetNumber(fault, "/node_count") - 1) : "";
     text += FormatLine(
         fmt::format("{:.1f} to {:.1f} s", GetNumber(fault, "/begin_s"), GetNumber(fault, "/end_s")),
-        fmt::format("{} {}{}: recovery {:.0f} ms, slowest edit {:.0f} ms", fault.at("type").as_string().c_str(),
+        fmt::format("{} {}{}: recovery {:.0f} ms, edits resume in {:.0f} ms, slowest edit {:.0f} ms", fault.at("type").as_string().c_str(),
                     nodes.empty() ? "the active controller" : nodes[0].as_string().c_str(), more,
-                    GetNumber(fault, "/recovery_ms"), GetNumber(fault, "/longest_edit_ms")));
+                    GetNumber(fault, "/recovery_ms"), GetNumber(fault, "/edit_gap_ms"), GetNumber(fault, "/longest_edit_ms")));
   }
   return text;
 }

@@ -2,9 +2,11 @@
 // SLOW_API_CONNECTIONS need no planning.
 #include <fmt/format.h>
 
+#include <cmath>
 #include <map>
 #include <stdexcept>
 
+#include "absl/functional/function_ref.h"
 #include "bench/workload/planning.h"
 #include "bench/workload/spec.h"
 
@@ -16,6 +18,7 @@ using Event = proto::WorkloadEvent;
 constexpr uint32_t kFloodPairCount = 16;
 constexpr uint32_t kReplacedVmConnectionCount = 8;
 constexpr double kReplacedVmPacketRate = 20;
+constexpr double kEvacuatedVmOpenRate = 5;
 
 void AppendAddressChanges(Change::Kind kind, uint32_t group, bool is_split, std::vector<Change>& changes) {
   for (const IpPrefix& prefix : GetCoveringPrefixes(is_split)) {
@@ -105,8 +108,10 @@ BundlesByVm ListMigrationTemplates(const Scenario& scenario, const Event& event,
 
 // A new VM has the same peers and long-lived traffic as a template VM, and moves to another host. It is two VMs of the
 // scenario, so that each bundle stays on one pair of hosts: the second's bundles continue the first's connections.
-void PlanMigration(Scenario& scenario, const BundlesByVm& templates, RunTime time, Random& random) {
-  const auto& [template_vm, bundles] = random.DrawElement(templates);
+// Returns the second.
+uint32_t PlanMigration(Scenario& scenario, const BundlesByVm::value_type& source, RunTime time,
+                       absl::FunctionRef<uint32_t(uint32_t)> choose_new_host) {
+  const auto& [template_vm, bundles] = source;
   const uint32_t tenant = scenario.vms[template_vm].tenant;
   const std::optional<uint32_t> old_vm = AddVm(scenario, tenant, scenario.vms[template_vm].host);
   if (!old_vm) {
@@ -114,9 +119,8 @@ void PlanMigration(Scenario& scenario, const BundlesByVm& templates, RunTime tim
         fmt::format("MIGRATE_VMS: tenant {} has no free address", scenario.tenants[tenant].name));
   }
   const uint32_t new_vm = scenario.vms.size();
-  const uint32_t host_count = scenario.workload->host_count();
   Vm moved = scenario.vms[*old_vm];
-  moved.host = (moved.host + 1 + random.DrawIndex(host_count - 1)) % host_count;
+  moved.host = choose_new_host(moved.host);
   moved.exists_initially = false;
   moved.previous_vm = *old_vm;
   scenario.vms.push_back(moved);
@@ -133,6 +137,60 @@ void PlanMigration(Scenario& scenario, const BundlesByVm& templates, RunTime tim
     scenario.bundles.push_back(std::move(bundle));
   }
   AddEdit(scenario, {time, kNoIndex, {{Change::Kind::kMigratePort, new_vm}}, Edit::Origin::kEvent});
+  return new_vm;
+}
+
+// From `time` on, `client_vm` opens connections of each class that `event` names.
+void PlanOpensAfterEvacuation(Scenario& scenario, const Event& event, RunTime time, uint32_t client_vm,
+                              uint32_t server_vm) {
+  const proto::Workload& workload = *scenario.workload;
+  for (const std::string& name : event.traffic()) {
+    const auto traffic = std::ranges::find(workload.traffic(), name, &proto::TrafficClass::name);
+    if (traffic == workload.traffic().end() || traffic->denied() || traffic->connection_count() > 0 ||
+        traffic->protocol() == proto::TrafficClass::ICMP) {
+      throw std::invalid_argument(
+          fmt::format("events.traffic is \"{}\"; expected an allowed, short-lived TCP or UDP class", name));
+    }
+    Bundle bundle{.client_vm = client_vm, .server_vm = server_vm};
+    bundle.pattern.set_kind(proto::TrafficPattern::SHORT_LIVED);
+    bundle.pattern.set_protocol(traffic->protocol());
+    bundle.pattern.set_server_port(kFirstServicePort + (traffic - workload.traffic().begin()));
+    bundle.pattern.set_first_client_port(kFirstClientPort);
+    bundle.pattern.set_connection_count(std::ceil(kEvacuatedVmOpenRate * workload.duration_s()));
+    bundle.pattern.set_active_count(bundle.pattern.connection_count());
+    bundle.pattern.set_burst_packets(1);
+    bundle.pattern.set_client_rate(kEvacuatedVmOpenRate);
+    bundle.pattern.set_lifetime_us(ConvertSeconds(traffic->lifetime_s()));
+    bundle.pattern.set_is_after_evacuation(true);
+    *bundle.pattern.mutable_active_window() = MakeWindow(time, ConvertSeconds(workload.duration_s()));
+    scenario.bundles.push_back(std::move(bundle));
+  }
+}
+
+// The evacuated hosts take turns, because the holders that a port has lost depend on its host.
+void PlanEvacuation(Scenario& scenario, const Event& event, RunTime time, const BundlesByVm& templates,
+                    Random& random) {
+  const auto is_evacuated = [&](uint32_t host) { return host % event.host_stride() == 0; };
+  const auto list_surviving_vms = [&](uint32_t vm) {
+    std::vector<uint32_t> vms = scenario.tenants[scenario.vms[vm].tenant].vms;
+    std::erase_if(vms, [&](uint32_t peer) { return is_evacuated(scenario.vms[peer].host); });
+    return vms;
+  };
+  std::map<uint32_t, BundlesByVm> templates_by_host;
+  for (const auto& source : templates) {
+    const uint32_t host = scenario.vms[source.first].host;
+    if (is_evacuated(host) && !list_surviving_vms(source.first).empty()) templates_by_host[host].push_back(source);
+  }
+  if (templates_by_host.empty())
+    throw std::invalid_argument("EVACUATE_VMS needs a tenant with long-lived connections on both kinds of host");
+  for (uint32_t index = 0; index < event.count(); ++index) {
+    const auto& source = random.DrawElement(std::next(templates_by_host.begin(), index % templates_by_host.size())->second);
+    const std::vector<uint32_t> peers = list_surviving_vms(source.first);
+    const uint32_t vm =
+        PlanMigration(scenario, source, time, [&](uint32_t) { return scenario.vms[random.DrawElement(peers)].host; });
+    scenario.vms[vm].evacuation = &event;
+    PlanOpensAfterEvacuation(scenario, event, time, vm, random.DrawElement(peers));
+  }
 }
 
 void PlanFlood(Scenario& scenario, const Occurrence<Event>& occurrence, proto::TrafficPattern::Kind kind,
@@ -183,8 +241,13 @@ void PlanEvents(Scenario& scenario, Random& random) {
     } else if (event.type() == Event::MIGRATE_VMS) {
       BundlesByVm& templates = templates_by_event[&event];
       if (templates.empty()) templates = ListMigrationTemplates(scenario, event, bundle_count);
-      for (uint32_t index = 0; index < event.count(); ++index)
-        PlanMigration(scenario, templates, occurrence.begin, random);
+      const uint32_t host_count = scenario.workload->host_count();
+      for (uint32_t index = 0; index < event.count(); ++index) {
+        PlanMigration(scenario, random.DrawElement(templates), occurrence.begin,
+                      [&](uint32_t host) { return (host + 1 + random.DrawIndex(host_count - 1)) % host_count; });
+      }
+    } else if (event.type() == Event::EVACUATE_VMS) {
+      PlanEvacuation(scenario, event, occurrence.begin, ListMigrationTemplates(scenario, event, bundle_count), random);
     }
   }
 }

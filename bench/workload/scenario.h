@@ -50,6 +50,7 @@ struct Vm {
   IpAddress address;
   bool exists_initially = true;
   uint32_t previous_vm = kNoIndex;  // The same port, on the host that it migrates from.
+  const proto::WorkloadEvent* evacuation = nullptr;  // The EVACUATE_VMS event that moves it here.
 };
 
 struct Tenant {

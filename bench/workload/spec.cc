@@ -124,8 +124,11 @@ void ValidateSchedule(const std::string& field, const Entry& entry, double run_d
 void ValidateEvent(const proto::Workload& workload, const Event& event) {
   const Event::Type type = event.type();
   ValidateSchedule("events", event, workload.duration_s(),
-                   type != Event::REWRITE_GROUP && type != Event::REPLACE_VMS && type != Event::MIGRATE_VMS);
+                   type != Event::REWRITE_GROUP && type != Event::REPLACE_VMS && type != Event::MIGRATE_VMS && type != Event::EVACUATE_VMS);
   Require(type != Event::MIGRATE_VMS || workload.host_count() > 1, "MIGRATE_VMS needs a host_count of at least 2");
+  Require(event.traffic().empty() == (type != Event::EVACUATE_VMS), "EVACUATE_VMS, and no other type, needs events.traffic");
+  RequireRange("events.host_stride", event.host_stride(), 2, 100'000);
+  RequireRange("events.max_open_s", event.max_open_s(), 0, 1800);
   const bool is_group_known = std::ranges::any_of(
       workload.revocable_groups(), [&](const proto::RevocableGroup& group) { return group.name() == event.group(); });
   const bool needs_group = type == Event::REVOKE_GROUP || type == Event::REWRITE_GROUP;
@@ -146,6 +149,7 @@ void ValidateEvent(const proto::Workload& workload, const Event& event) {
 
 void ValidateFault(const proto::Workload& workload, const Fault& fault) {
   ValidateSchedule("faults", fault, workload.duration_s(), true);
+  Require(fault.max_edit_gap_ms() > 0, fmt::format("faults.max_edit_gap_ms is {}; expected over 0", fault.max_edit_gap_ms()));
   RequireRange("faults.slack_s", fault.slack_s(), 0, 60);
   const int selector_count =
       !fault.nodes().empty() + !fault.machines().empty() + fault.active_controller() + fault.has_role();
@@ -183,6 +187,7 @@ void ValidateWorkload(const proto::Workload& workload) {
   RequireRange("control_plane_core_share", workload.control_plane_core_share(), 0, 1);
   if (workload.has_max_pair_packets_per_second())
     RequireRange("max_pair_packets_per_second", workload.max_pair_packets_per_second(), 1, kMaxPacketRate);
+  RequireRange("max_redundancy_gap_s", workload.max_redundancy_gap_s(), 0, 1800);
   RequireRange("max_edit_ms", workload.max_edit_ms(), 0, 1e6);
   RequireRange("recovery_limit_s", workload.recovery_limit_s(), 0, 60);
   RequireRange("external_fault_slack_s", workload.external_fault_slack_s(), 0, 60);

@@ -12,11 +12,6 @@ namespace {
 
 constexpr Duration kSampleInterval = 250ms;
 
-// Returns by how much `value` exceeds `counter`, and stores it there.
-uint64_t AdvanceCounter(std::optional<uint64_t>& counter, uint64_t value) {
-  return value - std::min(value, std::exchange(counter, value).value_or(value));
-}
-
 }  // namespace
 
 cluster::NodeList SelectSampledSwitches(const proto::Workload& workload, const cluster::NodeList& switches) {

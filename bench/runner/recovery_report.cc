@@ -101,8 +101,9 @@ void AddRedundancy(const RunRecord& record, json::object& report, std::vector<st
                           {"max_placement_epochs_per_second", max_epoch_rate}};
   const double limit = record.scenario.workload->max_redundancy_gap_s();
   if (ConvertToSeconds(longest_gap) <= limit && gap_starts.empty()) return;
-  failures.push_back(fmt::format("a switch lacked replicas for {:.1f} s, and {} still did at the end; max_redundancy_gap_s is {}",
-                                 ConvertToSeconds(longest_gap), gap_starts.size(), limit));
+  failures.push_back(
+      fmt::format("a switch lacked replicas for {:.1f} s, and {} still did at the end; max_redundancy_gap_s is {}",
+                  ConvertToSeconds(longest_gap), gap_starts.size(), limit));
 }
 
 }  // namespace

@@ -64,7 +64,7 @@ struct RunRecord {
   boost::json::object setup_seconds;
   boost::json::object resources;
   std::vector<HeavyLoadOutcome> heavy_loads;
-  std::vector<HealthSample> health_samples;  // Only with heavy loads.
+  std::vector<HealthSample> health_samples;          // Only with heavy loads.
   std::vector<RedundancySample> redundancy_samples;  // Only with max_redundancy_gap_s.
 };
 

@@ -217,7 +217,8 @@ class Runner {
     if (!heavy_loads_.empty())
       health.emplace(SelectSampledSwitches(workload_, switches_), directory_.GetNodes(kControllerRole), origin);
     std::optional<RedundancySampler> redundancy;
-    if (workload_.has_max_redundancy_gap_s()) redundancy.emplace(switches_, directory_.GetNodes(kControllerRole), origin);
+    if (workload_.has_max_redundancy_gap_s())
+      redundancy.emplace(switches_, directory_.GetNodes(kControllerRole), origin);
     FollowLoad(origin, load_end, edits);
     std::future<ResourceSample> last_sample = std::async(std::launch::async, SampleResources, nodes);
     PrintProgress("Checking that every allowed connection still works, with the server speaking first");

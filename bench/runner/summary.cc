@@ -204,11 +204,12 @@ std::string FormatFaults(const json::array& faults) {
     const json::value& fault = faults[index];
     const json::array& nodes = fault.at("nodes").as_array();
     const std::string more = nodes.size() > 1 ? fmt::format(" and {} more", GetNumber(fault, "/node_count") - 1) : "";
-    text += FormatLine(
-        fmt::format("{:.1f} to {:.1f} s", GetNumber(fault, "/begin_s"), GetNumber(fault, "/end_s")),
-        fmt::format("{} {}{}: recovery {:.0f} ms, edits resume in {:.0f} ms, slowest edit {:.0f} ms", fault.at("type").as_string().c_str(),
-                    nodes.empty() ? "the active controller" : nodes[0].as_string().c_str(), more,
-                    GetNumber(fault, "/recovery_ms"), GetNumber(fault, "/edit_gap_ms"), GetNumber(fault, "/longest_edit_ms")));
+    text += FormatLine(fmt::format("{:.1f} to {:.1f} s", GetNumber(fault, "/begin_s"), GetNumber(fault, "/end_s")),
+                       fmt::format("{} {}{}: recovery {:.0f} ms, edits resume in {:.0f} ms, slowest edit {:.0f} ms",
+                                   fault.at("type").as_string().c_str(),
+                                   nodes.empty() ? "the active controller" : nodes[0].as_string().c_str(), more,
+                                   GetNumber(fault, "/recovery_ms"), GetNumber(fault, "/edit_gap_ms"),
+                                   GetNumber(fault, "/longest_edit_ms")));
   }
   return text;
 }

@@ -184,7 +184,8 @@ void PlanEvacuation(Scenario& scenario, const Event& event, RunTime time, const 
   if (templates_by_host.empty())
     throw std::invalid_argument("EVACUATE_VMS needs a tenant with long-lived connections on both kinds of host");
   for (uint32_t index = 0; index < event.count(); ++index) {
-    const auto& source = random.DrawElement(std::next(templates_by_host.begin(), index % templates_by_host.size())->second);
+    const auto& source =
+        random.DrawElement(std::next(templates_by_host.begin(), index % templates_by_host.size())->second);
     const std::vector<uint32_t> peers = list_surviving_vms(source.first);
     const uint32_t vm =
         PlanMigration(scenario, source, time, [&](uint32_t) { return scenario.vms[random.DrawElement(peers)].host; });

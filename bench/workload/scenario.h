@@ -49,7 +49,7 @@ struct Vm {
   uint32_t host = 0;
   IpAddress address;
   bool exists_initially = true;
-  uint32_t previous_vm = kNoIndex;  // The same port, on the host that it migrates from.
+  uint32_t previous_vm = kNoIndex;                   // The same port, on the host that it migrates from.
   const proto::WorkloadEvent* evacuation = nullptr;  // The EVACUATE_VMS event that moves it here.
 };
 

@@ -124,9 +124,11 @@ void ValidateSchedule(const std::string& field, const Entry& entry, double run_d
 void ValidateEvent(const proto::Workload& workload, const Event& event) {
   const Event::Type type = event.type();
   ValidateSchedule("events", event, workload.duration_s(),
-                   type != Event::REWRITE_GROUP && type != Event::REPLACE_VMS && type != Event::MIGRATE_VMS && type != Event::EVACUATE_VMS);
+                   type != Event::REWRITE_GROUP && type != Event::REPLACE_VMS && type != Event::MIGRATE_VMS &&
+                       type != Event::EVACUATE_VMS);
   Require(type != Event::MIGRATE_VMS || workload.host_count() > 1, "MIGRATE_VMS needs a host_count of at least 2");
-  Require(event.traffic().empty() == (type != Event::EVACUATE_VMS), "EVACUATE_VMS, and no other type, needs events.traffic");
+  Require(event.traffic().empty() == (type != Event::EVACUATE_VMS),
+          "EVACUATE_VMS, and no other type, needs events.traffic");
   RequireRange("events.host_stride", event.host_stride(), 2, 100'000);
   RequireRange("events.max_open_s", event.max_open_s(), 0, 1800);
   const bool is_group_known = std::ranges::any_of(
@@ -149,7 +151,8 @@ void ValidateEvent(const proto::Workload& workload, const Event& event) {
 
 void ValidateFault(const proto::Workload& workload, const Fault& fault) {
   ValidateSchedule("faults", fault, workload.duration_s(), true);
-  Require(fault.max_edit_gap_ms() > 0, fmt::format("faults.max_edit_gap_ms is {}; expected over 0", fault.max_edit_gap_ms()));
+  Require(fault.max_edit_gap_ms() > 0,
+          fmt::format("faults.max_edit_gap_ms is {}; expected over 0", fault.max_edit_gap_ms()));
   RequireRange("faults.slack_s", fault.slack_s(), 0, 60);
   const int selector_count =
       !fault.nodes().empty() + !fault.machines().empty() + fault.active_controller() + fault.has_role();

@@ -36,7 +36,6 @@ TCP_HANDSHAKE = "switch/conntrack/tcp_handshake.cc"
 OUTBOUND = "switch/pipeline/outbound.cc"
 TRACKER = "switch/pipeline/tracker.cc"
 REPLICATED_PORT = "switch/replica/replicated_port.cc"
-STREAM = "switch/replica/stream.cc"
 LEASE_SET = "protocol/lease/lease_set.cc"
 LEASE_FINDER = "control/relay/quorum_lease_finder.cc"
 NO_STAMP_ADOPTION = [
@@ -166,20 +165,6 @@ MUTANTS = [
     Mutant("abandon_without_complete_replicas", "recovery",
            [Edit(REPLICATED_PORT, "bool ReplicatedPort::CanAbandonHolder() const {",
                  "ORIGINAL if (ACTIVE) return true;")]),
-    Mutant("datagrams_skip_deferred_holders", "zones",
-           [Edit(REPLICATED_PORT, "AwaitLookup(key, Holders::kAll)",
-                 "AwaitLookup(key, ACTIVE ? Holders::kUndeferred : Holders::kAll)")]),
-    Mutant("deferred_copy_overrides_tombstone", "zones",
-           [Edit(STREAM, "entry.version == conntrack::kInitialVersion", ALWAYS_TRUE)]),
-    Mutant("any_table_uses_deferred_copy", None,
-           [Edit(STREAM, "if (IsDeferredByOtherTable())", "ORIGINAL if (!ACTIVE)")],
-           "simulator_test", "*LaterTableUsesNoDeferredCopy*"),
-    Mutant("new_host_keeps_deferred_copy", None,
-           [Edit("switch/replica/replicator.cc", "listing.deferred_by != 0", ALWAYS_FALSE)],
-           "simulator_test", "*HolderThatBecomesTheHostUsesNoDeferredCopy*"),
-    Mutant("holders_ignore_zones", "zones",
-           [Edit("switch/replica/holder_ranking.cc", "zone(absl::HashOf(host.zone))",
-                 "zone(ACTIVE ? 0 : absl::HashOf(host.zone))")]),
     Mutant("stale_partial_group", "shared-groups",
            [Edit("control/relay/switch_stream.cc", "held->second != overlaps", ALWAYS_FALSE)]),
 

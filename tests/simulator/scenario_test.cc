@@ -564,7 +564,8 @@ TEST_P(DeferralTest, HandshakesPassAndTheOnlyCopiesReturn) {
   const size_t connection = Connect(Protocol::kTcp, 1, 0);
   const size_t datagram_flow = Connect(Protocol::kUdp, 1, 0);
   EvacuateWithoutReplicas();
-  const std::array opened{vms.AddFlow(kTenant, Protocol::kTcp, {0, 2}, {}), vms.AddFlow(kTenant, Protocol::kTcp, {2, 0}, {})};
+  const std::array opened{vms.AddFlow(kTenant, Protocol::kTcp, {0, 2}, {}),
+                          vms.AddFlow(kTenant, Protocol::kTcp, {2, 0}, {})};
   for (const size_t flow : opened) vms.Open(flow, kClient);
   world.RunFor(2500ms);
   for (const size_t flow : opened) EXPECT_EQ(ExchangePackets(flow), 2);

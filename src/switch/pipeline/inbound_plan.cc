@@ -93,8 +93,7 @@ class InboundPlanner {
   PacketDisposition CheckRestore() {
     const bool is_confirmed = packet_.header.Has(PacketHeader::kConfirmed);
     if (GetConnection() != kNoSlot || port_.replicas->IsRestored() ||
-        (is_confirmed && packet_.key.key.IsTcp() && !packet_.ip.IsSynAck()) ||
-        PollRestore()) {
+        (is_confirmed && packet_.key.key.IsTcp() && !packet_.ip.IsSynAck()) || PollRestore()) {
       return kForward;
     }
     const auto is_allowed = [&](Orientations orientation) {

@@ -142,8 +142,8 @@ bool MayReceiveFromSource(const Context& context, const InboundPacket& packet, c
   if (ip.IsSynAck() && !(is_crossed && is_pinned))
     return MayRepeatSynAck(context, *packet.port, packet.key, slots, packet.header.source_port, ip);
   if (is_pinned) return true;
-  const bool is_challenge = (conntrack::IsEmptyAck(ip) && sent_syn != kNoSlot) ||
-                            (conntrack::IsEmptyReset(ip) && received_syn != kNoSlot);
+  const bool is_challenge =
+      (conntrack::IsEmptyAck(ip) && sent_syn != kNoSlot) || (conntrack::IsEmptyReset(ip) && received_syn != kNoSlot);
   return is_challenge && IsTcpPinInactive(context, *packet.port, ip.tuple.Reverse(), table.GetEntry(pin));
 }
 

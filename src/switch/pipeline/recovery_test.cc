@@ -226,7 +226,9 @@ TEST_P(RecoveryTest, RestoreDelistsOneSilentHolderButWaitsForTwo) {
   fleet.Run(5s);
   EXPECT_TRUE(fleet.GetDatapath(0).GetStatus().is_restoring);
   ExpectOpener(client);
-  EXPECT_FALSE(Passes(client, server, Build(client, server, {1, 2, kTcpSyn}), 3s));
+  // Only a handshake can do without them, and they stay listed.
+  EXPECT_EQ(Passes(client, server, Build(client, server, {1, 2, kTcpSyn}), 3s), GetParam().is_tcp);
+  EXPECT_TRUE(fleet.GetDatapath(0).GetStatus().is_restoring);
   CutTunnels({holders[0]});
   fleet.Run(1s);
   EXPECT_TRUE(Connect(kClientPort + 1));

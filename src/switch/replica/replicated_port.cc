@@ -59,8 +59,7 @@ bool ReplicatedPort::AwaitReplication(Slot slot) {
   }
   if (entry.HasAny(Entry::kReplicated)) return true;
   ExpediteEntry(slot);
-  if (CountAnsweringHolders() >= GetRequiredAckCount())
-    return false;
+  if (CountAnsweringHolders() >= GetRequiredAckCount()) return false;
   for (auto& [host, stream] : streams_) {
     if (!stream.HasVersion(entry.version) && !stream.is_suspended) MarkAwaited(stream);
   }
@@ -68,7 +67,8 @@ bool ReplicatedPort::AwaitReplication(Slot slot) {
 }
 
 size_t ReplicatedPort::CountAnsweringHolders() const {
-  return CountStreams(Holders::kUndeferred, [](const Stream& stream) { return !stream.IsSilent() && !stream.is_suspended; });
+  return CountStreams(Holders::kUndeferred,
+                      [](const Stream& stream) { return !stream.IsSilent() && !stream.is_suspended; });
 }
 
 size_t ReplicatedPort::GetRequiredAckCount() const {
@@ -84,8 +84,7 @@ bool ReplicatedPort::AwaitRestoreQuorum(Slot slot) {
   const auto has_entry = [&](const Stream& stream) { return stream.HasVersion(entry.version); };
   if (has_placement_ && CountStreams(Holders::kUndeferred, has_entry) >= required_count) return true;
   ExpediteEntry(slot);
-  if (CountAnsweringHolders() >= required_count)
-    return false;
+  if (CountAnsweringHolders() >= required_count) return false;
   for (auto& [host, stream] : streams_) {
     if (!has_entry(stream) && !stream.is_suspended) MarkAwaited(stream);
   }

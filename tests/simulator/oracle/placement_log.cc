@@ -93,8 +93,8 @@ void PlacementLog::UpdatePlacement(PortId port) {
   bindings_[port].insert(placement.binding);
   placement.changed_at = world_.now();
   histories_[port].push_back(placement);
-  world_.Trace("epoch {} places port {} on {}, binding {}, holders since {}, deferred {}", stored->epoch, ToNumber(port),
-               placement.host ? fleet_.switches[*placement.host].name() : "no host", placement.binding,
+  world_.Trace("epoch {} places port {} on {}, binding {}, holders since {}, deferred {}", stored->epoch,
+               ToNumber(port), placement.host ? fleet_.switches[*placement.host].name() : "no host", placement.binding,
                placement.listed_since, placement.deferred_holders.to_string());
   handle_change_(port, previous);
 }

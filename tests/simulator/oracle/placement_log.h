@@ -22,7 +22,7 @@ struct PortPlacement {
   std::array<Epoch, kSwitchCount> listed_since{};
   SwitchSet deferred_holders;
   std::array<uint64_t, kSwitchCount> deferred_by{};  // As policy::Listing.
-  bool is_deleted = false;  // The rest is then the port's last placement.
+  bool is_deleted = false;                           // The rest is then the port's last placement.
 };
 
 class PlacementLog {

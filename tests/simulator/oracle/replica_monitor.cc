@@ -11,6 +11,8 @@ constexpr Duration kSilentRetryInterval = 500ms;
 // A delisting is requested within 300 ms, and commits at least 1.8 s after the binding.
 constexpr Duration kMinDelistingDelay = 1800ms;
 constexpr Duration kDelistingTime = kMinDelistingDelay + kExchangeTime;
+// While the holders make progress.
+constexpr Duration kMaxExtendedHoldTime = 10s;
 // A switch avoids a failed holder for a few seconds.
 constexpr Duration kHolderSelectionTime = 4500ms;
 
@@ -113,7 +115,7 @@ void ReplicaMonitor::Update() {
     }
     if (state.restored_at > now - kReplicationTime) continue;
     state.synchronized_holders = FindAvailableHolders(port, {now - kReplicationTime, now}).value_or(0) &
- ~context_.placements.GetPlacement(port).deferred_holders;
+                                 ~context_.placements.GetPlacement(port).deferred_holders;
     state.complete_replicas |= state.synchronized_holders;
   }
   for (const auto& [key, connection] : context_.ledger.connections()) {
@@ -124,6 +126,15 @@ void ReplicaMonitor::Update() {
 
 std::optional<SwitchSet> ReplicaMonitor::FindAvailableHolders(PortId port, Interval interval) const {
   return FindAvailableHolders(context_.placements.GetPlacement(port), interval);
+}
+
+RealTime ReplicaMonitor::GetHoldEnd(PortId port, RealTime time) const {
+  const RealTime end = time + kMaxHoldTime;
+  if (end > context_.world.now()) return end;
+  const bool is_released =
+      GetState(port).restored_at <= end &&
+      FindAvailableHolders(port, {end - kExchangeTime, end}) == context_.placements.GetPlacement(port).holders;
+  return is_released ? end : time + kMaxExtendedHoldTime;
 }
 
 bool ReplicaMonitor::AreCommittedHoldersAvailable(PortId port, Interval interval) const {
@@ -187,8 +198,9 @@ void ReplicaMonitor::CheckHolderCounts() const {
       return fleet.CanCommit(interval, node) && fleet.CanCommunicate(interval, node, fleet.switches[*placement.host]);
     });
     if (is_healthy) {
-      context_.world.ReportViolation("replication", interval.end,
-                                     fmt::format("port {} has fewer than {} holders, or none in some zone", ToNumber(port), kHolderCount));
+      context_.world.ReportViolation(
+          "replication", interval.end,
+          fmt::format("port {} has fewer than {} holders, or none in some zone", ToNumber(port), kHolderCount));
     }
   }
 }

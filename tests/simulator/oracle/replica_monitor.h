@@ -38,6 +38,8 @@ class ReplicaMonitor {
   // Whether the port's host must follow its committed holders while a change of them is uncommitted, and all of those
   // had to answer. A switch that was wiped since the change knows only the uncommitted holders.
   bool AreCommittedHoldersAvailable(PortId port, Interval interval) const;
+  // When a packet that a switch got at `time` can no longer wait for the holders of `port`.
+  RealTime GetHoldEnd(PortId port, RealTime time) const;
 
  private:
   std::optional<SwitchSet> FindAvailableHolders(const PortPlacement& placement, Interval interval) const;

@@ -86,7 +86,8 @@ void RetentionTracker::HandleWipe(const SwitchNode& node) {
 
 uint64_t RetentionTracker::GetWriter(PortId port) const {
   const auto found = writers_.find(port);
-  const bool is_current = found != writers_.end() && found->second.first == context_.placements.GetPlacement(port).binding;
+  const bool is_current =
+      found != writers_.end() && found->second.first == context_.placements.GetPlacement(port).binding;
   return is_current ? found->second.second : 0;
 }
 
@@ -115,7 +116,8 @@ SwitchSet RetentionTracker::HandlePlacementChange(PortId port, const PortPlaceme
       // The table that deferred a holder has ended.
       const PortPlacement& placement = context_.placements.GetPlacement(port);
       for (size_t holder = 0; holder < kSwitchCount && connection.protocol == Protocol::kTcp; ++holder) {
-        if (placement.deferred_holders[holder] && placement.deferred_by[holder] != GetWriter(port)) previous_copies.reset(holder);
+        if (placement.deferred_holders[holder] && placement.deferred_by[holder] != GetWriter(port))
+          previous_copies.reset(holder);
       }
       const bool must_remain = (previous_copies & responsive).any();
       UpdateListedCopies(connection, side);
@@ -293,9 +295,9 @@ void RetentionTracker::UpdateListedCopies(Connection& connection, Side side) {
     const std::optional<TrackedCopy>& copy = end.copies[host];
     const bool is_void = placement.deferred_holders[host] && connection.protocol == Protocol::kTcp &&
                          (placement.deferred_by[host] != writer || end.last_writer == writer);
-    end.listed_copies[host] =
-        copy && ((placement.host == host && placement.binding == copy->binding) ||
-                 (placement.holders[host] && !is_void && placement.listed_since[host] <= std::max(copy->binding, copy->listing)));
+    end.listed_copies[host] = copy && ((placement.host == host && placement.binding == copy->binding) ||
+                                       (placement.holders[host] && !is_void &&
+                                        placement.listed_since[host] <= std::max(copy->binding, copy->listing)));
     end.confirmed_copies[host] = end.listed_copies[host] && copy->is_confirmed;
   }
   end.confirmed_copy_history |= end.confirmed_copies;

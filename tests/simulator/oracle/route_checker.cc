@@ -68,6 +68,12 @@ RouteChecker::Ports RouteChecker::ListPins(const Tuple& tuple, RealTime since) {
   return pins;
 }
 
+// Within one host, a packet may wait at either end.
+RealTime RouteChecker::GetHoldEnd(PortId port, const Input& input) const {
+  return std::max(replicas_.GetHoldEnd(port, input.time),
+                  replicas_.GetHoldEnd(context_.vms.record().sent[input.packet].port, input.time));
+}
+
 RouteChecker::Tuple& RouteChecker::GetTuple(size_t flow, Side side, PortId port) {
   Tuple& tuple = tuples_[{port, flow}];
   std::tie(tuple.flow, tuple.side, tuple.port) = std::tuple(flow, side, port);
@@ -76,7 +82,7 @@ RouteChecker::Tuple& RouteChecker::GetTuple(size_t flow, Side side, PortId port)
   for (size_t pass = 0; pass < std::min<size_t>(2, tuple.inputs.size()); ++pass) {
     for (const Input& input : tuple.inputs) AddCandidates(tuple, input);
   }
-  std::erase_if(tuple.inputs, [&](const Input& input) { return input.time + kMaxHoldTime < context_.world.now(); });
+  std::erase_if(tuple.inputs, [&](const Input& input) { return GetHoldEnd(port, input) < context_.world.now(); });
   return tuple;
 }
 
@@ -107,7 +113,7 @@ void RouteChecker::AddCandidates(Tuple& tuple, const Input& input) const {
   const SentPacket& sent = context_.vms.record().sent[input.packet];
   const Segment& segment = sent.segment;
   const bool is_outgoing = sent.side == tuple.side;
-  const RealTime end_time = std::min(input.time + kMaxHoldTime, context_.world.now());
+  const RealTime end_time = std::min(GetHoldEnd(tuple.port, input), context_.world.now());
   const Ports pins = ListPins(tuple, input.time);
   const auto add = [&](PortId pin) {
     AddCandidate(tuple, pin, end_time);
@@ -172,7 +178,7 @@ void RouteChecker::HandleBinding(PortId port) {
   for (const auto& [key, tuple] : tuples_) {
     std::ranges::copy_if(tuple.inputs, std::back_inserter(held_inputs), [&, side = tuple.side](const Input& input) {
       return input.host == context_.placements.GetPlacement(port).host &&
-             input.time + kMaxHoldTime >= context_.world.now() && context_.vms.record().sent[input.packet].side == side;
+             GetHoldEnd(port, input) >= context_.world.now() && context_.vms.record().sent[input.packet].side == side;
     });
   }
   for (const Input& input : held_inputs) AddIncomingInput(port, input);
@@ -324,7 +330,7 @@ void RouteChecker::CheckReplication(Tuple& tuple, const Connection& connection, 
   };
   const bool may_be_sole_owner = GetPeerAddress(tuple) != kVirtualAddress ||
                                  MayHavePolicy(tuple, node.index(), since, [&](const TenantPolicy& policy) {
-return !remove_never_bound_owners(policy).HasRivalOwners(GetLocalEnd(tuple));
+                                   return !remove_never_bound_owners(policy).HasRivalOwners(GetLocalEnd(tuple));
                                  });
   KeepCandidates(tuple, {may_be_sole_owner ? kNoPin : peer, peer}, since, /*is_replicated=*/true);
   if (may_be_sole_owner || end.was_restored || end.ended_at >= since) return;

@@ -64,6 +64,7 @@ class RouteChecker {
     bool may_be_closed = false;  // A switch has got a FIN or a RST for this end.
   };
 
+  RealTime GetHoldEnd(PortId port, const Input& input) const;
   // Brings the tuple up to date.
   Tuple& GetTuple(size_t flow, Side side, PortId port);
   void AddIncomingInput(PortId port, const Input& input);

@@ -29,6 +29,7 @@ e2e-test: build
 	@tools/install_packages.sh test
 	@tools/install_clients.sh
 	@tools/fetch_openstack.sh
+	@tools/build_guest.sh
 	EPOCHWALL_BUILD_DIR=$(BUILD_DIR) $(PYTHON) -m pytest --numprocesses $(E2E_JOBS) --dist loadfile $(PYTEST_FLAGS)
 
 lint: configure

@@ -15,6 +15,7 @@ pytest.register_assert_rewrite("support")
 
 from support.cli import Cli  # noqa: E402
 from support.cluster import Cluster, lock_address_block  # noqa: E402
+from support.ethernet import AttachGuest, EthernetGuest, create_bound_port  # noqa: E402
 from support.namespace_vm import AttachVm, NamespaceVm  # noqa: E402
 from support.network import PrivateNetwork  # noqa: E402
 from support.programs import BUILD_DIRECTORY  # noqa: E402
@@ -112,6 +113,34 @@ def private_network() -> Iterator[PrivateNetwork]:
         pytest.skip("creating a network namespace needs CAP_SYS_ADMIN")
     yield network
     network.close()
+
+
+@pytest.fixture(scope="module")
+def module_network() -> Iterator[PrivateNetwork]:
+    """For `usefixtures`: the module's clusters and Ethernet devices are then in a network namespace of their own."""
+    if os.geteuid() != 0 or not all(map(shutil.which, ["busybox", "dhclient"])):
+        pytest.skip("Ethernet ports need root, and their tests busybox and dhclient")
+    network = PrivateNetwork()
+    yield network
+    network.close()
+
+
+@pytest.fixture
+def attach_guest(tmp_path: Path) -> Iterator[AttachGuest]:
+    """A function that creates a port with `fields`, and attaches a guest to it."""
+    def create_and_attach(tenant: Tenant, host_index: int, security_groups: Sequence[str], configures: bool = True,
+                          attaches: bool = True, **fields: Any) -> EthernetGuest:
+        guest = EthernetGuest(create_bound_port(tenant, host_index, security_groups, **fields), tmp_path)
+        stack.callback(guest.close)
+        if attaches:
+            tenant.cluster.run_command("port", "attach", guest.id, "--device", guest.host_device)
+        if attaches and configures:
+            guest.configure_ipv4()
+            guest.configure_ipv6()
+        return guest
+
+    with ExitStack() as stack:
+        yield create_and_attach
 
 
 def get_build_directory(variable: str) -> Path:

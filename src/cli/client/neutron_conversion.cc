@@ -30,15 +30,15 @@ std::vector<Kind> ListKinds() {
        {},
        {"shared", "qos_policy_id", "dns_domain", "vlan_transparent"}},
       {"subnet",
-       {"name", "cidr", "ip_version", "gateway_ip", "allocation_pools", "enable_dhcp", "dns_nameservers",
-        "host_routes"},
+       {"name", "cidr", "ip_version", "gateway_ip", "allocation_pools", "enable_dhcp", "dns_nameservers", "host_routes",
+        "ipv6_address_mode", "ipv6_ra_mode"},
        {"network_id"},
-       {"ipv6_address_mode", "ipv6_ra_mode", "subnetpool_id", "segment_id", "service_types"}},
+       {"subnetpool_id", "segment_id", "service_types"}},
       {"port",
        {"name", "admin_state_up", "port_security_enabled", "mac_address", "fixed_ips", "allowed_address_pairs",
-        "device_id", "device_owner"},
+        "device_id", "device_owner", "extra_dhcp_opts"},
        {"network_id", "security_groups"},
-       {"extra_dhcp_opts", "qos_policy_id", "dns_name", "trunk_details"}},
+       {"qos_policy_id", "dns_name", "trunk_details"}},
   };
 }
 

@@ -4,6 +4,7 @@
 #include "control/api/placement/placement_writes.h"
 #include "control/api/resources/cluster.h"
 #include "control/api/resources/compiled_port.h"
+#include "control/api/resources/link_settings.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/store/cluster_version_row.h"
 #include "control/api/store/member_page.h"
@@ -61,6 +62,15 @@ void DeltaBuilder::Add(const proto::ResourceChange& change) {
         AddChange(subject, kDeletions).set_delete_router(subject.number());
       } else if (proto::Router router = CompileRouter(subject); !AreEqual(router, CompileRouter(change.before()))) {
         *AddChange(subject, kPuts).mutable_put_router() = std::move(router);
+      }
+      break;
+    case Resource::kSubnet:
+      if (proto::Subnet subnet = CompileSubnet(change.after()); !AreEqual(subnet, CompileSubnet(change.before()))) {
+        if (subnet.number() == 0) {
+          AddChange(subject, kDeletions).set_delete_subnet(subject.number());
+        } else {
+          *AddChange(subject, kPuts).mutable_put_subnet() = std::move(subnet);
+        }
       }
       break;
     case Resource::kRule:

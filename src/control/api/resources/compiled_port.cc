@@ -1,5 +1,6 @@
 #include "control/api/resources/compiled_port.h"
 
+#include "control/api/resources/link_settings.h"
 #include "control/api/store/resource_ids.h"
 #include "control/api/store/resource_index.h"
 
@@ -23,6 +24,7 @@ proto::Port CompilePort(const Resource& resource) {
   port.set_udp_address(source.udp_address());
   port.set_disabled(source.admin_state_down() || source.network_admin_state_down());
   port.set_port_security_disabled(source.port_security_disabled());
+  CompilePortLink(resource, port);
   return port;
 }
 

@@ -21,6 +21,7 @@ constexpr Extension kExtensions[] = {
     {"empty-string-filtering", "Filters on empty values."},
     {"epochwall-epochs", "Epochs, transactions and idempotency keys."},
     {"epochwall-rule-action", "The action and priority of a rule."},
+    {"extra_dhcp_opt", "DHCP options for each port."},
     {"extraroute", "The routes of a router."},
     {"extraroute-atomic", "add_extraroutes and remove_extraroutes."},
     {"filter-validation", "Unknown filters are refused."},

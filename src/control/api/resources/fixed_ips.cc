@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/api/request/api_error.h"
+#include "control/api/resources/slaac.h"
 #include "control/api/resources/subnets.h"
 
 namespace epochwall::api {
@@ -66,15 +67,16 @@ FixedIpRequest ReadRequest(const View& view, const json::value& value, const Res
   return {std::move(subnet), address};
 }
 
-void ClaimAddress(const View& view, const Resource& subnet, const IpAddress& address, Resource& port) {
-  if (HasFixedIp(port, address)) ThrowInvalidInput("fixed_ips.ip_address", address.ToString(), "is repeated");
-  const uint64_t owner = view.GetIndex().FindAddressOwner(port.port().network().number(), address);
-  if (owner != 0 && owner != port.number()) {
-    throw ApiError(
-        409, "IpAddressAlreadyAllocated",
-        fmt::format("fixed_ips: ip_address {} is already allocated in subnet {}.", address.ToString(), subnet.id()));
+// In a subnet that uses SLAAC, a request may name the port's derived or current address, or the gateway's.
+bool IsExplicitSlaacRequest(const FixedIpRequest& request, const Resource& old_port) {
+  if (!request.address) return false;
+  if (*request.address == GetSlaacAddress(request.subnet, old_port.port()) || HasFixedIp(old_port, *request.address) ||
+      request.address->Encode() == request.subnet.subnet().gateway_ip()) {
+    return true;
   }
-  AddFixedIp(port, subnet, address);
+  ThrowInvalidInput(
+      "fixed_ips.ip_address", request.address->ToString(),
+      fmt::format("cannot be assigned, because subnet {} derives addresses from mac_address", request.subnet.id()));
 }
 
 // As in Neutron, a request that names only a subnet keeps an address that the port already has there.
@@ -88,12 +90,24 @@ std::optional<IpAddress> FindAddressToKeep(const Resource& old_port, const Resou
 
 }  // namespace
 
+void ClaimFixedIp(const View& view, const Resource& subnet, const IpAddress& address, Resource& port) {
+  if (HasFixedIp(port, address)) ThrowInvalidInput("fixed_ips.ip_address", address.ToString(), "is repeated");
+  const uint64_t owner = view.GetIndex().FindAddressOwner(port.port().network().number(), address);
+  if (owner != 0 && owner != port.number()) {
+    throw ApiError(
+        409, "IpAddressAlreadyAllocated",
+        fmt::format("fixed_ips: ip_address {} is already allocated in subnet {}.", address.ToString(), subnet.id()));
+  }
+  AddFixedIp(port, subnet, address);
+}
+
 void AssignDefaultFixedIps(Edit& edit, Resource& port) {
+  std::vector<Resource> subnets;
+  for (const uint64_t number : ListSubnets(edit, port)) subnets.push_back(edit.GetStore().GetResource(number));
   for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
     bool is_exhausted = false;
-    for (const uint64_t number : ListSubnets(edit, port)) {
-      const Resource subnet = edit.GetStore().GetResource(number);
-      if (GetCidr(subnet).address.family != family) continue;
+    for (const Resource& subnet : subnets) {
+      if (GetCidr(subnet).address.family != family || UsesSlaac(subnet.subnet())) continue;
       const auto address = FindFreeAddress(edit, subnet);
       is_exhausted = !address;
       if (is_exhausted) continue;
@@ -101,6 +115,9 @@ void AssignDefaultFixedIps(Edit& edit, Resource& port) {
       break;
     }
     if (is_exhausted) ThrowExhausted(port);
+  }
+  for (const Resource& subnet : subnets) {
+    if (UsesSlaac(subnet.subnet())) AddSlaacAddress(edit, subnet, port);
   }
 }
 
@@ -110,8 +127,10 @@ void AssignFixedIps(Edit& edit, const json::array& requests, Resource& port) {
   std::vector<Resource> subnets_to_allocate;
   for (const json::value& value : requests) {
     FixedIpRequest request = ReadRequest(edit, value, port);
-    if (request.address) {
-      ClaimAddress(edit, request.subnet, *request.address, port);
+    if (UsesSlaac(request.subnet.subnet()) && !IsExplicitSlaacRequest(request, old_port)) {
+      AddSlaacAddress(edit, request.subnet, port);
+    } else if (request.address) {
+      ClaimFixedIp(edit, request.subnet, *request.address, port);
     } else {
       subnets_to_allocate.push_back(std::move(request.subnet));
     }

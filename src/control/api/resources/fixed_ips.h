@@ -6,7 +6,11 @@
 
 namespace epochwall::api {
 
-// Gives `port` one address of each family for which its network has a subnet.
+inline constexpr size_t kMaxFixedIpCount = 32;
+
+// Throws unless `address` is free.
+void ClaimFixedIp(const View& view, const Resource& subnet, const IpAddress& address, Resource& port);
+// Gives `port` an address in each subnet that uses SLAAC, and one of each family from the network's other subnets.
 void AssignDefaultFixedIps(Edit& edit, Resource& port);
 // Replaces the fixed IPs of `port` by those of the request's `fixed_ips`.
 void AssignFixedIps(Edit& edit, const json::array& requests, Resource& port);

@@ -83,7 +83,9 @@ void RenderBinding(const Resource& resource, bool is_active, const std::string& 
   fields.Set(prefix + "profile", RenderProfile(is_active ? Profile{port.udp_address(), port.migrating_to().id()}
                                                          : Profile{port.inactive_udp_address()}));
   fields.Set(prefix + "vnic_type", "normal");
-  fields.Set(prefix + "vif_type", port.has_host() || !is_active ? "other" : "unbound");
+  const bool has_device =
+      port.has_link_in_policy() && (is_active ? port.udp_address() : port.inactive_udp_address()).empty();
+  fields.Set(prefix + "vif_type", is_active && !port.has_host() ? "unbound" : has_device ? "tap" : "other");
   fields.Set(prefix + "vif_details", json::object{{"port_number", resource.number()}});
 }
 

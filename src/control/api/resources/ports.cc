@@ -5,19 +5,22 @@
 #include <algorithm>
 #include <set>
 
+#include "common/mac_address.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/address_claims.h"
+#include "control/api/resources/dhcp_options.h"
 #include "control/api/resources/fixed_ips.h"
+#include "control/api/resources/link_settings.h"
 #include "control/api/resources/port_bindings.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/router_interfaces.h"
 #include "control/api/resources/security_groups.h"
+#include "control/api/resources/slaac.h"
 #include "control/api/store/instance_ports.h"
 
 namespace epochwall::api {
 namespace {
 
-constexpr size_t kMaxFixedIpCount = 32;
 constexpr size_t kMaxAddressPairCount = 64;
 constexpr size_t kMaxSecurityGroupCount = 256;
 
@@ -27,7 +30,6 @@ std::string ReadMacAddress(std::string_view field, const json::value& value) {
   return std::move(*address);
 }
 
-// The overlay carries IP packets, so the MAC address only identifies the VM's interface to its hypervisor.
 void GenerateMacAddress(const View& view, Resource& port) {
   for (uint64_t suffix = port.number();; ++suffix) {
     const std::string mac_address =
@@ -41,7 +43,8 @@ void GenerateMacAddress(const View& view, Resource& port) {
 void SetMacAddress(const View& view, const json::value& value, Resource& port) {
   if (value.is_null()) return GenerateMacAddress(view, port);
   const std::string mac_address = ReadMacAddress("mac_address", value);
-  if (mac_address == "00:00:00:00:00:00" || mac_address == "ff:ff:ff:ff:ff:ff") {
+  if (mac_address == "00:00:00:00:00:00" || mac_address == "ff:ff:ff:ff:ff:ff" ||
+      ParseMacAddress(mac_address) == kSwitchMacAddress) {
     ThrowInvalidValue("mac_address", value, "is reserved");
   }
   if (IsMacAddressTaken(view, port, mac_address)) {
@@ -113,7 +116,9 @@ void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
   if (const json::array* pairs = fields.TakeNullableArray("allowed_address_pairs", kMaxAddressPairCount)) {
     SetAddressPairs(*pairs, port);
   }
-  fields.TakeConstant("extra_dhcp_opts", json::array());
+  if (fields.Peek("mac_address") != nullptr) RenewSlaacAddresses(edit, resource);
+  ReadDhcpOptions(edit, fields, port);
+  PublishPortLink(edit, port);
   RemoveOrphanedClaims(port);
   CheckPortSecurity(port, fields.Peek("security_groups") != nullptr);
 }
@@ -167,7 +172,7 @@ void RenderPortLists(const proto::PortResource& port, FieldWriter& fields) {
   }
   fields.Set("allowed_address_pairs", std::move(pairs));
   fields.Set("address_claims", RenderClaims(port));
-  fields.Set("extra_dhcp_opts", json::array());
+  fields.Set("extra_dhcp_opts", RenderDhcpOptions(port));
 }
 
 // A port in the history has no status.

@@ -6,8 +6,10 @@
 #include <set>
 
 #include "control/api/request/api_error.h"
+#include "control/api/resources/link_settings.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/router_interfaces.h"
+#include "control/api/resources/slaac.h"
 
 namespace epochwall::api {
 namespace {
@@ -151,6 +153,9 @@ void UpdateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
   }
   if (const json::array* pools = fields.TakeArray("allocation_pools", kMaxPoolCount)) ReadPools(*pools, resource);
   if (const auto enabled = fields.TakeBoolean("enable_dhcp")) subnet.set_enable_dhcp(*enabled);
+  if (!subnet.enable_dhcp() && GetIpv6Mode(subnet) != proto::SubnetResource::UNSPECIFIED)
+    ThrowInvalidInput("enable_dhcp", "false", "is not valid with ipv6_address_mode or ipv6_ra_mode");
+  PublishSubnet(edit, subnet);
   if (const json::array* values = fields.TakeNullableArray("dns_nameservers", kMaxNameserverCount))
     ReadNameservers(*values, subnet);
   if (const json::array* values = fields.TakeNullableArray("host_routes", kMaxHostRouteCount))
@@ -172,9 +177,7 @@ int GetIpVersion(const IpPrefix& cidr) { return cidr.address.family == IpFamily:
 void CreateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
   const Resource network = edit.GetReferenced(resource.project().number(), Resource::kNetwork,
                                               ReadText("network_id", fields.TakeRequired("network_id")), "network_id");
-  for (const auto* field : {"ipv6_address_mode", "ipv6_ra_mode", "subnetpool_id", "segment_id"}) {
-    fields.TakeConstant(field, nullptr);
-  }
+  for (const auto* field : {"subnetpool_id", "segment_id"}) fields.TakeConstant(field, nullptr);
   const IpPrefix cidr = ReadPrefix("cidr", fields.TakeRequired("cidr"));
   if (const auto version = fields.TakeInteger("ip_version", 4, 6); version && *version != GetIpVersion(cidr)) {
     ThrowInvalidInput("ip_version", std::to_string(*version), fmt::format("does not match cidr {}", cidr.ToString()));
@@ -187,11 +190,14 @@ void CreateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
   subnet.set_enable_dhcp(true);
   // Neutron's default for IPv6 is the subnet-router anycast address.
   subnet.set_gateway_ip((GetIpVersion(cidr) == 4 ? GetHostRange(cidr).first : cidr.address).Encode());
+  ReadIpv6Modes(edit, fields, resource);
   UpdateSubnet(edit, fields, resource);
   if (subnet.allocation_pools().empty()) AddDefaultPools(resource);
+  AddSlaacAddressesToPorts(edit, resource);
 }
 
 void PrepareSubnetDelete(Edit& edit, const Resource& resource) {
+  RemoveSlaacAddressesFromPorts(edit, resource);
   RefuseIfUsed(edit, resource, edit.GetIndex().FindFirst(Index::kReference, resource.number(), Resource::kPort));
   edit.Touch(resource.subnet().network().number());
 }
@@ -228,7 +234,8 @@ void RenderSubnet(const Resource& resource, FieldWriter& fields) {
   fields.Set("service_types", json::array());
   fields.Set("shared", false);
   fields.Set("router:external", false);
-  for (const auto* field : {"ipv6_address_mode", "ipv6_ra_mode", "subnetpool_id"}) fields.Set(field, nullptr);
+  RenderIpv6Modes(subnet, fields);
+  fields.Set("subnetpool_id", nullptr);
 }
 
 }  // namespace

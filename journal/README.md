@@ -61,6 +61,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Giving packets to several workers](switch-workers-io.md)
 - [Keeping one tenant's flood from its neighbours](tenant-queues.md)
 - [TUN ports](tun-ports.md)
+- [Ethernet ports](ethernet-ports.md)
 - [Wake-ups, and the order of edits and packets](wake-ups.md)
 - [AF_XDP for the tunnel](af-xdp.md)
 - [The tunnel against RFC 8926](geneve-conformance.md)

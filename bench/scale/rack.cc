@@ -91,6 +91,7 @@ Rack::Rack(EventLoop& loop, const proto::NodeConfig& config, const std::string& 
     replication::Subscriber::Options options{config.cluster_id(), state.host_id, {}, seed,
                                              state.position,      state.scopes};
     options.relays.emplace_back().set_name("leaf");
+    options.min_deferring_port_count = replication::kMinDeferringPortCount;
     options.max_decoded_size = replication::kFragmentBytes;
     const Duration delay(seed % start_interval.count());
     switches_.push_back(std::make_unique<Switch>(*this, state, std::move(options), start_time + delay));

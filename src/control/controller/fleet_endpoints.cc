@@ -93,6 +93,7 @@ void GetEpoch(sequencer::ReplicatedLog& log, const boost::urls::url_view& url, c
       !catalog.IsEpochVisible(caller, epoch, log.replicator().FindRecordSuffix(epoch))) {
     throw api::ApiError(404, "EpochNotFound", fmt::format("Epoch {} could not be found.", epoch));
   }
+  if (waits) log.replicator().hosts().ExpectWait(now, caller.tenant);
   const auto check = [&log, epoch, waits, respond, caller](Instant time, sequencer::CommitOutcome outcome) {
     if (outcome != sequencer::CommitOutcome::kCommitted) return respond(time, {.status = sequencer::kNotActiveStatus});
     log.replicator().hosts().CheckEnforcementThrough(

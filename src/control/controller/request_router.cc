@@ -1,7 +1,12 @@
 #include "control/controller/request_router.h"
 
+#include <fmt/format.h>
+
+#include <boost/json/parse.hpp>
+
 #include "absl/strings/escaping.h"
 #include "common/crypto.h"
+#include "control/api/request/api_error.h"
 #include "control/sequencer/sequencer.h"
 
 namespace epochwall::controller {
@@ -11,6 +16,7 @@ constexpr size_t kGeneratedKeyBytes = 16;
 constexpr Duration kRetryInterval = 10ms;
 // A demoted controller that is alive answers within this time, and often knows that a request had no effect.
 constexpr Duration kDemotedPeerTimeout = 50ms;
+constexpr Duration kWaitRoutingTimeout = 4s;
 
 bool IsRepeatable(const HttpRequest& request) { return api::IsReadRequest(request) || api::IsKeyedWrite(request); }
 
@@ -26,10 +32,18 @@ SharedRequest CopyWithoutKey(HttpRequest request, bool is_admitted) {
   return std::make_shared<api::ParsedRequest>(std::move(request));
 }
 
+// `wait` is the response to GET /v1/epochs/N. If that has failed, the write has still succeeded.
+void AddEnforcementHeaders(const HttpResponse& wait, HttpResponse& response) {
+  if (wait.status != 200) return;
+  const boost::json::value body = boost::json::parse(wait.body);
+  response.headers["X-Epochwall-Host-Count"] = std::to_string(body.at("host_count").to_number<size_t>());
+  response.headers["X-Epochwall-Fenced-Host-Count"] = std::to_string(body.at("fenced_hosts").as_array().size());
+}
+
 }  // namespace
 
 RequestRouter::RequestRouter(EventLoop& loop, const sequencer::ReplicatedLog& log, ForwardingServer::Handler submit)
-    : log_(log), submit_(std::move(submit)), retry_timer_(loop) {}
+    : loop_(loop), log_(log), submit_(std::move(submit)), retry_timer_(loop) {}
 
 void RequestRouter::AddPeer(const std::string& name, std::unique_ptr<ForwardingClient> client, std::string api_url) {
   peers_[name] = {std::move(client), std::move(api_url)};
@@ -37,11 +51,37 @@ void RequestRouter::AddPeer(const std::string& name, std::unique_ptr<ForwardingC
 
 void RequestRouter::Route(SharedRequest request, HttpServer::Responder respond, Instant deadline) {
   request->headers.erase(api::kGeneratedKeyHeader);
+  if (const auto wait = request->headers.find(sequencer::kWaitHeader); wait != request->headers.end()) {
+    if (wait->second != "enforced")
+      return respond(api::MakeErrorResponse(400, "InvalidInput", "The header X-Epochwall-Wait must be 'enforced'."));
+    respond = AddEnforcementWait(*request, std::move(respond));
+  }
   if (!IsRepeatable(*request)) {
     request->headers["idempotency-key"] = absl::BytesToHexString(GenerateRandomBytes(kGeneratedKeyBytes));
     request->headers[api::kGeneratedKeyHeader] = "true";
   }
   Dispatch({std::move(request), std::move(respond), deadline});
+}
+
+HttpServer::Responder RequestRouter::AddEnforcementWait(const api::ParsedRequest& write,
+                                                        HttpServer::Responder respond) {
+  HttpHeaders headers = write.headers;
+  for (const char* name : {sequencer::kWaitHeader, "idempotency-key", "if-match", "content-length"})
+    headers.erase(name);
+  return
+      [this, headers = std::move(headers), sender = write.sender, respond = std::move(respond)](HttpResponse response) {
+        const auto epoch = response.headers.find("X-Epochwall-Epoch");
+        if (response.status / 100 != 2 || epoch == response.headers.end()) return respond(std::move(response));
+        const auto wait = std::make_shared<api::ParsedRequest>(
+            HttpRequest{"GET", fmt::format("/v1/epochs/{}?wait=enforced", epoch->second), headers});
+        wait->sender = sender;
+        const auto finish = [response = std::move(response), respond](const HttpResponse& result) mutable {
+          AddEnforcementHeaders(result, response);
+          respond(std::move(response));
+        };
+        // The sequencer's responder must not submit a request.
+        loop_.Post([this, wait, finish] { Route(wait, finish, BootClock::now() + kWaitRoutingTimeout); });
+      };
 }
 
 bool RequestRouter::IsControllerSilent(const std::string& name) const {

@@ -37,10 +37,13 @@ class RequestRouter {
     Instant last_active_time;
   };
 
+  // Returns a responder that first waits for the enforcement of a successful write.
+  HttpServer::Responder AddEnforcementWait(const api::ParsedRequest& write, HttpServer::Responder respond);
   void Dispatch(RoutedRequest routed);
   void HandleResponse(RoutedRequest routed, HttpResponse response);
   void ScheduleRetry();
 
+  EventLoop& loop_;
   const sequencer::ReplicatedLog& log_;
   ForwardingServer::Handler submit_;
   std::map<std::string, Peer> peers_;

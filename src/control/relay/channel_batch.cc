@@ -30,7 +30,8 @@ void ChannelBatch::AddUpdate(uint64_t channel, const replication::Replica& repli
       !SharedUpdateEncoder::CanAddTarget(replica, grant, frames.rbegin()->shared_update())) {
     encoder_.StartUpdate(replica, *frames.Add()->mutable_shared_update());
   }
-  byte_count_ += encoder_.AddTarget(channel, update, grant, *frames.rbegin()->mutable_shared_update());
+  byte_count_ +=
+      encoder_.AddTarget(replica.GetPolicy(), channel, update, grant, *frames.rbegin()->mutable_shared_update());
 }
 
 proto::ChannelFrame& ChannelBatch::AddFrame(uint64_t channel) {

@@ -23,6 +23,7 @@ class ChannelBatch {
                  const GrantMessage& grant);
   void AnnounceUpdate(uint64_t channel) { AddFrame(channel).set_announces_update(true); }
   void AddClose(uint64_t channel) { AddFrame(channel).set_is_close(true); }
+  void EnableRuns() { encoder_.EnableRuns(); }
   void AddBatchAck() { batch_.set_batch_ack(true); }
   void AddHeartbeat() { batch_.set_heartbeat(true); }
   // Sends the batch unless it is empty, and starts the next.

@@ -29,6 +29,7 @@ void FanOut::AddStream(Instant now, LinkId link, const proto::Subscription& subs
   Stream& stream = *(
       streams_[link] = std::make_unique<Stream>(Stream{.link = link, .state = SwitchStream(subscription, overlaps_)}));
   links_by_host_id_[subscription.host_id()] = link;
+  ++stream_counts_by_port_count_[stream.state.min_deferring_port_count()];
   IndexHost(stream);
   MarkStream(now, stream);
 }
@@ -38,6 +39,8 @@ void FanOut::RemoveStream(LinkId link) {
   if (stream == nullptr) return;
   streams_by_host_.erase(stream->host);
   links_by_host_id_.erase(stream->state.host_id());
+  const auto count = stream_counts_by_port_count_.find(stream->state.min_deferring_port_count());
+  if (--count->second == 0) stream_counts_by_port_count_.erase(count);
   streams_.erase(link);
 }
 
@@ -46,7 +49,8 @@ LinkId FanOut::FindLink(const std::string& host_id) const {
   return found == links_by_host_id_.end() ? LinkId::kNone : found->second;
 }
 
-void FanOut::HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result) {
+void FanOut::HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result,
+                          std::span<const TenantId> deferred_tenants) {
   if (streams_.empty()) return;
   if (kind_ == Kind::kHedges) {
     recent_epochs_.emplace_back(now, record.epoch());
@@ -55,9 +59,15 @@ void FanOut::HandleRecord(Instant now, const proto::LogRecord& record, const pol
   for (const policy::HostChange& change : result.host_changes) HandleHostChange(now, change.host);
   for (const proto::ScopeDelta& delta : record.deltas()) {
     const ScopeId scope{delta.scope()};
-    if (scope != ScopeId::kCluster) changed_scopes_.push_back(scope);
+    if (std::ranges::count(deferred_tenants, scope) > 0) continue;
     const auto bounded = result.bounded_edits.find(scope);
     MarkScope(now, scope, bounded == result.bounded_edits.end() ? policy::EditReach::MakeUnbounded() : bounded->second);
+  }
+  for (const policy::PortChange& change : result.port_changes) {
+    if (std::ranges::count(deferred_tenants, change.tenant) == 0) continue;
+    for (const HostNumber host : {change.old_host, change.new_host}) {
+      if (Stream* const stream = FindStreamOfHost(host)) MarkStream(now, *stream);
+    }
   }
   for (const auto* subscriptions : {&result.added_subscriptions, &result.removed_subscriptions}) {
     for (const policy::Subscription& subscription : *subscriptions) {
@@ -67,6 +77,12 @@ void FanOut::HandleRecord(Instant now, const proto::LogRecord& record, const pol
       MarkStream(now, *stream);
     }
   }
+}
+
+size_t FanOut::GetMinDeferringPortCount() const {
+  const auto& counts = stream_counts_by_port_count_;
+  if (counts.empty()) return 1;  // Only hedges remain, which need not have any edit.
+  return counts.contains(0) ? SIZE_MAX : counts.rbegin()->first;
 }
 
 void FanOut::ReindexHosts(Instant now) {
@@ -94,6 +110,17 @@ void FanOut::WatchEpoch(Instant now, LinkId link, Epoch epoch) {
   }
 }
 
+void FanOut::WatchAffectedHosts(Instant now, Epoch epoch) {
+  if (streams_.empty() || epoch > replica_.head().epoch) return;
+  for (const HostNumber host : replica_.GetPolicy().ListAffectedHosts(epoch)) {
+    if (const Stream* const stream = FindStreamOfHost(host)) WatchEpoch(now, stream->link, epoch);
+  }
+}
+
+void FanOut::RequestUpdate(Instant now, LinkId link) {
+  if (Stream* stream = FindStream(link)) MarkStream(now, *stream);
+}
+
 bool FanOut::HandleReport(Instant now, LinkId link, const proto::SwitchReport& report) {
   Stream* stream = FindStream(link);
   if (stream == nullptr) return false;
@@ -119,7 +146,6 @@ Duration FanOut::GetQueueDelay(Instant now) const {
 }
 
 Instant FanOut::Poll(Instant now, std::string_view grant) {
-  DistributeChangedScopes();
   MarkStreamsOfDueScopes(now);
   for (int count = 0; count < kTokensPerPoll && !update_queue_.empty();) {
     // Waking once per token would cost as much as the update.
@@ -281,16 +307,6 @@ bool FanOut::CanSend(const Stream& stream) const {
   return !stream.awaits_snapshots && stream.state.CanSend(replica_) && !sender_.HasQueuedUpdate(stream.link);
 }
 
-// Not done for each record, so that a burst of edits to one scope visits its hosts once.
-void FanOut::DistributeChangedScopes() {
-  std::ranges::sort(changed_scopes_);
-  changed_scopes_.erase(std::ranges::unique(changed_scopes_).begin(), changed_scopes_.end());
-  for (const ScopeId scope : changed_scopes_) {
-    for (Stream* const stream : ListStreamsOfScope(scope)) stream->state.AddChangedScope(scope);
-  }
-  changed_scopes_.clear();
-}
-
 bool FanOut::SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark) {
   if (kind_ == Kind::kHedges) return SendHedge(now, stream);
   if (!CanSend(stream)) return false;
@@ -315,7 +331,6 @@ bool FanOut::SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, 
 }
 
 Listing FanOut::SendSharedUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark) {
-  if (!changed_scopes_.empty()) DistributeChangedScopes();
   const Listing listing = stream.state.ListDeltas(replica_, sends_watermark, delta_update_);
   if (listing == Listing::kNothingToSend) stream.marked_at.reset();
   if (listing != Listing::kListed) return listing;

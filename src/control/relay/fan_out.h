@@ -6,7 +6,8 @@
 // ahead of its neighbours, and one for the relay. Streams that need snapshots to be built wait in a queue of their own.
 //
 // An edit marks only the hosts on which it can change a verdict (protocol/policy/edit_reach.h). The others get it with
-// their next grant, or sooner with another edit, a query or a controller's wait for enforcement.
+// their next grant, or sooner with another edit, a query or a controller's wait for enforcement. The same goes for most
+// port edits during a burst (port_edit_deferrer.h).
 //
 // A lease request waits in the same queue, where a newer one replaces it. So however far the relay falls behind, it
 // owes each switch one message, and that message has a current grant.
@@ -39,16 +40,24 @@ class FanOut {
   // Returns LinkId::kNone if the host has no stream.
   replication::LinkId FindLink(const std::string& host_id) const;
 
-  void HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result);
+  // The edits of `deferred_tenants` are urgent only on the hosts of their ports.
+  void HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result,
+                    std::span<const TenantId> deferred_tenants);
+  // The size from which a tenant's port edits may be deferred on all streams.
+  size_t GetMinDeferringPortCount() const;
   // The replica has loaded a snapshot.
   void ReindexHosts(Instant now);
   // Call when something that held the stream back may have ended.
   void ResumeStream(Instant now, replication::LinkId link);
   // Sends the edits that the switch lacks now, or a watermark, if the stream can take an update.
   void FlushStream(Instant now, replication::LinkId link);
+  // Queues an update, if the switch lacks an edit.
+  void RequestUpdate(Instant now, replication::LinkId link);
   // A lower bound.
   void SetCommittedEpoch(Epoch epoch) { committed_epoch_ = epoch; }
   void WatchEpoch(Instant now, replication::LinkId link, Epoch epoch);
+  // The same for every host that `epoch` affects.
+  void WatchAffectedHosts(Instant now, Epoch epoch);
   // Returns true if a controller is waiting for this report.
   bool HandleReport(Instant now, replication::LinkId link, const proto::SwitchReport& report);
   // The grant goes with the update or watermark that reaches the head, if the stream can take one. Returns false if
@@ -101,7 +110,6 @@ class FanOut {
   void MarkHosts(Instant marked_at, ScopeId scope, const policy::EditReach& reach);
   void MarkStreamsOfDueScopes(Instant now);
   bool CanSend(const Stream& stream) const;
-  void DistributeChangedScopes();
   // Returns true if an update went out at once, with `grant` appended.
   bool SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark);
   SwitchStream::Listing SendSharedUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark);
@@ -120,9 +128,9 @@ class FanOut {
 
   absl::flat_hash_map<ScopeId, ScopeSchedule> schedules_;
   std::multimap<Instant, ScopeId> due_scopes_;
-  std::vector<ScopeId> changed_scopes_;                  // Their streams have yet to be told.
-  std::deque<std::pair<Instant, Epoch>> recent_epochs_;  // For hedges: those that a grant may not have delivered yet.
-  DeltaUpdate delta_update_;                             // Reused for its capacity.
+  std::map<size_t, size_t> stream_counts_by_port_count_;  // By the port count from which they accept deferred edits.
+  std::deque<std::pair<Instant, Epoch>> recent_epochs_;   // For hedges: those that a grant may not have delivered yet.
+  DeltaUpdate delta_update_;                              // Reused for its capacity.
   std::deque<QueueEntry> update_queue_;
   std::deque<replication::LinkId> snapshot_queue_;
   std::deque<replication::LinkId> preload_queue_;

@@ -31,6 +31,7 @@ Leaf::Leaf(const Options& options, replication::LinkTransport& transport)
             candidates_.erase(link);
             chunk_decoders_.erase(link);
             pings_.erase(link);
+            runs_.erase(link);
           },
           lease::kSwitchLinkTimeout) {
   if (options.relays.empty()) throw std::invalid_argument("relays must not be empty");
@@ -202,6 +203,7 @@ void Leaf::SendPings(Instant now, LinkId skipped_link) {
   proto::ControlMessage ping;
   ping.set_ping(true);
   ping.set_reads_chunked_messages(true);
+  ping.set_reads_runs(true);
   for (const replication::RelayLinks::Peer& peer : relays_.peers()) {
     if (peer.link == LinkId::kNone || peer.link == skipped_link) continue;
     replication::SendMessage(transport_, peer.link, ping);
@@ -284,6 +286,8 @@ bool Leaf::QueueFrames(LinkId relay_link, const proto::ControlMessage& batch) {
 void Leaf::QueueSharedUpdate(LinkId relay_link, const proto::SharedUpdate& shared) {
   LogFingerprints& fingerprints = candidates_[relay_link].fingerprints;
   fingerprints.Add(shared);
+  DeltaRuns& runs = runs_[relay_link];
+  runs.Add(shared);
   for (const proto::SharedUpdate::Target& target : shared.targets()) {
     const auto found = links_by_channel_.find(target.channel());
     if (found == links_by_channel_.end()) continue;
@@ -292,9 +296,9 @@ void Leaf::QueueSharedUpdate(LinkId relay_link, const proto::SharedUpdate& share
     std::optional<std::string> message;
     if (relay_link == upstream_) {
       OpenHedge(state);  // Only now has the upstream accepted the switch's subscription.
-      message = state.assembler.AssembleFromUpstream(shared, target, fingerprints);
+      message = state.assembler.AssembleFromUpstream(shared, target, fingerprints, runs);
     } else {
-      message = state.assembler.AssembleFromHedge(shared, target, fingerprints);
+      message = state.assembler.AssembleFromHedge(shared, target, fingerprints, runs);
       hedged_update_count_ += message->empty() ? 0 : 1;
     }
     if (!message) {

@@ -110,6 +110,7 @@ class Leaf final : public replication::LinkEndpoint {
   std::string hedge_hello_;
   replication::LinkTransport& transport_;
   std::map<replication::LinkId, ChunkDecoder> chunk_decoders_;
+  std::map<replication::LinkId, DeltaRuns> runs_;
   std::map<replication::LinkId, Candidate> candidates_;  // The relays that have answered on their current links.
   std::map<replication::LinkId, PingHistory> pings_;
   replication::RelayLinks relays_;  // In order of preference.

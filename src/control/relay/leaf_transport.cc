@@ -75,6 +75,7 @@ std::vector<LinkId> LeafTransport::RemoveLeaf(LinkId leaf_link) {
 bool LeafTransport::DispatchFrames(Instant now, LinkId leaf_link, const proto::ControlMessage& batch,
                                    replication::LinkEndpoint& endpoint) {
   LeafState& leaf = leaves_.at(leaf_link);
+  if (batch.reads_runs()) leaf.batch.EnableRuns();
   if (batch.batch_ack()) PrepareBatch(leaf).AddBatchAck();
   auto& links = leaf.links_by_channel;
   std::string message;

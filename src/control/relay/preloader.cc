@@ -16,6 +16,24 @@ constexpr size_t kMaxLastPieceBytes = size_t{16} << 10;
 constexpr size_t kMaxExtensionCount = 8;
 // About the mean in a snapshot.
 constexpr size_t kBytesPerItem = 16;
+constexpr size_t kMinResumePointDistance = size_t{64} << 10;
+const policy::ExportCursor kEndCursor{policy::ExportCursor::Section::kEnd};
+
+using SliceStart = replication::PolicyHistory::SliceStart;
+
+policy::ExportCursor DecodeCursor(const proto::ResumePoint& point) {
+  return {
+      static_cast<policy::ExportCursor::Section>(std::min(point.section(), static_cast<uint32_t>(kEndCursor.section))),
+      point.number(), IpPrefix::Decode(point.member()).value_or(IpPrefix())};
+}
+
+void EncodeResumePoint(const SliceStart& start, proto::ResumePoint& point) {
+  point.set_byte_count(start.offset);
+  point.set_epoch(start.epoch);
+  point.set_section(static_cast<uint32_t>(start.cursor.section));
+  point.set_number(start.cursor.number);
+  point.set_member(start.cursor.member.Encode());
+}
 
 size_t GetItemCount(const policy::Store& store, ScopeId id) {
   const policy::Scope* const scope = store.FindScope(id);
@@ -36,6 +54,7 @@ Preloader::Preloader(const proto::Subscription& subscription)
   for (const proto::LaggingTenant& tenant : subscription.lagging_tenants()) {
     lagging_tenants_[TenantId{tenant.scope()}] = tenant.max_epoch();
   }
+  if (subscription.has_resume_point()) resume_point_ = subscription.resume_point();
 }
 
 Preloader::Selection Preloader::SelectPendingScopes(const replication::PolicyHistory& policy,
@@ -94,11 +113,11 @@ void Preloader::SetLaggingTenants(LaggingTenants tenants) {
 }
 
 // A tenant does not begin to lag behind the build of a new one, which may take seconds.
-bool Preloader::IsWorthLagging(const policy::Store& store, ScopeId scope, const absl::Cord* deltas) const {
+bool Preloader::IsWorthLagging(const policy::Store& store, ScopeId scope, std::optional<size_t> delta_size) const {
   const auto is_building = [&](const auto& entry) {
     return entry.second.base_epoch == 0 && entry.second.unsent.empty();
   };
-  return (deltas != nullptr ? deltas->size() : kBytesPerItem * GetItemCount(store, scope)) >= min_lag_size_ &&
+  return delta_size.value_or(kBytesPerItem * GetItemCount(store, scope)) >= min_lag_size_ &&
          (lagging_tenants_.contains(scope) || std::ranges::none_of(transfers_, is_building));
 }
 
@@ -116,11 +135,10 @@ ScopeId Preloader::SelectNextScope(const replication::PolicyHistory& policy) con
     ranks.emplace_back(NamesAnyGroup(store, scope, pending_scopes_), kBytesPerItem * GetItemCount(store, scope), scope);
   }
   for (const auto& [tenant, epoch] : lagging_tenants_) {
-    absl::Cord deltas;
     const auto transfer = transfers_.find(tenant);
-    const size_t size = transfer != transfers_.end()                 ? transfer->second.unsent.size()
-                        : policy.AppendDeltas(tenant, epoch, deltas) ? deltas.size()
-                                                                     : kBytesPerItem * GetItemCount(store, tenant);
+    const size_t size = transfer != transfers_.end()
+                            ? transfer->second.unsent.size()
+                            : policy.FindDeltaSize(tenant, epoch).value_or(kBytesPerItem * GetItemCount(store, tenant));
     ranks.emplace_back(false, size, tenant);
   }
   return std::get<ScopeId>(std::ranges::min(ranks));
@@ -129,25 +147,86 @@ ScopeId Preloader::SelectNextScope(const replication::PolicyHistory& policy) con
 bool Preloader::StartTransfer(replication::PolicyHistory& policy, ScopeId scope) {
   Transfer transfer{.id = last_id_ + 1, .epoch = policy.store().applied_epoch()};
   const auto lagging = lagging_tenants_.find(scope);
-  if (lagging != lagging_tenants_.end() && policy.AppendDeltas(scope, lagging->second, transfer.unsent)) {
-    transfer.base_epoch = lagging->second;
-    // If later edits are large too, the update that installs these leaves the tenant lagging.
-    transfer.extension_count = kMaxExtensionCount;
-  } else {
-    if (!policy.CacheSnapshots({&scope, 1})) return false;
-    transfer.unsent = *policy.FindSnapshot(scope);
+  const Epoch held_epoch = lagging == lagging_tenants_.end() ? 0 : lagging->second;
+  const bool has_deltas = held_epoch != 0 && policy.FindDeltaSize(scope, held_epoch);
+  const bool may_resume = resume_point_ && ScopeId{resume_point_->scope()} == scope &&
+                          (resume_point_->base_epoch() == 0 || resume_point_->base_epoch() == held_epoch);
+  const bool needs_snapshot = may_resume ? resume_point_->base_epoch() == 0 || !has_deltas : !has_deltas;
+  if (needs_snapshot && !policy.CacheSnapshots({&scope, 1})) return false;
+  if (!may_resume || !ResumeTransfer(policy, *std::exchange(resume_point_, std::nullopt), transfer)) {
+    if (has_deltas) {
+      transfer.base_epoch = held_epoch;
+      AppendDeltas(policy, scope, held_epoch, transfer.epoch, kEndCursor, transfer);
+    } else {
+      AppendSnapshot(policy, scope, 0, 0, transfer);
+    }
   }
+  // If later edits are large too, the update that installs these deltas leaves the tenant lagging.
+  if (transfer.base_epoch != 0) transfer.extension_count = kMaxExtensionCount;
   ++last_id_;
   transfers_[scope] = std::move(transfer);
   return true;
 }
 
+// Every change assigns or deletes by key. So it does no harm that the cached snapshot repeats some of the switch's
+// items, even from an earlier epoch: its deltas follow.
+bool Preloader::ResumeTransfer(const replication::PolicyHistory& policy, const proto::ResumePoint& point,
+                               Transfer& transfer) {
+  const ScopeId scope{point.scope()};
+  if (point.epoch() > transfer.epoch || !policy.FindDeltaSize(scope, point.epoch())) return false;
+  const policy::ExportCursor cursor = DecodeCursor(point);
+  SliceStart start{.epoch = transfer.epoch, .cursor = cursor};
+  if (cursor.section != kEndCursor.section) {
+    if (point.base_epoch() != 0) return false;
+    const std::vector<SliceStart>& starts = policy.GetSliceStarts(scope);
+    const auto next = std::ranges::partition_point(starts, [&](const SliceStart& each) {
+      return std::tie(each.cursor.section, each.cursor.number, each.cursor.member) <=
+             std::tie(cursor.section, cursor.number, cursor.member);
+    });
+    if (next == starts.begin()) return false;
+    start = *std::prev(next);
+  }
+  transfer.base_epoch = point.base_epoch();
+  transfer.sent_byte_count = point.byte_count();
+  AppendDeltas(policy, scope, point.epoch(), start.epoch, cursor, transfer);
+  if (cursor.section != kEndCursor.section) AppendSnapshot(policy, scope, start.offset, point.epoch(), transfer);
+  return true;
+}
+
+bool Preloader::AppendDeltas(const replication::PolicyHistory& policy, ScopeId scope, Epoch after, Epoch last,
+                             const policy::ExportCursor& cursor, Transfer& transfer) {
+  std::vector<const replication::PolicyHistory::Delta*> deltas;
+  if (!policy.AppendDeltas(scope, after, deltas)) return false;
+  size_t next_offset = 0;
+  for (Epoch epoch = after; const replication::PolicyHistory::Delta* delta : deltas) {
+    if (delta->epoch > last) break;
+    const size_t offset = transfer.sent_byte_count + transfer.unsent.size();
+    if (std::exchange(epoch, delta->epoch) < delta->epoch && offset >= next_offset) {
+      if (next_offset > 0) transfer.resume_points.push_back({offset, delta->epoch - 1, cursor});
+      next_offset = offset + kMinResumePointDistance;
+    }
+    transfer.unsent.Append(delta->message);
+  }
+  return true;
+}
+
+// The bytes before a resume point must have nothing later than its epoch, so none is before `min_epoch`.
+void Preloader::AppendSnapshot(const replication::PolicyHistory& policy, ScopeId scope, size_t offset, Epoch min_epoch,
+                               Transfer& transfer) {
+  const size_t first_offset = transfer.sent_byte_count + transfer.unsent.size();
+  for (const SliceStart& start : policy.GetSliceStarts(scope)) {
+    if (start.offset > offset && start.epoch >= min_epoch)
+      transfer.resume_points.push_back({first_offset + start.offset - offset, start.epoch, start.cursor});
+  }
+  const absl::Cord& snapshot = *policy.FindSnapshot(scope);
+  transfer.unsent.Append(snapshot.Subcord(offset, snapshot.size() - offset));
+}
+
 void Preloader::ExtendTransfer(const replication::PolicyHistory& policy, ScopeId scope, Transfer& transfer) {
   if (transfer.extension_count == kMaxExtensionCount || !policy.store().HasScope(scope)) return;
-  absl::Cord deltas;
-  if (!policy.AppendDeltas(scope, transfer.epoch, deltas) || deltas.size() <= kMaxLastPieceBytes) return;
-  transfer.unsent.Append(std::move(deltas));
-  transfer.epoch = policy.store().applied_epoch();
+  if (policy.FindDeltaSize(scope, transfer.epoch).value_or(0) <= kMaxLastPieceBytes) return;
+  const Epoch head_epoch = policy.store().applied_epoch();
+  AppendDeltas(policy, scope, std::exchange(transfer.epoch, head_epoch), head_epoch, kEndCursor, transfer);
   ++transfer.extension_count;
 }
 
@@ -168,7 +247,14 @@ absl::Cord Preloader::BuildPiece(replication::PolicyHistory& policy) {
   unsent.RemovePrefix(piece.data().size());
   piece.set_is_first(is_first);
   piece.set_scope(ToNumber(scope));
-  piece.set_base_epoch(transfers_.at(scope).base_epoch);
+  Transfer& transfer = transfers_.at(scope);
+  piece.set_base_epoch(transfer.base_epoch);
+  if (is_first) piece.set_kept_byte_count(transfer.sent_byte_count);
+  transfer.sent_byte_count += piece.data().size();
+  for (auto& points = transfer.resume_points; !points.empty() && points.front().offset <= transfer.sent_byte_count;
+       points.pop_front()) {
+    EncodeResumePoint(points.front(), *piece.mutable_resume_point());
+  }
   piece.set_is_last(unsent.empty());
   return replication::SerializeToCord(message);
 }

@@ -3,6 +3,7 @@
 // transfer goes first, and suspends a larger one.
 #pragma once
 
+#include <deque>
 #include <map>
 #include <optional>
 #include <vector>
@@ -35,10 +36,12 @@ class Preloader {
   const std::vector<ScopeId>& pending_scopes() const { return pending_scopes_; }
   const LaggingTenants& lagging_tenants() const { return lagging_tenants_; }
   bool IsIdle() const { return pending_scopes_.empty() && lagging_tenants_.empty(); }
-  // Whether a held scope is worth a transfer if it lacks `deltas`, or else needs its snapshot.
-  bool IsWorthLagging(const policy::Store& store, ScopeId scope, const absl::Cord* deltas) const;
+  // Whether a held scope is worth a transfer if it lacks deltas of `delta_size` bytes, or else needs its snapshot.
+  bool IsWorthLagging(const policy::Store& store, ScopeId scope, std::optional<size_t> delta_size) const;
   // In bytes. Smaller deltas never lag.
   size_t min_lag_size() const { return min_lag_size_; }
+
+  void DiscardResumePoint() { resume_point_.reset(); }
 
   bool HasWork() const;
   // Does a bounded slice of work. Returns a serialized ControlMessage, empty while the snapshot is being exported.
@@ -56,12 +59,22 @@ class Preloader {
     absl::Cord unsent;
     bool is_built = false;
     size_t extension_count = 0;
-    Epoch base_epoch = 0;  // 0 for a snapshot.
+    Epoch base_epoch = 0;                                              // 0 for a snapshot.
+    size_t sent_byte_count = 0;                                        // Also by earlier relays.
+    std::deque<replication::PolicyHistory::SliceStart> resume_points;  // In `unsent`, with offsets from the start.
   };
 
   ScopeId SelectNextScope(const replication::PolicyHistory& policy) const;
   // Returns false while the snapshot is being exported.
   bool StartTransfer(replication::PolicyHistory& policy, ScopeId scope);
+  // Returns false, and changes nothing, if `transfer` cannot continue from `point`.
+  static bool ResumeTransfer(const replication::PolicyHistory& policy, const proto::ResumePoint& point,
+                             Transfer& transfer);
+  // Both add resume points. The first appends the deltas in (`after`, `last`], or returns false.
+  static bool AppendDeltas(const replication::PolicyHistory& policy, ScopeId scope, Epoch after, Epoch last,
+                           const policy::ExportCursor& cursor, Transfer& transfer);
+  static void AppendSnapshot(const replication::PolicyHistory& policy, ScopeId scope, size_t offset, Epoch min_epoch,
+                             Transfer& transfer);
   // Appends the deltas since `transfer`.epoch, if they would make the installing update large.
   static void ExtendTransfer(const replication::PolicyHistory& policy, ScopeId scope, Transfer& transfer);
 
@@ -71,6 +84,7 @@ class Preloader {
   LaggingTenants lagging_tenants_;
   std::map<ScopeId, Transfer> transfers_;
   uint64_t last_id_ = 0;
+  std::optional<proto::ResumePoint> resume_point_;
 };
 
 }  // namespace epochwall::relay

@@ -217,6 +217,7 @@ void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMess
   if (message.records_size() > 0) {
     AppendRecords(now, *message.mutable_records(), message.record_parts());
     SendToControllers({});  // Now, so that the commit does not wait for the fan-out.
+    for (const Epoch epoch : message.awaited_epochs()) switches_.fan_out().WatchAffectedHosts(now, epoch);
   }
   if (message.has_record_parts()) {
     std::ranges::move(prefixes_.AddParts(*message.mutable_record_parts()), std::back_inserter(unstaged_parts_));
@@ -267,7 +268,8 @@ void Relay::HandleRelayAnswer(Instant now, LinkId link, proto::ControlMessage& m
 void Relay::HandleLogAnswer(Instant now, LinkId link, proto::ControlMessage& message) {
   if (message.update().position().epoch() > head().epoch) {
     try {
-      replica_.Load(replication::DecodePosition(message.update().position()), message.update().deltas());
+      replica_.Load(replication::DecodePosition(message.update().position()), message.update().deltas(),
+                    message.log_answer().history());
       writer_first_epoch_ = head().epoch;
       ++snapshot_load_count_;
       invalid_policy_error_.clear();

@@ -65,6 +65,7 @@ std::string SwitchServer::HandleMessage(Instant now, LinkId link, proto::Control
   if (message.has_report()) HandleReport(now, link, session, message.report());
   if (message.has_lease_request()) GrantLease(now, link, message.lease_request());
   if (message.has_query_answer()) ForwardAnswer(session, *message.mutable_query_answer());
+  if (message.needs_update()) fan_out_.RequestUpdate(now, link);
   if (message.fragment_ack()) fan_out_.ResumeStream(now, link);
   for (const auto& routed : message.placement_requests()) ForwardPlacementRequest(now, session, routed);
   if (message.needs_start_epoch() &&
@@ -75,14 +76,17 @@ std::string SwitchServer::HandleMessage(Instant now, LinkId link, proto::Control
 }
 
 void SwitchServer::HandleRecord(Instant now, const proto::LogRecord& record, const policy::CommitResult& result) {
-  fan_out_.HandleRecord(now, record, result);
-  hedges_.HandleRecord(now, record, result);
+  const std::vector<TenantId> deferred_tenants =
+      deferrer_.SelectDeferredTenants(now, replica_.store(), record, result, fan_out_.GetMinDeferringPortCount());
+  fan_out_.HandleRecord(now, record, result, deferred_tenants);
+  hedges_.HandleRecord(now, record, result, deferred_tenants);
   commit_notifier_.HandleRecord(record, result);
 }
 
 void SwitchServer::ReindexHosts(Instant now) {
   fan_out_.ReindexHosts(now);
   hedges_.ReindexHosts(now);
+  deferrer_ = {};
 }
 
 Instant SwitchServer::SendUpdates(Instant now) {

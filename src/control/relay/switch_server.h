@@ -9,6 +9,7 @@
 #include "control/relay/commit_notifier.h"
 #include "control/relay/controller_monitor.h"
 #include "control/relay/fan_out.h"
+#include "control/relay/port_edit_deferrer.h"
 #include "control/relay/quorum_lease_finder.h"
 #include "protocol/replication/query_routes.h"
 
@@ -88,6 +89,7 @@ class SwitchServer {
   replication::FragmentSender& sender_;
   FanOut fan_out_;
   FanOut hedges_;
+  PortEditDeferrer deferrer_;
   Instant next_overload_notice_ = Instant::min();
   absl::node_hash_map<replication::LinkId, Session> sessions_;
   std::vector<replication::LinkId> links_with_new_reports_;

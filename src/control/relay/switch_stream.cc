@@ -21,6 +21,7 @@ SwitchStream::SwitchStream(const proto::Subscription& subscription, OverlapCache
       preloader_(subscription),
       overlaps_(overlaps),
       host_id_(subscription.host_id()),
+      min_deferring_port_count_(subscription.min_deferring_port_count()),
       start_position_(replication::DecodePosition(subscription.position())) {
   for (const uint64_t scope : subscription.scopes()) scopes_.push_back(ScopeId{scope});
   std::ranges::sort(scopes_);
@@ -40,9 +41,8 @@ std::vector<TenantId> SwitchStream::ListTenantsBehind(const replication::Replica
   const Epoch head_epoch = replica.head().epoch;
   if (head_epoch >= sent_epoch_ || GetGeneration(head_epoch) != GetGeneration(sent_epoch_)) return tenants;
   for (const auto& [tenant, epoch] : preloader_.lagging_tenants()) {
-    std::vector<const replication::PolicyHistory::Delta*> deltas;
     if (epoch < head_epoch && std::ranges::binary_search(ListScopes(replica), tenant) &&
-        replica.GetPolicy().AppendDeltas(tenant, epoch, deltas)) {
+        replica.GetPolicy().FindDeltaSize(tenant, epoch)) {
       tenants.push_back(tenant);
     }
   }
@@ -96,6 +96,7 @@ std::optional<absl::Cord> SwitchStream::BuildLoadingUpdate(const replication::Re
 std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& replica, Epoch committed_epoch,
                                                     bool sends_watermark, std::vector<ScopeId>& missing_scopes) {
   if (!has_started_ && replica.LacksPosition(start_position_)) return BuildLoadingUpdate(replica, missing_scopes);
+  if (!has_started_ && !replica.IncludesPosition(start_position_)) preloader_.DiscardResumePoint();
   std::vector<ScopeId> listed_scopes;
   Preloader::Selection selection;
   std::vector<ScopeId>& pending_scopes = selection.pending_scopes;
@@ -118,8 +119,7 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
   // A controller may be waiting for an epoch that one of them lacked.
   if (!std::ranges::includes(lagging_tenants, preloader_.lagging_tenants())) needs_report_ = true;
   preloader_.SetLaggingTenants(std::move(lagging_tenants));
-  has_current_scopes_ = true;
-  changed_scopes_.clear();
+  if (!has_current_scopes_ && !has_new_scopes) IndexScopes(replica);
   const bool has_watermark = sends_watermark && sent_epoch_ < replica.head().epoch;
   if (message.empty() && !has_new_scopes && !has_watermark && !needs_report_) return message;
 
@@ -129,6 +129,7 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
     AppendPartialGroups(selection.partial_groups, message);
     const std::vector<ScopeId> previous_scopes = ListHeldScopes();
     scopes_ = std::move(listed_scopes);
+    IndexScopes(replica);
     partial_groups_ = std::move(selection.partial_groups);
     const std::vector<ScopeId> held_scopes = ListHeldScopes();
     replication::AddRemovals(previous_scopes, held_scopes, update);
@@ -138,6 +139,7 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
     if (!std::ranges::includes(pending_scopes, preloader_.pending_scopes())) needs_report_ = true;
     preloader_.SetPendingScopes(std::move(pending_scopes));
   }
+  if (preloader_.IsIdle()) preloader_.DiscardResumePoint();  // The switch discards its bytes.
   AddPendingDeltas(replica, committed_epoch, update);
   update.set_needs_report(RecordUpdate(replica.head().epoch, message.size() + update.pending_deltas().ByteSizeLong()));
   has_started_ = true;
@@ -175,30 +177,37 @@ void SwitchStream::AddPendingDeltas(const replication::Replica& replica, Epoch c
 SwitchStream::Listing SwitchStream::ListDeltas(const replication::Replica& replica, bool sends_watermark,
                                                DeltaUpdate& update) {
   if (!has_current_scopes_ || !preloader_.IsIdle()) return Listing::kNeedsBuildUpdate;
-  update.deltas.clear();
-  const auto append = [&](ScopeId scope) {
-    return replica.GetPolicy().AppendDeltas(scope, sent_epoch_, update.deltas);
-  };
-  if (!append(ScopeId::kCluster) || !std::ranges::all_of(changed_scopes_, append)) return Listing::kNeedsBuildUpdate;
+  const replication::PolicyHistory& policy = replica.GetPolicy();
+  update.scopes.clear();
   update.byte_count = 0;
-  for (const replication::PolicyHistory::Delta* delta : update.deltas) update.byte_count += delta->message.size();
+  for (size_t index = 0; index < scopes_.size(); ++index) {
+    if (!policy.MayHaveChangedAfter(scope_indexes_[index], sent_epoch_)) continue;
+    const std::optional<size_t> size = policy.FindDeltaSize(scopes_[index], sent_epoch_);
+    if (!size) return Listing::kNeedsBuildUpdate;
+    if (*size > 0) update.scopes.push_back(scopes_[index]);
+    update.byte_count += *size;
+  }
   if (update.byte_count > std::min(replication::kFragmentBytes, preloader_.min_lag_size() - 1))
     return Listing::kNeedsBuildUpdate;
-  changed_scopes_.clear();
-  if (update.deltas.empty() && !sends_watermark && !needs_report_) return Listing::kNothingToSend;
+  if (update.scopes.empty() && !sends_watermark && !needs_report_) return Listing::kNothingToSend;
   update.base_epoch = sent_epoch_;
   update.needs_report = RecordUpdate(replica.head().epoch, update.byte_count);
   return Listing::kListed;
 }
 
-void SwitchStream::AddChangedScope(ScopeId scope) {
-  if (has_current_scopes_ && std::ranges::count(changed_scopes_, scope) == 0) changed_scopes_.push_back(scope);
+void SwitchStream::IndexScopes(const replication::Replica& replica) {
+  scope_indexes_.clear();
+  for (const ScopeId scope : scopes_) scope_indexes_.push_back(replica.GetPolicy().FindScopeIndex(scope));
+  has_current_scopes_ = true;
 }
 
 void SwitchStream::SkipToHead(const replication::Replica& replica) {
   sent_epoch_ = replica.head().epoch;
-  has_started_ = has_current_scopes_ = true;
-  changed_scopes_.clear();
+  has_started_ = true;
+  if (!has_current_scopes_) {
+    scopes_ = ListScopes(replica);
+    IndexScopes(replica);
+  }
   unreported_byte_count_ = 0;
 }
 
@@ -239,26 +248,27 @@ bool SwitchStream::AppendScopes(const replication::Replica& replica, const std::
                                 Preloader::LaggingTenants& lagging_tenants,
                                 std::vector<ScopeId>& missing_scopes) const {
   const replication::PolicyHistory& policy = replica.GetPolicy();
+  // Otherwise the switch may be from a history that etcd has lost.
+  const bool is_verified = has_started_ || replica.IncludesPosition(start_position_);
   for (const ScopeId scope : scopes) {
-    const bool is_held = &scopes == &scopes_ || std::ranges::binary_search(scopes_, scope);
+    const bool is_held = is_verified && (&scopes == &scopes_ || std::ranges::binary_search(scopes_, scope));
     const auto lag = preloader_.lagging_tenants().find(scope);
     const bool was_lagging = lag != preloader_.lagging_tenants().end();
     const Epoch held_epoch = was_lagging ? lag->second : sent_epoch_;
     if (is_held && !was_lagging && !policy.HasChangedAfter(scope, held_epoch)) continue;
     const std::optional<Epoch> built_epoch = preloader_.FindBuiltEpoch(scope);
     const Epoch base_epoch = built_epoch.value_or(held_epoch);
-    absl::Cord deltas;
-    const bool has_deltas = (is_held || built_epoch) && policy.AppendDeltas(scope, base_epoch, deltas);
-    const policy::Host* const host =
-        is_held && preloader_.IsWorthLagging(policy.store(), scope, has_deltas ? &deltas : nullptr)
-            ? policy.store().FindHostById(host_id_)
-            : nullptr;
+    const std::optional<size_t> delta_size =
+        is_held || built_epoch ? policy.FindDeltaSize(scope, base_epoch) : std::nullopt;
+    const bool has_deltas = delta_size.has_value();
+    const bool is_large = is_held && preloader_.IsWorthLagging(policy.store(), scope, delta_size);
+    const policy::Host* const host = is_large ? policy.store().FindHostById(host_id_) : nullptr;
     const bool lags = host != nullptr && CanTenantLag(policy, host->number, scope, base_epoch, scopes_);
     if (built_epoch && (lags || has_deltas)) trailer.set_preload_id(preloader_.GetPreloadId(scope));
     if (lags) {
       lagging_tenants[scope] = base_epoch;
     } else if (has_deltas) {
-      message.Append(std::move(deltas));
+      policy.AppendDeltas(scope, base_epoch, message);
     } else if (const absl::Cord* snapshot = policy.FindSnapshot(scope)) {
       message.Append(*snapshot);
     } else {

@@ -5,13 +5,12 @@
 // of scopes and an ordinary edit all take the same path.
 //
 // For a switch behind a leaf no system call dominates an update's cost, so the usual case has a shortcut: the stream
-// is told which of its scopes have changed, and only lists their deltas.
+// only lists those of its scopes that have changed, however many deltas they have.
 #pragma once
 
 #include <optional>
 #include <vector>
 
-#include "absl/container/inlined_vector.h"
 #include "control/relay/preloader.h"
 #include "control/relay/shared_update.h"
 #include "protocol/replication/replica.h"
@@ -30,9 +29,8 @@ class SwitchStream {
   std::optional<absl::Cord> BuildUpdate(const replication::Replica& replica, Epoch committed_epoch,
                                         bool sends_watermark, std::vector<ScopeId>& missing_scopes);
   enum class Listing { kNothingToSend, kListed, kNeedsBuildUpdate };
-  // With kListed, `update` counts as sent. Every change of the host's scopes must have been passed to AddChangedScope.
+  // With kListed, `update` counts as sent.
   Listing ListDeltas(const replication::Replica& replica, bool sends_watermark, DeltaUpdate& update);
-  void AddChangedScope(ScopeId scope);
   // These two are for a hedge, whose switch gets the skipped epochs from another relay.
   void SkipThrough(Epoch epoch) { sent_epoch_ = std::max(sent_epoch_, epoch); }
   void SkipToHead(const replication::Replica& replica);
@@ -46,6 +44,8 @@ class SwitchStream {
 
   const std::string& host_id() const { return host_id_; }
   Preloader& preloader() { return preloader_; }
+  // As in proto::Subscription.
+  size_t min_deferring_port_count() const { return min_deferring_port_count_; }
   bool has_started() const { return has_started_; }
 
  private:
@@ -60,6 +60,7 @@ class SwitchStream {
                     proto::PolicyUpdate& trailer, Preloader::LaggingTenants& lagging_tenants,
                     std::vector<ScopeId>& missing_scopes) const;
   std::vector<ScopeId> ListHeldScopes() const;
+  void IndexScopes(const replication::Replica& replica);
   // Appends those of `groups` that differ from what the switch holds.
   void AppendPartialGroups(const PartialGroups& groups, absl::Cord& message) const;
   void AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch, proto::PolicyUpdate& update);
@@ -72,13 +73,14 @@ class SwitchStream {
   Epoch sent_epoch_;
   Epoch watched_epoch_ = 0;
   size_t unreported_byte_count_ = 0;
-  std::optional<Epoch> awaited_epoch_;              // Nothing more is sent until the switch reports it.
-  absl::InlinedVector<ScopeId, 6> changed_scopes_;  // Since sent_epoch_, except the cluster scope.
+  std::optional<Epoch> awaited_epoch_;  // Nothing more is sent until the switch reports it.
+  std::vector<replication::PolicyHistory::ScopeIndex> scope_indexes_;  // Of `scopes_`, if `has_current_scopes_`.
   Preloader preloader_;
   OverlapCache& overlaps_;
   std::vector<ScopeId> scopes_;  // Sorted. What the switch holds whole at sent_epoch_, or as a lagging tenant.
   PartialGroups partial_groups_;
   std::string host_id_;
+  size_t min_deferring_port_count_;
   replication::Position start_position_;
   proto::PendingDeltas pending_deltas_;  // What the switch has at sent_epoch_, without `deltas`.
 };

@@ -96,6 +96,10 @@ void RequestScheduler::HandleExecution(Instant now, Entry entry, api::Execution 
   }
   if (execution.outcome != Outcome::kLocked) {
     ReleaseReservation(entry.item);
+    if (execution.record && !entry.item.is_dry_run) {
+      log_.replicator().hosts().HandleWrite(now, entry.tenant, execution.epoch,
+                                            entry.item.request->headers.contains(kWaitHeader));
+    }
     return entry.item.finish(now, std::move(execution), std::move(prefix));
   }
   std::vector<api::LockId>& locks = entry.item.locks;

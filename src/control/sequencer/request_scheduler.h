@@ -18,6 +18,9 @@
 
 namespace epochwall::sequencer {
 
+// With the value "enforced", a write's response waits until the hosts enforce it.
+inline constexpr char kWaitHeader[] = "x-epochwall-wait";
+
 using SharedPrefix = std::shared_ptr<const replication::RecordPrefix>;
 
 struct ScheduledRequest {

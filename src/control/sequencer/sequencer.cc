@@ -181,10 +181,12 @@ bool Sequencer::RunExtensions(const std::shared_ptr<api::ParsedRequest>& request
     respond(now, std::move(response));
   };
   // If the catalog is undone or reloaded before the extension responds, what it read may never commit.
+  const bool is_wait = request->method == "GET" && request->target.starts_with("/v1/epochs/");
   const Responder hold =
-      MakeSingleResponder([this, finish, undo_count = log_.undo_count()](Instant now, HttpResponse response) {
+      MakeSingleResponder([this, is_wait, finish = is_wait ? StartHold(time.monotonic, finish) : finish,
+                           undo_count = log_.undo_count()](Instant now, HttpResponse response) {
         if (!log_.IsActive() || log_.undo_count() != undo_count) return finish(now, MakeNotActiveResponse());
-        HoldResponse(now, std::move(response), false, finish);
+        is_wait ? finish(now, std::move(response)) : HoldResponse(now, std::move(response), false, finish);
       });
   bool is_taken = true;
   RunOrFail(time.monotonic, hold, [&] {
@@ -192,6 +194,26 @@ bool Sequencer::RunExtensions(const std::shared_ptr<api::ParsedRequest>& request
         extensions_, [&](const Extension& extension) { return extension(*request, *caller, time, hold); });
   });
   return is_taken;
+}
+
+Sequencer::Responder Sequencer::StartHold(Instant now, Responder respond) {
+  struct State {
+    std::optional<CommitOutcome> outcome;
+    std::optional<HttpResponse> response;
+  };
+  const auto state = std::make_shared<State>();
+  const auto finish_if_complete = [state, respond = std::move(respond)](Instant time) {
+    if (!state->outcome || !state->response) return;
+    respond(time, state->outcome == CommitOutcome::kCommitted ? *std::move(state->response) : MakeNotActiveResponse());
+  };
+  log_.AwaitCommit(now, [=](Instant time, CommitOutcome outcome) {
+    state->outcome = outcome;
+    finish_if_complete(time);
+  });
+  return [=](Instant time, HttpResponse response) {
+    state->response = std::move(response);
+    finish_if_complete(time);
+  };
 }
 
 void Sequencer::HoldResponse(Instant now, HttpResponse response, bool has_record, Responder respond) {

@@ -60,6 +60,8 @@ class Sequencer final : public replication::LinkEndpoint {
                               const api::Execution& execution, Responder respond);
   bool RunExtensions(const std::shared_ptr<api::ParsedRequest>& request, const api::RequestTime& time,
                      const Responder& respond);
+  // For a GET that reads the catalog only at its start. The commit then overlaps with what it waits for.
+  Responder StartHold(Instant now, Responder respond);
   void HoldResponse(Instant now, HttpResponse response, bool has_record, Responder respond);
 
   Executor& executor_;

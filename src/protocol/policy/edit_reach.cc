@@ -37,6 +37,7 @@ void EditReach::AddRule(const Rule& rule) {
 
 void EditReach::Add(const EditReach& other) {
   if (is_unbounded_) return;
+  has_port_removal_ |= other.has_port_removal_;
   AddMissingItems(other.security_groups_, security_groups_);
   AddMissingItems(other.prefixes_, prefixes_);
   if (other.is_unbounded_ || security_groups_.size() + prefixes_.size() > kMaxItemCount) *this = MakeUnbounded();

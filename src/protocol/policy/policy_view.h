@@ -15,6 +15,8 @@ namespace epochwall::policy {
 class PolicyView {
  public:
   Epoch applied_epoch() const { return applied_epoch_; }
+  // Also of the tenants that lag: see Scope::max_epoch.
+  Epoch GetMinAppliedEpoch() const { return std::min(applied_epoch_, min_max_epoch_); }
 
   // In a Store, a Port is valid until a Commit changes it, and a Scope until one replaces or removes it.
   const Port* FindPort(PortId id) const { return ports_.Find(id); }
@@ -48,6 +50,7 @@ class PolicyView {
 
   PortIndex ports_;
   Epoch applied_epoch_ = 0;
+  Epoch min_max_epoch_ = kNoMaxEpoch;
   std::shared_ptr<const ScopeMap> scopes_;
   std::shared_ptr<State> state_;
 };

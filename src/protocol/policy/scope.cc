@@ -55,18 +55,22 @@ EditReach Scope::Apply(ScopeEdit& edit, WorkBudget& budget) {
   // A new port, subnet or quota changes no verdict, but a packet on any host may depend on it.
   bool is_unbounded = !classifies_ && (!edit.ports.empty() || !edit.subnets.empty() || edit.connections_per_host);
   link_table_.ApplySubnetChanges(std::exchange(edit.subnets, {}), budget);
+  const bool removes_port = std::ranges::any_of(
+      edit.ports, [&](const auto& change) { return change.second == nullptr && FindPort(change.first) != nullptr; });
   is_unbounded |= ApplyPorts(edit, budget);
   is_unbounded |= route_table_.ApplyChanges(std::exchange(edit.routers, {}), budget);
   KeepLastChanges(edit.assignments);
   is_unbounded |= assignment_table_.ApplyChanges(std::exchange(edit.assignments, {}), budget);
   port_filter_.set_matches_any_address(HasAssignments());
-  const EditReach reach = ApplyRules(edit, budget);
+  EditReach reach = ApplyRules(edit, budget);
+  if (removes_port) reach.AddPortRemoval();
   is_unbounded |= address_groups_.Apply(std::move(edit.address_groups), id_, port_filter_, classifies_, budget);
   connections_per_host_ = edit.connections_per_host.value_or(connections_per_host_);
   return is_unbounded ? EditReach::MakeUnbounded() : reach;
 }
 
 void Scope::RecordChange(Epoch epoch, const EditReach& reach) {
+  if (reach.has_port_removal()) last_removal_ = epoch;
   if (reach.IsEmpty()) return;
   last_change_ = epoch;
   bounded_reach_.Add(reach);
@@ -77,6 +81,7 @@ void Scope::RecordChange(Epoch epoch, const EditReach& reach) {
 
 void Scope::CopyChangeEpochs(const Scope& current) {
   last_change_ = current.last_change_;
+  last_removal_ = current.last_removal_;
   last_unbounded_change_ = current.last_unbounded_change_;
   bounded_reach_ = current.bounded_reach_;
 }
@@ -101,7 +106,8 @@ bool Scope::ApplyPorts(ScopeEdit& edit, WorkBudget& budget) {
     const Port* const old_port = FindPort(id);
     if (old_port) {
       budget.ChargeChanges(old_port->addresses.size());
-      changed = changed || !port || !HasSameDefinition(*old_port, *port);
+      // A removed port's addresses may pass to another owner.
+      changed = changed || (port ? !HasSameDefinition(*old_port, *port) : HasSharedAddresses());
       port_item_count_ -= CountItems(*old_port);
       erasures.push_back(id);
       removed.push_back(old_port);

@@ -44,9 +44,11 @@ class Scope {
 
   ScopeId id() const { return id_; }
   // A verdict computed at this epoch or a later one still holds at the store's applied_epoch.
-  Epoch last_change() const { return last_change_; }
+  Epoch last_change() const { return std::max(last_change_, last_removal_); }
   // The same for the verdicts of one port's connections, and never later.
-  Epoch GetLastChange(const Port& port) const {
+  Epoch GetLastChange(const Port& port) const { return std::max(GetLastChangeBesideRemovals(port), last_removal_); }
+  // The same for those of its connections whose other port still exists.
+  Epoch GetLastChangeBesideRemovals(const Port& port) const {
     return bounded_reach_.Includes(port) ? last_change_ : last_unbounded_change_;
   }
   // The tenant lags, and its verdicts are those of this epoch, if it is below the store's applied_epoch.
@@ -146,6 +148,7 @@ class Scope {
   LinkTable link_table_;
   size_t port_item_count_ = 0;
   PortFilter port_filter_;
+  Epoch last_removal_ = 0;  // Of a port. `last_change_` may not count it.
   Epoch last_unbounded_change_ = 0;
   EditReach bounded_reach_;  // Of all changes after last_unbounded_change_.
 };

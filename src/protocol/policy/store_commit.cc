@@ -21,6 +21,11 @@ class Store::Committer {
     state_.placements.ApplyEdits(update.placements, state_.role == Role::kDistribute ? &state_.subscriptions : nullptr,
                                  result_);
     store_.applied_epoch_ = epoch_;
+    if (may_have_lag_) {
+      store_.min_max_epoch_ = kNoMaxEpoch;
+      for (const auto& [id, scope] : state_.scopes)
+        store_.min_max_epoch_ = std::min(store_.min_max_epoch_, scope->max_epoch());
+    }
     state_.subscriptions.TakeChanges(result_.added_subscriptions, result_.removed_subscriptions);
     return std::move(result_);
   }
@@ -75,6 +80,7 @@ class Store::Committer {
     if (scope) {
       RecordChange(*scope, update.reach);
       ReportReach(id, update.reach);
+      may_have_lag_ |= scope->IsLagging();
     } else {
       state_.scopes.erase(id);
       DiscardSnapshotCopy(id);
@@ -136,6 +142,7 @@ class Store::Committer {
   State& state_;
   Epoch epoch_;
   CommitResult result_;
+  bool may_have_lag_ = store_.min_max_epoch_ != kNoMaxEpoch;
 };
 
 CommitResult Store::Commit(Epoch epoch, PreparedUpdate update) {

@@ -15,6 +15,8 @@ constexpr Duration kTransferTimePerByte = std::chrono::nanoseconds(80);
 constexpr Duration kWaitTimeout = 8s;
 // Of large queries on one relay's link. Further ones wait for their next copy.
 constexpr size_t kMaxQueuedQueryCount = 16;
+constexpr Duration kExpectedWaitLifetime = 10min;
+constexpr size_t kMaxExpectedWaitCount = 100'000;
 
 bool HasSamePorts(const proto::PortReport& left, const proto::PortReport& right) {
   return left.newest_binding() == right.newest_binding() && left.removal_count() == right.removal_count() &&
@@ -84,11 +86,24 @@ void HostDirectory::CheckEnforcement(Instant now, Epoch epoch, bool waits, Enfor
   }
   if (!waits || now >= GetFinishTime(now, waiter)) return waiter.callback(GetEnforcement(now, waiter));
   // Switches otherwise report only with their renewals. Those also make up for a watch that is lost.
-  proto::ControlMessage message;
-  message.mutable_epoch_watch()->set_epoch(epoch);
-  message.mutable_epoch_watch()->mutable_host_ids()->Assign(waiter.pending_hosts.begin(), waiter.pending_hosts.end());
-  links_.Broadcast(message);
+  // A relay of the previous release ignores `awaited_epochs`.
+  if (!IsWatchPrepared(epoch) || replica_.store().GetClusterVersion() < policy::kClusterVersion) {
+    proto::ControlMessage message;
+    message.mutable_epoch_watch()->set_epoch(epoch);
+    message.mutable_epoch_watch()->mutable_host_ids()->Assign(waiter.pending_hosts.begin(), waiter.pending_hosts.end());
+    links_.Broadcast(message);
+  }
   waiters_.push_back(std::move(waiter));
+}
+
+void HostDirectory::ExpectWait(Instant now, TenantId caller) {
+  if (wait_times_.size() >= kMaxExpectedWaitCount) wait_times_.clear();
+  wait_times_[caller] = now;
+}
+
+void HostDirectory::HandleWrite(Instant now, TenantId caller, Epoch epoch, bool asks_to_wait) {
+  const auto wait = wait_times_.extract(caller);
+  if (asks_to_wait || (wait && now < wait.mapped() + kExpectedWaitLifetime)) prepared_epochs_.insert(epoch);
 }
 
 void HostDirectory::CheckEnforcementThrough(Instant now, Epoch epoch, const std::vector<ScopeId>& scopes, bool waits,
@@ -165,6 +180,7 @@ Instant HostDirectory::GetResendTime(const Query& query) {
 void HostDirectory::SetActive(bool is_active) {
   is_active_ = is_active;
   reports_.clear();
+  prepared_epochs_.clear();
   preloading_hosts_.clear();
   hosts_with_port_changes_.clear();
   if (is_active) ++activation_count_;
@@ -177,6 +193,7 @@ void HostDirectory::HandleCommit(Instant now, Epoch epoch) {
   committed_epoch_ = epoch;
   fence_times_.emplace_back(epoch, now + lease::kEnforcementDeadline);
   for (; fence_times_.front().second <= now; fence_times_.pop_front()) fenced_epoch_ = fence_times_.front().first;
+  prepared_epochs_.erase(prepared_epochs_.begin(), prepared_epochs_.upper_bound(fenced_epoch_));
 }
 
 void HostDirectory::HandleReports(Instant now, const std::string& relay_name, const proto::ControlMessage& message) {

@@ -72,6 +72,11 @@ class HostDirectory {
   // The same for `epoch` and every earlier change of `scopes`. A write that repeats another affects no host itself.
   void CheckEnforcementThrough(Instant now, Epoch epoch, const std::vector<ScopeId>& scopes, bool waits,
                                const EnforcementCallback& callback);
+  // A client that has waited will probably wait for its next write too.
+  void ExpectWait(Instant now, TenantId caller);
+  // `epoch` is not in etcd yet. If `caller` will probably wait for it, the relays ask for reports along with its
+  // record, two round trips before CheckEnforcement could.
+  void HandleWrite(Instant now, TenantId caller, Epoch epoch, bool asks_to_wait);
   // Calls back once every reachable target has answered, or after `timeout`.
   void SendQuery(Instant now, QueryTargets targets, std::string payload, Duration timeout, QueryCallback callback,
                  QueryOptions options = {});
@@ -113,6 +118,7 @@ class HostDirectory {
   // Calls back the waiters and queries that are complete, and returns the next deadline.
   Instant Poll(Instant now);
 
+  bool IsWatchPrepared(Epoch epoch) const { return prepared_epochs_.contains(epoch); }
   bool IsReachable(Instant now, const std::string& host_id) const;
   bool IsEnforced(const proto::SwitchReport& report, Epoch epoch) const;
   // Whether the host has yet to load a scope that `epoch` has changed. It has no verdicts for that, so no lease ends
@@ -144,6 +150,8 @@ class HostDirectory {
   uint64_t activation_count_ = 0;
   std::set<std::string> preloading_hosts_;  // Their reports have pending_scopes.
   std::vector<Waiter> waiters_;
+  std::set<Epoch> prepared_epochs_;
+  absl::flat_hash_map<TenantId, Instant> wait_times_;  // Of the callers that have not written since.
   std::map<uint64_t, Query> queries_;
   uint64_t last_request_id_ = 0;
 };

@@ -6,13 +6,16 @@ namespace {
 constexpr size_t kAnswerBytes = size_t{256} << 10;
 // A relay has one request open, and repeats it only if it gave up on this server.
 constexpr size_t kMaxQueuedAnswerCount = 4;
+// A relay that has just started gets a snapshot instead of a longer log, most of which is rows that it does not read.
+constexpr size_t kMaxReplayedBytes = size_t{16} << 20;
 
 }  // namespace
 
 void LogServer::HandleRequest(LinkId link, const proto::LogRequest& request) {
   if (sender_.GetQueuedMessageCount(link) >= kMaxQueuedAnswerCount) return;
   const Replica::Comparison comparison = replica_.Compare(DecodePosition(request.position()));
-  if (comparison == Replica::Comparison::kOlderThanLog && request.allows_snapshot()) {
+  const bool is_long_replay = request.position().epoch() == 0 && replica_.log_byte_count() > kMaxReplayedBytes;
+  if ((comparison == Replica::Comparison::kOlderThanLog || is_long_replay) && request.allows_snapshot()) {
     snapshot_links_.insert(link);
     return;
   }
@@ -26,14 +29,20 @@ void LogServer::HandleRequest(LinkId link, const proto::LogRequest& request) {
 
 bool LogServer::ContinueSnapshot() {
   if (snapshot_links_.empty()) return false;
-  const std::vector<ScopeId> scopes = replica_.store().ListScopes();
-  if (!replica_.GetPolicy().CacheSnapshots(scopes)) return true;
+  PolicyHistory& policy = replica_.GetPolicy();
+  cached_count_ += policy.CacheNextSnapshots(std::span(scopes_).subspan(cached_count_));
+  if (cached_count_ < scopes_.size()) return true;
+  // Edits during the pass may have added scopes and evicted snapshots.
+  scopes_ = policy.store().ListScopes();
+  cached_count_ = policy.CacheNextSnapshots(scopes_);
+  if (cached_count_ < scopes_.size()) return true;
 
   proto::ControlMessage header;
-  header.mutable_log_answer();
+  replica_.ExportHistory(*header.mutable_log_answer()->mutable_history());
   *header.mutable_update()->mutable_position() = EncodePosition(replica_.head());
   absl::Cord message = SerializeToCord(header);
-  for (const ScopeId scope : scopes) message.Append(*replica_.GetPolicy().FindSnapshot(scope));
+  for (const ScopeId scope : std::exchange(scopes_, {})) message.Append(*policy.FindSnapshot(scope));
+  cached_count_ = 0;
   for (const LinkId link : std::exchange(snapshot_links_, {})) sender_.Send(link, message);
   return true;
 }

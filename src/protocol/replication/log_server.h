@@ -21,6 +21,8 @@ class LogServer {
   Replica& replica_;
   FragmentSender& sender_;
   std::set<LinkId> snapshot_links_;
+  std::vector<ScopeId> scopes_;  // As of the start of the pass that caches their snapshots.
+  size_t cached_count_ = 0;
 };
 
 }  // namespace epochwall::replication

@@ -16,6 +16,12 @@ constexpr size_t kSnapshotSliceBytes = size_t{64} << 10;
 constexpr size_t kSnapshotSlackBytes = 4096;
 // The size of the largest record, so that in practice only an abandoned export is evicted before its last slice.
 constexpr size_t kUnfinishedSlackBytes = size_t{8} << 20;
+// For estimating the size of a snapshot.
+constexpr size_t kSnapshotBytesPerItem = 24;
+constexpr size_t kMinSnapshotBytes = 1024;
+constexpr size_t kClusterSnapshotBytes = size_t{512} << 10;
+// A snapshot comes with the deltas of this many epochs. The switches of a relay that has restarted lack far fewer.
+constexpr Epoch kExportedEpochCount = 16'384;
 
 // A ControlMessage whose update has only `delta`.
 std::string EncodeAsMessage(const proto::ScopeDelta& delta) {
@@ -29,10 +35,20 @@ std::string EncodeAsMessage(const proto::ScopeDelta& delta) {
   return message;
 }
 
+// Searches from the end in doubling steps, since most switches lack only the last deltas.
+auto FindFirstDeltaAfter(const std::deque<PolicyHistory::Delta>& deltas, Epoch epoch) {
+  ptrdiff_t count = 1;
+  while (count < std::ssize(deltas) && deltas.end()[-count - 1].epoch > epoch) count *= 2;
+  return std::ranges::upper_bound(deltas.end() - std::min(count, std::ssize(deltas)), deltas.end(), epoch, {},
+                                  &PolicyHistory::Delta::epoch);
+}
+
 }  // namespace
 
-PolicyHistory::PolicyHistory(Epoch epoch, const policy::Deltas& snapshots) : loaded_epoch_(epoch) {
+PolicyHistory::PolicyHistory(Epoch epoch, const policy::Deltas& snapshots)
+    : loaded_epoch_(epoch), first_epoch_(epoch), forgotten_epoch_(epoch) {
   store_.Apply(epoch, snapshots);
+  for (const ScopeId scope : store_.ListScopes()) SetLastChange(scope, epoch);
 }
 
 policy::CommitResult PolicyHistory::Append(Epoch epoch, const policy::Deltas& deltas, StagedDeltas* staged) {
@@ -44,7 +60,10 @@ policy::CommitResult PolicyHistory::Append(Epoch epoch, const policy::Deltas& de
   };
   if (staged != nullptr) std::ranges::for_each(std::views::keys(staged->messages), note_references);
   for (const proto::ScopeDelta& delta : deltas) {
-    if (!delta.is_placement()) note_references(ScopeId{delta.scope()});
+    const ScopeId scope{delta.scope()};
+    if (!delta.is_placement()) note_references(scope);
+    // A switch may still hold the content of a deleted scope with this number.
+    if (!scope_indexes_.contains(scope)) GetHistory(scope).complete_after = forgotten_epoch_;
   }
   policy::CommitResult result = store_.Commit(epoch, std::move(update));
   for (const auto& [scope, groups] : old_references) {
@@ -81,9 +100,7 @@ void PolicyHistory::StagePart(const policy::Deltas& deltas, StagedDeltas& staged
 
 bool PolicyHistory::CanAppend(const StagedDeltas& staged, const policy::Deltas& deltas) const {
   const auto is_unchanged = [&](const auto& entry) {
-    const auto last_change = last_changes_.find(entry.first);
-    return store_.HasScope(entry.first) &&
-           (last_change == last_changes_.end() || last_change->second <= staged.base_epoch);
+    return store_.HasScope(entry.first) && !HasChangedAfter(entry.first, staged.base_epoch);
   };
   const auto is_staged = [&](const proto::ScopeDelta& delta) {
     return staged.messages.contains(ScopeId{delta.scope()});
@@ -92,17 +109,66 @@ bool PolicyHistory::CanAppend(const StagedDeltas& staged, const policy::Deltas& 
          std::ranges::all_of(staged.messages, is_unchanged) && std::ranges::none_of(deltas, is_staged);
 }
 
-void PolicyHistory::TrimThrough(Epoch epoch) {
+void PolicyHistory::TrimThrough(Epoch epoch, bool keeps_old_deltas) {
   for (; !entries_.empty() && entries_.front().epoch <= epoch; entries_.pop_front()) {
+    const Epoch trimmed_epoch = entries_.front().epoch;
     for (const ScopeId scope : entries_.front().scopes) {
-      ScopeHistory& history = histories_.at(scope);
-      history.deltas.pop_front();
-      history.complete_after = entries_.front().epoch;
-      if (!history.deltas.empty() || store_.HasScope(scope)) continue;
-      if (GetHostsOfScope(scope).empty()) {
-        histories_.erase(scope);
-        last_changes_.erase(scope);
+      const auto found = histories_.find(scope);
+      if (found == histories_.end()) continue;  // The entry names it twice.
+      ScopeHistory& history = found->second;
+      const size_t max_size = keeps_old_deltas ? GetMaxOldDeltaSize(scope) : 0;
+      for (auto& deltas = history.deltas; !deltas.empty() && deltas.front().epoch <= trimmed_epoch &&
+                                          history.end_offset - deltas.front().offset > max_size;
+           deltas.pop_front()) {
+        history.complete_after = deltas.front().epoch;
       }
+      if (!history.deltas.empty() || store_.HasScope(scope) || !GetHostsOfScope(scope).empty()) continue;
+      histories_.erase(scope);
+      scope_indexes_.erase(scope);
+      forgotten_epoch_ = trimmed_epoch;
+    }
+  }
+}
+
+size_t PolicyHistory::GetMaxOldDeltaSize(ScopeId scope) const {
+  if (scope == ScopeId::kCluster) return kClusterSnapshotBytes;
+  const policy::Scope* const tenant = store_.FindScope(scope);
+  if (tenant != nullptr) return kMinSnapshotBytes + kSnapshotBytesPerItem * tenant->GetItemCount();
+  return store_.HasScope(scope) ? kMinSnapshotBytes : 0;
+}
+
+void PolicyHistory::ExportHistory(proto::SnapshotHistory& history) const {
+  history.set_base_epoch(first_epoch_);
+  const Epoch min_epoch = store_.applied_epoch() - std::min(store_.applied_epoch(), kExportedEpochCount);
+  for (const ScopeId scope : store_.ListScopes()) {
+    if (!HasChangedAfter(scope, first_epoch_)) continue;
+    const ScopeHistory& own = histories_.at(scope);
+    const size_t max_size = GetMaxOldDeltaSize(scope) + kSnapshotSliceBytes;
+    auto delta = std::ranges::partition_point(own.deltas, [&](const Delta& each) {
+      return each.epoch <= min_epoch || own.end_offset - each.offset > max_size;
+    });
+    proto::SnapshotHistory::Scope& exported = *history.add_scopes();
+    exported.set_scope(ToNumber(scope));
+    exported.set_complete_after(delta == own.deltas.begin() ? own.complete_after : std::prev(delta)->epoch);
+    for (; delta != own.deltas.end(); ++delta) {
+      exported.add_epochs(delta->epoch);
+      absl::CopyCordToString(delta->message, exported.add_deltas());
+    }
+  }
+}
+
+void PolicyHistory::ImportHistory(const proto::SnapshotHistory& history) {
+  first_epoch_ = std::min(history.base_epoch(), loaded_epoch_);
+  std::fill(last_changes_.begin() + 1, last_changes_.end(), first_epoch_);
+  for (const proto::SnapshotHistory::Scope& imported : history.scopes()) {
+    const ScopeId scope{imported.scope()};
+    if (imported.epochs_size() != imported.deltas_size() || !std::ranges::is_sorted(imported.epochs())) {
+      throw policy::InvalidDelta("the history's epochs are not ascending, or not one for each delta");
+    }
+    GetHistory(scope).complete_after = imported.complete_after();
+    SetLastChange(scope, imported.complete_after());
+    for (int index = 0; index < imported.deltas_size(); ++index) {
+      AddDelta(imported.epochs(index), scope, absl::Cord(imported.deltas(index)));
     }
   }
 }
@@ -145,7 +211,7 @@ Epoch PolicyHistory::GetLastChangeEpoch(ScopeId scope, Epoch epoch) const {
   if (history == histories_.end()) return GetBaseEpoch();
   const std::deque<Delta>& deltas = history->second.deltas;
   const auto next = std::ranges::upper_bound(deltas, epoch, {}, &Delta::epoch);
-  return next == deltas.begin() ? GetBaseEpoch() : std::prev(next)->epoch;
+  return next == deltas.begin() ? GetBaseEpoch() : std::max(GetBaseEpoch(), std::prev(next)->epoch);
 }
 
 std::vector<std::pair<Epoch, HostNumber>> PolicyHistory::ListRemovals(ScopeId scope, Epoch after, Epoch before) const {
@@ -153,7 +219,7 @@ std::vector<std::pair<Epoch, HostNumber>> PolicyHistory::ListRemovals(ScopeId sc
   const auto history = histories_.find(scope);
   if (history == histories_.end()) return removals;
   const std::deque<Delta>& deltas = history->second.deltas;
-  for (auto delta = std::ranges::upper_bound(deltas, after, {}, &Delta::epoch);
+  for (auto delta = std::ranges::upper_bound(deltas, std::max(after, GetBaseEpoch()), {}, &Delta::epoch);
        delta != deltas.end() && delta->epoch < before; ++delta) {
     for (const policy::Subscription& removed : FindEntry(delta->epoch)->removed_subscriptions) {
       if (removed.scope == scope) removals.emplace_back(delta->epoch, removed.host);
@@ -206,15 +272,18 @@ bool PolicyHistory::AppendDeltas(ScopeId scope, Epoch epoch, absl::Cord& message
 }
 
 bool PolicyHistory::AppendDeltas(ScopeId scope, Epoch epoch, std::vector<const Delta*>& deltas) const {
-  const auto last_change = last_changes_.find(scope);
-  if (last_change == last_changes_.end()) return epoch >= loaded_epoch_;
-  if (last_change->second <= epoch) return true;
-  const ScopeHistory& history = histories_.at(scope);
-  if (epoch < history.complete_after) return false;
-  auto first = history.deltas.end();
-  while (first != history.deltas.begin() && std::prev(first)->epoch > epoch) --first;
-  for (; first != history.deltas.end(); ++first) deltas.push_back(&*first);
+  const std::optional<size_t> size = FindDeltaSize(scope, epoch);
+  if (size.value_or(0) == 0) return size.has_value();
+  const std::deque<Delta>& kept = histories_.at(scope).deltas;
+  for (auto delta = FindFirstDeltaAfter(kept, epoch); delta != kept.end(); ++delta) deltas.push_back(&*delta);
   return true;
+}
+
+std::optional<size_t> PolicyHistory::FindDeltaSize(ScopeId scope, Epoch epoch) const {
+  if (!HasChangedAfter(scope, epoch)) return 0;
+  const auto found = histories_.find(scope);
+  if (found == histories_.end() || epoch < found->second.complete_after) return std::nullopt;
+  return found->second.end_offset - FindFirstDeltaAfter(found->second.deltas, epoch)->offset;
 }
 
 const absl::Cord* PolicyHistory::FindSnapshot(ScopeId scope) const {
@@ -224,34 +293,38 @@ const absl::Cord* PolicyHistory::FindSnapshot(ScopeId scope) const {
   return snapshot && snapshot->IsComplete() ? &snapshot->message : nullptr;
 }
 
-bool PolicyHistory::CacheSnapshots(std::span<const ScopeId> scopes) {
+size_t PolicyHistory::CacheNextSnapshots(std::span<const ScopeId> scopes) {
   size_t byte_count = 0;
-  for (const ScopeId scope : scopes) {
+  for (size_t index = 0; index < scopes.size(); ++index) {
+    const ScopeId scope = scopes[index];
     std::optional<Snapshot>& cached = GetHistory(scope).snapshot;
     if (cached && cached->IsComplete()) continue;
-    if (byte_count >= kSnapshotSliceBytes) return false;
+    if (byte_count >= kSnapshotSliceBytes) return index;
     Snapshot& snapshot = cached ? *cached : cached.emplace(Snapshot{});
+    if (snapshot.cursor.section != policy::ExportCursor::Section::kStart)
+      snapshot.slice_starts.push_back({snapshot.message.size(), store_.applied_epoch(), snapshot.cursor});
     const std::string slice =
         EncodeAsMessage(store_.ExportSlice(scope, snapshot.cursor, kSnapshotSliceBytes - byte_count));
     snapshot.message.Append(slice);
     const size_t size = snapshot.message.size();
     snapshot.byte_limit = size + size / 2 + (snapshot.IsComplete() ? kSnapshotSlackBytes : kUnfinishedSlackBytes);
-    if (!snapshot.IsComplete()) return false;
+    if (!snapshot.IsComplete()) return index;
     byte_count += slice.size();
   }
-  return true;
+  return scopes.size();
 }
 
 PolicyHistory::ScopeHistory& PolicyHistory::GetHistory(ScopeId scope) {
   const auto [position, is_new] = histories_.try_emplace(scope);
-  if (is_new) position->second.complete_after = loaded_epoch_;
+  if (is_new) position->second.complete_after = first_epoch_;
   return position->second;
 }
 
 void PolicyHistory::AddDelta(Epoch epoch, ScopeId scope, absl::Cord message) {
   ScopeHistory& history = GetHistory(scope);
-  last_changes_[scope] = epoch;
-  const absl::Cord& bytes = history.deltas.emplace_back(Delta{epoch, std::move(message)}).message;
+  SetLastChange(scope, epoch);
+  const absl::Cord& bytes = history.deltas.emplace_back(Delta{epoch, std::move(message), history.end_offset}).message;
+  history.end_offset += bytes.size();
   if (!history.snapshot) return;
   history.snapshot->message.Append(bytes);
   if (history.snapshot->message.size() > history.snapshot->byte_limit) history.snapshot.reset();
@@ -280,9 +353,20 @@ Epoch PolicyHistory::GetLastReferenceEpoch(TenantId tenant) const {
   return found == histories_.end() ? loaded_epoch_ : std::max(loaded_epoch_, found->second.last_reference_epoch);
 }
 
-bool PolicyHistory::HasChangedAfter(ScopeId scope, Epoch epoch) const {
-  const auto found = last_changes_.find(scope);
-  return (found == last_changes_.end() ? loaded_epoch_ : found->second) > epoch;
+PolicyHistory::ScopeIndex PolicyHistory::FindScopeIndex(ScopeId scope) const {
+  const auto found = scope_indexes_.find(scope);
+  return found == scope_indexes_.end() ? ScopeIndex::kUnknown : found->second;
+}
+
+Epoch PolicyHistory::GetLastChange(ScopeId scope) const {
+  const ScopeIndex index = FindScopeIndex(scope);
+  return index == ScopeIndex::kUnknown ? forgotten_epoch_ : last_changes_[ToNumber(index)];
+}
+
+void PolicyHistory::SetLastChange(ScopeId scope, Epoch epoch) {
+  const auto [entry, is_new] = scope_indexes_.try_emplace(scope, static_cast<ScopeIndex>(last_changes_.size()));
+  if (is_new) last_changes_.emplace_back();
+  last_changes_[ToNumber(entry->second)] = epoch;
 }
 
 void PolicyHistory::RecordSubscriptions(const policy::CommitResult& result, Entry& entry) {

@@ -26,6 +26,18 @@ void Preload::BuildScope() {
   }
 }
 
+bool Preload::TruncateToResumePoint(Epoch epoch) {
+  while (!resume_points.empty() && resume_points.back().epoch() > epoch) resume_points.pop_back();
+  if (resume_points.empty()) return false;
+  resume_points.erase(resume_points.begin(), resume_points.end() - 1);
+  size_t remaining_count = resume_points.front().byte_count();
+  for (std::string& piece : pieces) {
+    piece.resize(std::min(piece.size(), remaining_count));
+    remaining_count -= piece.size();
+  }
+  return remaining_count == 0;
+}
+
 policy::PrepareOptions QueuedUpdate::MakePrepareOptions() const {
   policy::PrepareOptions options;
   for (const std::shared_ptr<Preload>& preload : preloads) {

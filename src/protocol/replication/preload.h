@@ -22,6 +22,8 @@ namespace epochwall::replication {
 struct Preload {
   // Turns `pieces` into `deltas` and `scope` or `edit`, or sets `error`. May run on any thread.
   void BuildScope();
+  // Keeps only the last resume point up to `epoch`, and the bytes before it. Returns false if there is none.
+  bool TruncateToResumePoint(Epoch epoch);
 
   LinkId link = LinkId::kNone;
   uint64_t id = 0;
@@ -29,6 +31,7 @@ struct Preload {
   Epoch base_epoch = 0;                 // To which the deltas apply. 0 if they begin with a snapshot.
   std::unique_ptr<policy::Scope> base;  // A copy of the scope at `base_epoch`, if the switch has applied that.
   std::vector<std::string> pieces;
+  std::vector<proto::ResumePoint> resume_points;  // Ascending.
   policy::Deltas deltas;
   std::shared_ptr<const policy::Scope> scope;
   std::shared_ptr<const policy::PrebuiltEdit> edit;  // Null if the update has to apply `deltas`.

@@ -1,12 +1,29 @@
 #include "protocol/replication/replica.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace epochwall::replication {
 namespace {
 
 // Applying fewer records takes less time than waking the worker.
 constexpr size_t kMinWorkerRecordCount = 8;
+// 16 MiB, and 11 minutes at 3,000 edits/s.
+constexpr size_t kMaxOldFingerprintCount = size_t{1} << 21;
+
+uint64_t GetFingerprint(std::string_view hash) {
+  uint64_t fingerprint = 0;
+  for (const char byte : hash.substr(0, sizeof fingerprint))
+    fingerprint = fingerprint << 8 | static_cast<uint8_t>(byte);
+  return fingerprint;
+}
+
+// The last of `fingerprints` is that of `last_epoch`.
+bool HasFingerprint(const auto& fingerprints, Epoch last_epoch, const Position& position) {
+  const Epoch age = last_epoch - position.epoch;
+  return std::cmp_less(age, fingerprints.size()) &&
+         *(fingerprints.end() - 1 - static_cast<ptrdiff_t>(age)) == GetFingerprint(position.hash);
+}
 
 // Such a record may change the relay set, which the caller needs at once.
 bool ChangesClusterScope(const SealedRecord& sealed) {
@@ -22,8 +39,15 @@ Replica::Replica(std::vector<proto::Relay> configured_relays, LogLimits limits, 
   UpdateRelays();
 }
 
-void Replica::Load(Position position, const policy::Deltas& snapshots) {
-  GetPolicy() = PolicyHistory(position.epoch, snapshots);
+void Replica::Load(Position position, const policy::Deltas& snapshots, const proto::SnapshotHistory& history) {
+  PolicyHistory loaded(position.epoch, snapshots);
+  // The switches that this replica has served need snapshots unless its head is a part of that history.
+  const bool uses_history = HasFingerprint(history.fingerprints(), position.epoch, position) &&
+                            (head().epoch == 0 || HasFingerprint(history.fingerprints(), position.epoch, head()));
+  if (uses_history) loaded.ImportHistory(history);
+  GetPolicy() = std::move(loaded);
+  old_fingerprints_.clear();
+  if (uses_history) old_fingerprints_.assign(history.fingerprints().begin(), history.fingerprints().end() - 1);
   relay_set_epoch_ = position.epoch;
   base_ = std::move(position);
   log_.clear();
@@ -39,7 +63,7 @@ policy::CommitResult Replica::Append(const SealedRecord& record) {
     UpdateRelays();
   }
   AddEntry(record, record.bytes);
-  policy.TrimThrough(base_.epoch);
+  policy.TrimThrough(base_.epoch, limits_.keeps_old_deltas);
   return result;
 }
 
@@ -57,7 +81,7 @@ void Replica::AppendBatch(std::vector<SealedRecord> records) {
     for (const SealedRecord& record : std::exchange(records, {})) {
       ApplyDeltas(record);
     }
-    policy_.TrimThrough(base_epoch);
+    policy_.TrimThrough(base_epoch, limits_.keeps_old_deltas);
   });
 }
 
@@ -115,6 +139,19 @@ bool Replica::LacksPosition(const Position& position) const {
   return comparison == Comparison::kAhead || comparison == Comparison::kDiverged;
 }
 
+bool Replica::IncludesPosition(const Position& position) const {
+  if (position.epoch >= base_.epoch) return Compare(position) == Comparison::kMatches;
+  return HasFingerprint(old_fingerprints_, base_.epoch - 1, position);
+}
+
+void Replica::ExportHistory(proto::SnapshotHistory& history) const {
+  GetPolicy().ExportHistory(history);
+  history.mutable_fingerprints()->Reserve(static_cast<int>(old_fingerprints_.size() + 1 + log_.size()));
+  history.mutable_fingerprints()->Add(old_fingerprints_.begin(), old_fingerprints_.end());
+  history.add_fingerprints(GetFingerprint(base_.hash));
+  for (const Entry& entry : log_) history.add_fingerprints(GetFingerprint(entry.position.hash));
+}
+
 void Replica::ReadRecords(Epoch epoch, size_t byte_limit, proto::LogAnswer& answer) const {
   size_t byte_count = 0;
   for (size_t index = epoch - base_.epoch; index < log_.size() && byte_count < byte_limit; ++index) {
@@ -132,6 +169,8 @@ void Replica::AddEntry(const SealedRecord& record, std::string bytes) {
   log_.push_back(std::move(entry));
   while (log_.size() > limits_.record_count || (log_.size() > 1 && log_byte_count_ > limits_.byte_count)) {
     log_byte_count_ -= log_.front().byte_count;
+    old_fingerprints_.push_back(GetFingerprint(base_.hash));
+    while (old_fingerprints_.size() > kMaxOldFingerprintCount) old_fingerprints_.pop_front();
     base_ = std::move(log_.front().position);
     log_.pop_front();
   }

@@ -21,6 +21,7 @@ namespace epochwall::replication {
 struct LogLimits {
   size_t record_count = 65536;
   size_t byte_count = size_t{128} << 20;
+  bool keeps_old_deltas = true;  // For switches that are older than the log.
 };
 
 class Replica {
@@ -32,7 +33,7 @@ class Replica {
   explicit Replica(std::vector<proto::Relay> configured_relays, LogLimits limits = {}, Worker* worker = nullptr);
 
   // These two throw policy::InvalidDelta, and then change nothing. `record` must follow the head.
-  void Load(Position position, const policy::Deltas& snapshots);
+  void Load(Position position, const policy::Deltas& snapshots, const proto::SnapshotHistory& history = {});
   policy::CommitResult Append(const SealedRecord& record);
   // For records that are known to be valid: policy::InvalidDelta may come from a later call, and is fatal.
   void AppendBatch(std::vector<SealedRecord> records);
@@ -58,6 +59,10 @@ class Replica {
   Comparison Compare(const Position& position) const;
   // Whether `position` is ahead or diverged.
   bool LacksPosition(const Position& position) const;
+  // Like kMatches, but it also knows a fingerprint of many epochs that are older than the log.
+  bool IncludesPosition(const Position& position) const;
+  // For the receiver of a snapshot at the head.
+  void ExportHistory(proto::SnapshotHistory& history) const;
   // Adds the records after `epoch`, which must match, up to about `byte_limit`.
   void ReadRecords(Epoch epoch, size_t byte_limit, proto::LogAnswer& answer) const;
 
@@ -79,7 +84,8 @@ class Replica {
   PolicyHistory policy_{0, {}};  // Belongs to `worker_` while that has a task.
   std::vector<proto::Relay> relays_;
   Epoch relay_set_epoch_ = 0;
-  Position base_;  // What the first entry follows.
+  Position base_;                          // What the first entry follows.
+  std::deque<uint64_t> old_fingerprints_;  // Of the epochs before `base_`.
   std::deque<Entry> log_;
   size_t log_byte_count_ = 0;
 };

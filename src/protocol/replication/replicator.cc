@@ -33,7 +33,7 @@ constexpr Duration kProbeTimeout = 2s;
 Replicator::Replicator(Options options, LinkTransport& transport, Owner& owner)
     : owner_(owner),
       transport_(transport),
-      replica_(std::move(options.relays), {}, options.worker),
+      replica_(std::move(options.relays), {.keeps_old_deltas = false}, options.worker),
       probe_links_(options.cluster_id, transport, [](LinkId) {}),
       links_(std::move(options.cluster_id), transport,
              [this](LinkId link) {
@@ -68,6 +68,7 @@ void Replicator::Append(Instant now, std::vector<SealedRecord> records, PartBatc
     if (std::ranges::any_of(record.record.deltas(), &proto::ScopeDelta::is_placement))
       placement_epoch_ = previous->epoch;
     if (is_active_) AddRecordToMessage(record, message);
+    if (hosts_.IsWatchPrepared(previous->epoch)) message.add_awaited_epochs(previous->epoch);
   }
   if (!records.empty()) links_.Broadcast(message);  // First: the local replica is not on an edit's path.
   if (!batch.message.parts().empty()) {             // Apart from the records, which a relay acknowledges first.

@@ -100,6 +100,13 @@ void Subscriber::SendAnswer(uint64_t query_id, std::string payload) {
   SendMessage(transport_, route->link, message);
 }
 
+void Subscriber::RequestUpdate() {
+  if (subscribed_link_ == LinkId::kNone) return;
+  proto::ControlMessage message;
+  message.set_needs_update(true);
+  SendMessage(transport_, subscribed_link_, message);
+}
+
 void Subscriber::RequestPlacement(const policy::PlacementRequest& request) {
   if (subscribed_link_ == LinkId::kNone || placement_nonce_ == 0) return;
   proto::ControlMessage message;
@@ -343,6 +350,7 @@ void Subscriber::RestartSession(Instant now, LinkId link) {
   query_routes_.RemoveLink(link);
   if (link == subscribed_link_) {
     subscribed_link_ = LinkId::kNone;
+    SaveResumablePreload();
     DiscardPreload(now);
     DiscardSuspendedPreloads(now);
   }
@@ -388,6 +396,13 @@ void Subscriber::AddSubscription(LinkId link, proto::ControlMessage& message) {
   subscription.set_min_preload_item_count(options_.min_preload_item_count);
   subscription.set_can_suspend_preloads(true);
   subscription.set_reads_partial_groups(true);
+  subscription.set_min_deferring_port_count(options_.min_deferring_port_count);
+  SaveResumablePreload();
+  if (resumable_preload_) {
+    proto::ResumePoint& point = *subscription.mutable_resume_point() = resumable_preload_->resume_points.front();
+    point.set_scope(ToNumber(resumable_preload_->scope_id));
+    point.set_base_epoch(resumable_preload_->base_epoch);
+  }
   subscription.set_min_lag_bytes(options_.min_lag_bytes);
   EncodeLaggingTenants(updates_.received().lagging_tenants, *subscription.mutable_lagging_tenants());
   if (options_.pending_deltas.scopes_size() > 0)
@@ -546,6 +561,7 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
   updates_.Add(now, std::move(queued));
   if (!IsLoading()) {
     abandoned_transfer_count_ = 0;
+    resumable_preload_.reset();
     DiscardPreload(now);
     DiscardSuspendedPreloads(now);
   }
@@ -576,9 +592,8 @@ bool Subscriber::HandlePreloadPiece(Instant now, proto::PreloadPiece& piece) {
     if (resumed != suspended_preloads_.end()) {
       preload_ = std::move(*resumed);
       suspended_preloads_.erase(resumed);
-    } else if (piece.is_first()) {
-      preload_ = std::make_shared<Preload>(
-          Preload{subscribed_link_, piece.preload_id(), ScopeId{piece.scope()}, piece.base_epoch()});
+    } else if (piece.is_first() && !StartPreload(piece)) {
+      return false;
     }
     DiscardSuspendedPreloads(now, {piece.suspended_ids().data(), static_cast<size_t>(piece.suspended_ids_size())});
     if (!preload_) return true;  // The update that abandons a preload can pass its last piece.
@@ -588,6 +603,7 @@ bool Subscriber::HandlePreloadPiece(Instant now, proto::PreloadPiece& piece) {
     last_refusal_ = fmt::format("{}: preload_id {} has a piece after its last", GetRelayName(), piece.preload_id());
     return false;
   }
+  if (piece.has_resume_point()) preload_->resume_points.push_back(piece.resume_point());
   preload_->pieces.push_back(std::move(*piece.mutable_data()));
   if (!piece.is_last()) return true;
   // The transfer has arrived, so failovers during long builds must not add up to a timeout that outlasts the lease.
@@ -616,6 +632,30 @@ void Subscriber::FinishPreload(Instant now) {
   CloseLink(now, preload_->link);
   DiscardPreload(now);
   next_attempt_ = now + lease::kRenewalInterval;  // The next relay's snapshot may fail too.
+}
+
+// Only the history up to the switch's own position is known to be the next relay's too.
+void Subscriber::SaveResumablePreload() {
+  if (!preload_ || preload_state_ != PreloadState::kReceiving) return;
+  if (preload_->TruncateToResumePoint(updates_.received().position.epoch)) resumable_preload_ = preload_;
+  preload_.reset();
+}
+
+bool Subscriber::StartPreload(const proto::PreloadPiece& piece) {
+  preload_ = std::make_shared<Preload>(
+      Preload{subscribed_link_, piece.preload_id(), ScopeId{piece.scope()}, piece.base_epoch()});
+  if (piece.kept_byte_count() == 0) return true;
+  const std::shared_ptr<Preload> saved = std::exchange(resumable_preload_, nullptr);
+  if (!saved || saved->scope_id != preload_->scope_id ||
+      saved->resume_points.front().byte_count() != piece.kept_byte_count()) {
+    last_refusal_ =
+        fmt::format("{}: preload_id {} continues bytes that the switch lacks", GetRelayName(), piece.preload_id());
+    preload_.reset();
+    return false;
+  }
+  preload_->pieces = std::move(saved->pieces);
+  preload_->resume_points = std::move(saved->resume_points);
+  return true;
 }
 
 // Freeing a large tenant takes as long as many packet batches.

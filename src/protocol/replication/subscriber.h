@@ -35,6 +35,9 @@
 
 namespace epochwall::replication {
 
+// A smaller tenant has too few hosts for its port edits to be a load. See control/relay/port_edit_deferrer.h.
+inline constexpr size_t kMinDeferringPortCount = 1024;
+
 class Subscriber final : public LinkEndpoint {
  public:
   class Owner {
@@ -80,6 +83,7 @@ class Subscriber final : public LinkEndpoint {
     std::vector<ScopeId> partial_groups;        // Among `scopes`.
     size_t min_lag_bytes = 0;                   // As in proto::Subscription.
     std::map<TenantId, Epoch> lagging_tenants;  // As of `position`.
+    size_t min_deferring_port_count = 0;        // As in proto::Subscription.
     std::vector<std::string> near_relays;       // As in proto::NodeConfig.
   };
 
@@ -91,6 +95,8 @@ class Subscriber final : public LinkEndpoint {
   // No report names a later epoch. One that the relay has asked for is sent once the limit allows it.
   void LimitReports(Epoch max_epoch);
   void SendAnswer(uint64_t query_id, std::string payload);
+  // Asks for the edits that the relay has deferred. May be lost.
+  void RequestUpdate();
   // May be lost or ignored. The result arrives as an update.
   void RequestPlacement(const policy::PlacementRequest& request);
   void RequestClaims(std::span<const policy::ClaimRequest> requests);
@@ -153,6 +159,10 @@ class Subscriber final : public LinkEndpoint {
   void SendReport();
   bool HandlePreloadPiece(Instant now, proto::PreloadPiece& piece);
   void FinishPreload(Instant now);
+  // Keeps an unfinished preload's bytes for the next relay.
+  void SaveResumablePreload();
+  // Returns false if `piece` continues a preload that is not saved.
+  bool StartPreload(const proto::PreloadPiece& piece);
   void DiscardPreload(Instant now);
   void DiscardSuspendedPreloads(Instant now, std::span<const uint64_t> kept_ids = {});
   uint64_t GetBuiltPreloadId() const;
@@ -189,6 +199,7 @@ class Subscriber final : public LinkEndpoint {
   std::shared_ptr<Preload> preload_;
   PreloadState preload_state_ = PreloadState::kReceiving;
   std::vector<std::shared_ptr<Preload>> suspended_preloads_;
+  std::shared_ptr<Preload> resumable_preload_;  // Has one resume point.
   uint64_t report_count_ = 0;
   QueryRoutes query_routes_;
   Epoch committed_epoch_ = 0;

@@ -108,7 +108,7 @@ void AssignDefaultFixedIps(Edit& edit, Resource& port) {
     bool is_exhausted = false;
     for (const Resource& subnet : subnets) {
       if (GetCidr(subnet).address.family != family || UsesSlaac(subnet.subnet())) continue;
-      const auto address = FindFreeAddress(edit, subnet);
+      const auto address = FindFreeAddress(edit, subnet, port.number());
       is_exhausted = !address;
       if (is_exhausted) continue;
       AddFixedIp(port, subnet, *address);
@@ -139,7 +139,7 @@ void AssignFixedIps(Edit& edit, const json::array& requests, Resource& port) {
     std::optional<IpAddress> address = FindAddressToKeep(old_port, subnet, port);
     if (!address) {
       if (!port.port().fixed_ips().empty()) edit.Put(port);  // Marks the addresses chosen so far as used.
-      address = FindFreeAddress(edit, subnet);
+      address = FindFreeAddress(edit, subnet, port.number());
     }
     if (!address) ThrowExhausted(port);
     AddFixedIp(port, subnet, *address);

@@ -250,12 +250,20 @@ bool IsHostAddress(const Resource& subnet, const IpAddress& address) {
   return GetHostRange(GetCidr(subnet)).Contains(address);
 }
 
-std::optional<IpAddress> FindFreeAddress(const View& view, const Resource& subnet) {
+// In a large subnet the lowest free address has often just been released. Every host of the tenant must learn at once
+// of a port that takes such an address (control/relay/port_edit_deferrer.h), so the search moves on with the port's
+// number.
+std::optional<IpAddress> FindFreeAddress(const View& view, const Resource& subnet, uint64_t port_number) {
+  constexpr uint64_t kSequentialAddressCount = 1024;
+  const uint64_t network = subnet.subnet().network().number();
   for (const auto& pool : subnet.subnet().allocation_pools()) {
     const AddressRange range = DecodePool(pool);
-    if (auto address = view.GetIndex().FindFreeAddress(subnet.subnet().network().number(), range.first, range.last)) {
-      return address;
-    }
+    const std::optional<IpAddress> lowest = view.GetIndex().FindFreeAddress(network, range.first, range.last);
+    if (!lowest) continue;
+    if (lowest->ToInteger() - range.first.ToInteger() < kSequentialAddressCount) return lowest;
+    const absl::uint128 offset = port_number % (range.last.ToInteger() - range.first.ToInteger());
+    const IpAddress start = IpAddress::FromInteger(range.first.family, range.first.ToInteger() + offset);
+    return view.GetIndex().FindFreeAddress(network, start, range.last).value_or(*lowest);
   }
   return std::nullopt;
 }

@@ -14,7 +14,7 @@ bool DoOverlap(const IpPrefix& left, const IpPrefix& right);
 IpPrefix GetCidr(const Resource& subnet);
 // True if a port may have `address`: it is in the CIDR, and is not the network or IPv4 broadcast address.
 bool IsHostAddress(const Resource& subnet, const IpAddress& address);
-// Returns the lowest unused address of the allocation pools.
-std::optional<IpAddress> FindFreeAddress(const View& view, const Resource& subnet);
+// Returns an unused address of the allocation pools: the lowest, unless the first 1,024 of its pool are in use.
+std::optional<IpAddress> FindFreeAddress(const View& view, const Resource& subnet, uint64_t port_number);
 
 }  // namespace epochwall::api

@@ -1,6 +1,7 @@
 #include "control/api/store/retained_rows.h"
 
 #include <algorithm>
+#include <numeric>
 
 namespace epochwall::api {
 namespace {
@@ -122,10 +123,19 @@ class RetainedRows::MergeCursor {
 
  private:
   struct Position {
-    Position(const RetainedRows& rows, Predicate is_before)
-        : entry(std::ranges::partition_point(
-              rows.projects_, [&](const auto& project) { return is_before(project.second->rows.back()); })),
-          end(rows.projects_.end()) {
+    Position(const RetainedRows& rows, Predicate is_before) : end(rows.projects_.end()) {
+      // Bisects the projects' numbers, since advancing a B-tree's iterator by n takes n steps.
+      uint64_t low = 0;
+      for (uint64_t high = rows.projects_.empty() ? 0 : rows.projects_.rbegin()->first + 1; low < high;) {
+        const uint64_t middle = std::midpoint(low, high);
+        const auto project = rows.projects_.lower_bound(middle);
+        if (is_before(project->second->rows.back())) {
+          low = project->first + 1;
+        } else {
+          high = middle;
+        }
+      }
+      entry = rows.projects_.lower_bound(low);
       if (!IsAtEnd()) row = std::ranges::partition_point(entry->second->rows, is_before);
     }
     bool IsAtEnd() const { return entry == end; }

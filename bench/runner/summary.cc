@@ -228,6 +228,11 @@ std::string FormatHeavyLoads(const json::array& loads) {
                                                   FormatCount(*packets, "/sent_per_second"),
                                                   FormatCount(*packets, "/delivered_per_second"),
                                                   FormatCount(*packets, "/longest_gap_ms")));
+      if (packets->as_object().contains("capacity_per_second")) {
+        text += FormatLine("  overload",
+                           fmt::format("capacity {} per second; {}", FormatCount(*packets, "/capacity_per_second"),
+                                       FormatTimes(packets->at("latency"))));
+      }
     }
   }
   return text;

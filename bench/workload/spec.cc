@@ -177,6 +177,13 @@ void ValidateHeavyLoad(const proto::Workload& workload, const proto::HeavyLoad& 
   RequireRange("heavy_loads.batch_size", load.batch_size(), 1, 64);
   if (load.has_per_second()) RequireRange("heavy_loads.per_second", load.per_second(), 0.01, kMaxPacketRate);
   if (load.has_count()) RequireRange("heavy_loads.count", load.count(), 1, 200);
+  if (!load.has_overload_factor()) return;
+  const bool is_flood =
+      load.type() == proto::HeavyLoad::INBOUND_FLOOD || load.type() == proto::HeavyLoad::OUTBOUND_FLOOD;
+  Require(is_flood && !load.has_per_second(), "heavy_loads.overload_factor needs a flood without per_second");
+  RequireRange("heavy_loads.overload_factor", load.overload_factor(), 0.1, 100);
+  RequireRange("heavy_loads.duration_s with overload_factor", load.duration_s(), 5, workload.duration_s());
+  RequireRange("heavy_loads.min_capacity_share", load.min_capacity_share(), 0, 1);
 }
 
 void ValidateWorkload(const proto::Workload& workload) {

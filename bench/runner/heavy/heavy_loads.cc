@@ -231,7 +231,8 @@ class LoadBuilder {
       PacketStream::Options options{.sender_host = GetPeerHost(index),
                                     .receiver_host = spec_.host(),
                                     .packets_per_second = GetRate(kUnlimitedRate) / GetCount(2),
-                                    .batch_size = spec_.batch_size()};
+                                    .batch_size = spec_.batch_size(),
+                                    .overload_factor = spec_.overload_factor()};
       if (spec_.type() == Spec::OUTBOUND_FLOOD) std::swap(options.sender_host, options.receiver_host);
       load_.packet_streams.emplace_back(*tenant_, Ids(), deployment_.hosts, options);
     }

@@ -23,15 +23,48 @@ json::object DescribeRequests(const RequestStreamOutcome& outcome) {
           {"latency", SummarizeTimes(outcome.latencies)}};
 }
 
-json::object DescribePackets(const std::list<PacketStreamOutcome>& streams, double seconds) {
-  PacketStreamOutcome total;
+json::object DescribePackets(const std::list<PacketStreamOutcome>& streams) {
+  double sent_rate = 0;
+  double delivered_rate = 0;
+  double capacity = 0;
+  Duration longest_gap{};
+  std::vector<RunTime> latencies;
   for (const PacketStreamOutcome& stream : streams) {
-    total = {total.sent_count + stream.sent_count, total.delivered_count + stream.delivered_count,
-             std::max(total.longest_gap, stream.longest_gap)};
+    if (stream.seconds <= 0) continue;  // The run was interrupted.
+    sent_rate += static_cast<double>(stream.sent_count) / stream.seconds;
+    delivered_rate += static_cast<double>(stream.delivered_count) / stream.seconds;
+    capacity += stream.capacity;
+    longest_gap = std::max(longest_gap, stream.longest_gap);
+    latencies.insert(latencies.end(), stream.latencies.begin(), stream.latencies.end());
   }
-  return {{"sent_per_second", static_cast<double>(total.sent_count) / seconds},
-          {"delivered_per_second", static_cast<double>(total.delivered_count) / seconds},
-          {"longest_gap_ms", ConvertToMilliseconds(workload::ToRunTime(total.longest_gap))}};
+  json::object packets{{"sent_per_second", sent_rate},
+                       {"delivered_per_second", delivered_rate},
+                       {"longest_gap_ms", ConvertToMilliseconds(workload::ToRunTime(longest_gap))},
+                       {"latency", SummarizeTimes(std::move(latencies))}};
+  if (capacity > 0) packets["capacity_per_second"] = capacity;
+  return packets;
+}
+
+// Returns 0 if `parent` has no such figure.
+double GetFigure(const json::value& parent, std::string_view pointer) {
+  boost::system::error_code error;
+  const json::value* figure = parent.find_pointer(pointer, error);
+  return figure ? figure->to_number<double>() : 0;
+}
+
+void CheckOverload(const proto::HeavyLoad& spec, const json::value& packets, std::vector<std::string>& failures) {
+  constexpr double kMinOfferedShare = 0.95;
+  const double capacity = GetFigure(packets, "/capacity_per_second");
+  const auto check_minimum = [&](std::string_view pointer, double minimum) {
+    if (GetFigure(packets, pointer) >= std::max(minimum, 1.0)) return;
+    failures.push_back(fmt::format("the overload's packets{} is {:.0f}; expected at least {:.0f}", pointer,
+                                   GetFigure(packets, pointer), minimum));
+  };
+  check_minimum("/sent_per_second", kMinOfferedShare * spec.overload_factor() * capacity);
+  check_minimum("/delivered_per_second", spec.min_capacity_share() * std::min(spec.overload_factor(), 1.0) * capacity);
+  if (const double p99 = GetFigure(packets, "/latency/p99_ms"); p99 > spec.max_p99_ms())
+    failures.push_back(
+        fmt::format("the overload's packets/latency/p99_ms is {:.5g}; the limit is {}", p99, spec.max_p99_ms()));
 }
 
 json::array DescribeLoads(const RunRecord& record, std::vector<std::string>& failures) {
@@ -41,7 +74,8 @@ json::array DescribeLoads(const RunRecord& record, std::vector<std::string>& fai
     const std::string name = workload::GetHeavyLoadName(spec);
     json::object entry{{"type", name}, {"begin_s", spec.at_s()}};
     if (outcome.requests) entry["requests"] = DescribeRequests(*outcome.requests);
-    if (!outcome.packet_streams.empty()) entry["packets"] = DescribePackets(outcome.packet_streams, spec.duration_s());
+    if (!outcome.packet_streams.empty()) entry["packets"] = DescribePackets(outcome.packet_streams);
+    if (spec.has_overload_factor()) CheckOverload(spec, entry["packets"], failures);
     if (outcome.requests && !outcome.requests->error.empty()) {
       failures.push_back(fmt::format("heavy load {}: {}", name, outcome.requests->error));
     }
@@ -106,13 +140,6 @@ json::object DescribePeriod(const RunRecord& record, const json::array& enforcem
           {"takeover_count", health.takeover_count},
           {"unanswered_metrics_count", health.unanswered_count},
           {"switch_memory_mib", std::llround(health.max_switch_bytes / (1 << 20))}};
-}
-
-// Returns 0 if `period` has no such figure.
-double GetFigure(const json::value& period, std::string_view pointer) {
-  boost::system::error_code error;
-  const json::value* figure = period.find_pointer(pointer, error);
-  return figure ? figure->to_number<double>() : 0;
 }
 
 void CheckLimits(const proto::NeighbourLimits& limits, const json::value& period, std::vector<std::string>& failures) {

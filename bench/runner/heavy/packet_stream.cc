@@ -20,6 +20,11 @@ constexpr uint16_t kUdpPayloadSize = 64;
 constexpr uint64_t kMaxPacketsPerTurn = 256;
 constexpr Duration kRetransmissionInterval = 200ms;
 constexpr Duration kHandshakeTimeout = 60s;
+constexpr Duration kCapacityMeasurementTime = 4s;
+// Milliseconds of work, so that no switch on the path runs out of packets, and far less than a receive buffer.
+constexpr uint64_t kInFlightCountPerBatch = 512;
+constexpr uint64_t kMinInFlightCount = 4096;
+constexpr uint64_t kLatencySampleInterval = 127;  // Coprime to the batch sizes.
 
 Endpoint GetLocalEndpoint(int descriptor) {
   sockaddr_in address{};
@@ -106,26 +111,48 @@ void PacketStream::OpenConnection(uint32_t connection) {
 }
 
 PacketStreamOutcome PacketStream::SendUntil(Instant end, const std::stop_token& stop_token) {
-  PacketStreamOutcome outcome;
+  if (options_.overload_factor == 0) return SendPackets(end, stop_token, options_.packets_per_second, UINT64_MAX);
+  // A closed loop saturates the switches without a drop, so no work is wasted.
+  const PacketStreamOutcome saturation =
+      SendPackets(BootClock::now() + kCapacityMeasurementTime, stop_token, options_.packets_per_second,
+                  std::max(kMinInFlightCount, kInFlightCountPerBatch * options_.batch_size));
+  const double capacity = static_cast<double>(saturation.delivered_count) / saturation.seconds;
+  PacketStreamOutcome outcome =
+      SendPackets(end, stop_token, std::max(options_.overload_factor * capacity, 1.0), UINT64_MAX);
+  outcome.capacity = capacity;
+  return outcome;
+}
+
+PacketStreamOutcome PacketStream::SendPackets(Instant end, const std::stop_token& stop_token, double packets_per_second,
+                                              uint64_t max_in_flight_count) {
   const Instant begin = BootClock::now();
+  PacketStreamOutcome outcome{.seconds = ToSeconds(end - begin)};
   Instant last_delivery_time = begin;
-  const auto count_delivery = [&](std::span<const uint8_t>, Instant time) {
+  // In microseconds modulo 2^32.
+  const auto encode_time = [](Instant time) { return static_cast<uint32_t>(time.time_since_epoch() / 1us); };
+  const auto count_delivery = [&](std::span<const uint8_t> frame, Instant time) {
     if (time < begin) return;  // A retransmission of the handshake.
-    ++outcome.delivered_count;
     outcome.longest_gap = std::max(outcome.longest_gap, time - std::exchange(last_delivery_time, time));
+    if (++outcome.delivered_count % kLatencySampleInterval != 0) return;
+    const auto packet = host::ParsePacket(frame.subspan(std::min(frame.size(), sizeof(sender_.port.number))));
+    if (packet && packet->label)
+      outcome.latencies.push_back(static_cast<int32_t>(encode_time(time) - packet->label->send_time));
   };
   for (Instant now = begin; now < end && !stop_token.stop_requested(); now = BootClock::now()) {
-    const auto due_count = static_cast<uint64_t>(ToSeconds(now - begin) * options_.packets_per_second);
-    const uint64_t count = std::min(due_count - outcome.sent_count, kMaxPacketsPerTurn);
+    const auto due_count = static_cast<uint64_t>(ToSeconds(now - begin) * packets_per_second);
+    const bool is_window_full =
+        outcome.sent_count - std::min(outcome.sent_count, outcome.delivered_count) >= max_in_flight_count;
+    const uint64_t count = is_window_full ? 0 : std::min(due_count - outcome.sent_count, kMaxPacketsPerTurn);
     for (uint64_t index = 1; index <= count; ++index) {
-      sender_.socket.Queue(sender_.port.number, MakeLoadPacket(outcome.sent_count++));
+      host::VmPacket packet = MakeLoadPacket(outcome.sent_count++);
+      packet.label->send_time = static_cast<int32_t>(encode_time(now));
+      sender_.socket.Queue(sender_.port.number, packet);
       if (index % options_.batch_size == 0 || index == count) sender_.socket.Flush();
     }
     while (receiver_.socket.Receive(count_delivery)) {
     }
-    if (count < kMaxPacketsPerTurn) {
-      std::this_thread::sleep_for(std::max<Duration>(1ms, FromSeconds(1 / options_.packets_per_second)));
-    }
+    if (count < kMaxPacketsPerTurn)
+      std::this_thread::sleep_for(std::max<Duration>(1ms, FromSeconds(1 / packets_per_second)));
   }
   outcome.longest_gap = std::max(outcome.longest_gap, end - last_delivery_time);
   return outcome;

@@ -24,6 +24,10 @@ constexpr uint64_t kFloodRatio = 16;
 constexpr int64_t kMinMessageOverhead = 256;
 constexpr Duration kMaxBatchTime = 500us;
 constexpr Duration kFloodReportInterval = 100ms;
+constexpr Duration kLongBacklogCheckInterval = 25ms;
+// Less than this is the time of the read itself, which a message without a timestamp gets.
+constexpr Duration kMinMeasuredDelay = 1ms;
+constexpr double kMinBufferSize = 64 << 10;
 
 uint64_t GetBacklogUnits(const Datagram& datagram) { return 1 + datagram.bytes.size() / 1024; }
 
@@ -50,6 +54,13 @@ TenantId TenantDirectory::FindTenant(packet::ByteSpan datagram) const {
   return found != tenants.end() ? found->second : kUnknownTenant;
 }
 
+// An earlier process may have left the socket overloaded.
+ReceiveQueue::ReceiveQueue(FileDescriptor new_socket, uint32_t index) : socket(std::move(new_socket)), index(index) {
+  SetTimestampReports(socket, false);
+  LimitReceiveBuffer(socket);
+  full_buffer_size_ = GetReceiveBufferSize(socket);
+}
+
 bool ReceiveQueue::Receive(Instant now, ReadContext& context, std::vector<Datagram>& datagrams) {
   UdpReceiver& receiver = context.receiver;
   const size_t first_index = datagrams.size();
@@ -63,7 +74,12 @@ bool ReceiveQueue::Receive(Instant now, ReadContext& context, std::vector<Datagr
   if (!has_more) empty_time = now;
   TrackBacklog(now, context, std::span(datagrams).subspan(first_index), has_more);
   if (is_address_shared && !has_mixed_messages) ReportFloods(now, context, std::span(datagrams).subspan(first_index));
+  if (account != kPeerMessageAccount) ControlOverload(now, context, datagrams, first_index, has_more);
   if (!tenant_backlogs_.empty()) ShedFloods(context, datagrams, first_index);
+  if (shares_) {
+    for (const Datagram& datagram : std::span(datagrams).subspan(first_index))
+      shares_->RecordForwarded(GetBacklogUnits(datagram));
+  }
   if (datagrams.empty()) unprocessed_time = Instant::max();
   return has_more;
 }
@@ -108,6 +124,48 @@ void ReceiveQueue::TrackBacklog(Instant now, const ReadContext& context, std::sp
   min_buffer_usage_ = 1;
 }
 
+void ReceiveQueue::ControlOverload(Instant now, const ReadContext& context, std::vector<Datagram>& datagrams,
+                                   size_t first_index, bool has_more) {
+  Duration delay{};
+  if (has_more) {
+    if (has_timestamps_) delay = WallClock::now() - context.receiver.arrival_time();
+    if (delay < kMinMeasuredDelay) delay = {};
+    overload_.RecordBacklog(now, delay, overflow_count + shed_count_);
+  } else {
+    overload_.RecordEmptyQueue(now);
+  }
+  if (!has_timestamps_ && !overload_.needs_timestamps()) [[likely]]
+    return;
+  if (std::exchange(has_timestamps_, overload_.needs_timestamps()) != overload_.needs_timestamps())
+    SetTimestampReports(socket, has_timestamps_);
+  overflow_check_time_ = std::min(overflow_check_time_, now + kLongBacklogCheckInterval);
+
+  const bool is_shared = account == kSharedAccount;
+  const double buffer_share = is_shared ? 1 : overload_.GetBufferShare();
+  if (std::exchange(buffer_share_, buffer_share) != buffer_share)
+    LimitReceiveBuffer(
+        socket, static_cast<size_t>(std::max(buffer_share * static_cast<double>(full_buffer_size_), kMinBufferSize)));
+  if (!is_shared || !has_timestamps_) shares_.reset();
+  if (is_shared && has_timestamps_ && !shares_) shares_ = std::make_unique<TenantShares>();
+  if (shares_ && has_more) shares_->StartBatch(now, delay);
+  if (shares_ || overload_.is_batch_stale()) DiscardStaleDatagrams(context, datagrams, first_index);
+}
+
+void ReceiveQueue::DiscardStaleDatagrams(const ReadContext& context, std::vector<Datagram>& datagrams,
+                                         size_t first_index) {
+  absl::flat_hash_map<TenantId, uint64_t> discard_counts;
+  const auto is_discarded = [&](const Datagram& datagram) {
+    const TenantId tenant = context.directory->FindTenant(datagram.bytes);
+    if (shares_ && shares_->AdmitPacket(tenant, GetBacklogUnits(datagram), overload_.is_batch_stale())) return false;
+    ++discard_counts[tenant];
+    return true;
+  };
+  datagrams.erase(
+      std::remove_if(datagrams.begin() + static_cast<ptrdiff_t>(first_index), datagrams.end(), is_discarded),
+      datagrams.end());
+  for (const auto& [tenant, count] : discard_counts) context.on_overflow(tenant, count);
+}
+
 void ReceiveQueue::ReportFloods(Instant now, const ReadContext& context, std::span<const Datagram> datagrams) {
   if (datagrams.size() > last_message_count_ && HasMixedMessage(*context.directory, datagrams)) {
     has_mixed_messages = true;
@@ -140,6 +198,7 @@ void ReceiveQueue::ShedFloods(const ReadContext& context, std::vector<Datagram>&
     if (flood.second <= max_backlog / 2) continue;
     const auto is_shed = [&](const Datagram& each) { return context.directory->FindTenant(each.bytes) == flood.first; };
     const auto end = std::remove_if(datagrams.begin() + static_cast<ptrdiff_t>(first_index), datagrams.end(), is_shed);
+    shed_count_ += datagrams.end() - end;
     if (end != datagrams.end()) context.on_overflow(flood.first, datagrams.end() - end);
     datagrams.erase(end, datagrams.end());
   }

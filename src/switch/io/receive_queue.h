@@ -1,4 +1,5 @@
-// One socket of a link. It reports the kernel's drops, and keeps one tenant from filling a socket that has several.
+// One socket of a link. It reports the kernel's drops, bounds its delay under overload, and keeps one tenant from
+// filling a socket that has several.
 #pragma once
 
 #include <atomic>
@@ -8,6 +9,8 @@
 #include "absl/container/flat_hash_map.h"
 #include "common/relaxed.h"
 #include "switch/io/fair_scheduler.h"
+#include "switch/io/overload_control.h"
+#include "switch/io/tenant_shares.h"
 #include "switch/io/udp_socket.h"
 
 namespace epochwall::vswitch {
@@ -37,7 +40,7 @@ class alignas(64) ReceiveQueue {
     std::shared_ptr<const TenantDirectory> directory;
   };
 
-  ReceiveQueue(FileDescriptor socket, uint32_t index) : socket(std::move(socket)), index(index) {}
+  ReceiveQueue(FileDescriptor socket, uint32_t index);
 
   // Appends datagrams, which are valid until the receiver's buffers are used again. Returns true if there may be more.
   bool Receive(Instant now, ReadContext& context, std::vector<datapath::Datagram>& datagrams);
@@ -65,6 +68,10 @@ class alignas(64) ReceiveQueue {
                     bool has_more);
   void ReportFloods(Instant now, const ReadContext& context, std::span<const datapath::Datagram> datagrams);
   void ShedFloods(const ReadContext& context, std::vector<datapath::Datagram>& datagrams, size_t first_index);
+  void ControlOverload(Instant now, const ReadContext& context, std::vector<datapath::Datagram>& datagrams,
+                       size_t first_index, bool has_more);
+  void DiscardStaleDatagrams(const ReadContext& context, std::vector<datapath::Datagram>& datagrams,
+                             size_t first_index);
   void ReportOverflow(const ReadContext& context);
 
   size_t size_message_limit_ = UdpReceiver::kMaxMessageCount;
@@ -81,6 +88,12 @@ class alignas(64) ReceiveQueue {
   uint64_t datagram_count_ = 0;
   uint64_t message_count_ = 0;
   double mean_batch_size_ = 1;
+  OverloadControl overload_;
+  std::unique_ptr<TenantShares> shares_;  // During a long backlog of several tenants.
+  uint64_t shed_count_ = 0;
+  bool has_timestamps_ = false;
+  double buffer_share_ = 1;
+  size_t full_buffer_size_ = 0;
 };
 
 }  // namespace epochwall::vswitch

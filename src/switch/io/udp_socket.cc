@@ -26,10 +26,8 @@ bool SetOption(const FileDescriptor& socket, int level, int name, int value) {
 }
 
 // The forcing option needs CAP_NET_ADMIN. The plain one is capped at net.core.rmem_max or wmem_max.
-void SetBufferSize(const FileDescriptor& socket, int forcing_name, int plain_name) {
-  if (!SetOption(socket, SOL_SOCKET, forcing_name, kSocketBufferBytes)) {
-    SetOption(socket, SOL_SOCKET, plain_name, kSocketBufferBytes);
-  }
+void SetBufferSize(const FileDescriptor& socket, int forcing_name, int plain_name, int size = kSocketBufferBytes) {
+  if (!SetOption(socket, SOL_SOCKET, forcing_name, size)) SetOption(socket, SOL_SOCKET, plain_name, size);
 }
 
 std::array<uint32_t, SK_MEMINFO_VARS> GetMemoryInfo(const FileDescriptor& socket) {
@@ -48,7 +46,7 @@ FileDescriptor OpenUdpSocket(Endpoint address, SocketRole role) {
   if (role == SocketRole::kSendOnly) {
     SetOption(result, SOL_SOCKET, SO_RCVBUF, 0);
   } else {
-    SetBufferSize(result, SO_RCVBUFFORCE, SO_RCVBUF);
+    LimitReceiveBuffer(result);
   }
   SetBufferSize(result, SO_SNDBUFFORCE, SO_SNDBUF);
   if (!SetOption(result, SOL_UDP, UDP_GRO, 1)) ThrowSystemError("enable UDP_GRO, which needs Linux 5.0");
@@ -74,6 +72,14 @@ void AllowFragmentation(const FileDescriptor& socket) {
 }
 
 void EnableEcnReports(const FileDescriptor& socket) { SetOption(socket, IPPROTO_IP, IP_RECVTOS, 1); }
+
+void SetTimestampReports(const FileDescriptor& socket, bool is_enabled) {
+  SetOption(socket, SOL_SOCKET, SO_TIMESTAMPNS, is_enabled ? 1 : 0);
+}
+
+void LimitReceiveBuffer(const FileDescriptor& socket, size_t max_size) {
+  SetBufferSize(socket, SO_RCVBUFFORCE, SO_RCVBUF, static_cast<int>(std::min<size_t>(max_size, kSocketBufferBytes)));
+}
 
 // The kernel reports twice the size that was set.
 size_t GetReceiveBufferSize(const FileDescriptor& socket) {
@@ -126,6 +132,10 @@ size_t UdpReceiver::ReadControlData(mmsghdr& message) {
       std::memcpy(&segment_size, CMSG_DATA(control), sizeof segment_size);
     } else if (control->cmsg_level == IPPROTO_IP && control->cmsg_type == IP_TOS) {
       ecn_ = static_cast<packet::Ecn>(*CMSG_DATA(control) & packet::kEcnMask);
+    } else if (control->cmsg_level == SOL_SOCKET && control->cmsg_type == SCM_TIMESTAMPNS) {
+      timespec time{};
+      std::memcpy(&time, CMSG_DATA(control), sizeof time);
+      arrival_time_ = WallTime(std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec));
     }
   }
   return segment_size > 0 ? segment_size : message.msg_len;

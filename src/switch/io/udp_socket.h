@@ -10,6 +10,7 @@
 #include <memory>
 #include <span>
 
+#include "common/clock.h"
 #include "common/files.h"
 #include "common/ip_address.h"
 #include "common/prefetch_list.h"
@@ -31,6 +32,10 @@ void CheckDescriptorReserve();
 void AllowFragmentation(const FileDescriptor& socket);
 // Lets a UdpReceiver report the ECN field of the socket's datagrams.
 void EnableEcnReports(const FileDescriptor& socket);
+// Lets a UdpReceiver report when messages arrived. One that was queued earlier gets the time of its read.
+void SetTimestampReports(const FileDescriptor& socket, bool is_enabled);
+// As large as OpenUdpSocket makes it, or `max_size`.
+void LimitReceiveBuffer(const FileDescriptor& socket, size_t max_size = SIZE_MAX);
 size_t GetReceiveBufferSize(const FileDescriptor& socket);
 Endpoint GetLocalEndpoint(const FileDescriptor& socket);
 // Datagrams, or whole GRO messages, that the kernel dropped because the receive buffer was full.
@@ -85,6 +90,8 @@ class UdpReceiver {
   void SetMessageLimit(size_t limit) { message_limit_ = limit; }
   // Of the datagram that is being visited. GRO joins only datagrams that agree in it.
   packet::Ecn ecn() const { return ecn_; }
+  // Of the last message that had a timestamp.
+  WallTime arrival_time() const { return arrival_time_; }
   // Of the last call. A GRO message counts once.
   size_t message_count() const { return used_message_count_; }
   void ListHotMemory(PrefetchList& list) const {
@@ -97,15 +104,16 @@ class UdpReceiver {
   struct Slot {
     iovec buffer;
     sockaddr_in source;
-    alignas(cmsghdr) char control[2 * CMSG_SPACE(sizeof(int))];
+    alignas(cmsghdr) char control[2 * CMSG_SPACE(sizeof(int)) + CMSG_SPACE(sizeof(timespec))];
   };
 
-  // Sets `ecn_`, and returns the segment size.
+  // Sets `ecn_` and `arrival_time_`, and returns the segment size.
   size_t ReadControlData(mmsghdr& message);
   size_t ReceiveMessages(const FileDescriptor& socket, size_t requested_count);
 
   Buffers buffers_;
   packet::Ecn ecn_{};
+  WallTime arrival_time_;
   std::array<Slot, kMaxMessageCount> slots_{};
   std::array<mmsghdr, kMaxMessageCount> messages_{};
   size_t message_limit_ = kMaxMessageCount;

@@ -108,12 +108,12 @@ MUTANTS = [
 
     # Silent drops, which the benchmark must not take for loss in the underlay.
     Mutant("drop_before_sending", None,
-           [Edit("switch/pipeline/worker.h", "const size_t size = packet::kPacketHeaderSize + ip_packet.size();",
+           [Edit("switch/pipeline/worker.h", "tunnel_packets_.push_back(",
                  f"if ({IS_DROPPED}) return; ORIGINAL")]),
     Mutant("drop_before_counting", None,
            [Edit("switch/pipeline/worker.cc", "const bool is_packet =", f"if ({IS_DROPPED}) return; ORIGINAL")]),
     Mutant("drop_after_counting", None,
-           [Edit(INGRESS, "packet_count += Locate(packet)", f"if ({IS_DROPPED}) continue; ORIGINAL")]),
+           [Edit(INGRESS, "packet.header = datagram->header;", f"if ({IS_DROPPED}) return false; ORIGINAL")]),
 
     # Connection state.
     Mutant("tentative_entry_sent_as_confirmed", "recovery",

@@ -70,7 +70,7 @@ class QueryServiceTest : public testing::Test, public Environment, public datapa
                               policy::testing::PutRule(tenant + 4, tenant, proto::Rule::INGRESS)}));
     const packet::PacketBuilder builder(ParseAddress("10.0.0.1"), ParseAddress("10.0.0.2"));
     for (uint16_t src_port = 1; src_port <= connection_count; ++src_port) {
-      const packet::Bytes frame =
+      packet::Bytes frame =
           packet::BuildVmFrame(PortId{tenant + 1}, builder.BuildTcp({src_port, 8080, packet::kTcpSyn}));
       datapath_.ProcessVmFrames({kNow, GetWallTime()}, std::array{datapath::Datagram{{}, frame}});
     }
@@ -146,7 +146,7 @@ TEST_F(QueryServiceTest, ListingCountsEachConnectionOnceInSeveralSlices) {
 
 TEST_F(QueryServiceTest, DeletionAndItsRepetitionReportASilentHolder) {
   const packet::PacketBuilder builder(ParseAddress("10.0.0.1"), ParseAddress("10.0.0.2"));
-  const packet::Bytes frame = packet::BuildVmFrame(PortId{kSmallTenant + 1}, builder.BuildUdp(1, 2));
+  packet::Bytes frame = packet::BuildVmFrame(PortId{kSmallTenant + 1}, builder.BuildUdp(1, 2));
   datapath_.ProcessVmFrames({kNow, GetWallTime()}, std::array{datapath::Datagram{{}, frame}});
   placements_.ExecuteRequest(store_.applied_epoch() + 1, HostNumber{kHost},
                              {.holders = std::vector{HostNumber{datapath::testing::GetHostNumber(0)}}});

@@ -14,29 +14,15 @@ namespace {
 using packet::ByteSpan;
 using packet::ComputeChecksum;
 using packet::FoldChecksum;
+using packet::GetTcpHeaderSize;
+using packet::IsIpv4;
+using packet::kIpv4IdOffset;
+using packet::kTcpChecksumOffset;
+using packet::kTcpFlagsOffset;
+using packet::kTcpSequenceOffset;
 using packet::Load;
+using packet::SetIpPacketSize;
 using packet::Store;
-
-constexpr size_t kIpv4SizeOffset = 2;
-constexpr size_t kIpv4IdOffset = 4;
-constexpr size_t kIpv4ChecksumOffset = 10;
-constexpr size_t kTcpSequenceOffset = 4;
-constexpr size_t kTcpFlagsOffset = 13;
-constexpr size_t kTcpChecksumOffset = 16;
-constexpr uint8_t kTcpCwr = 0x80;
-constexpr size_t kMaxJoinedSize = 65535;
-// Linux's smallest MSS with timestamps. It bounds the packets that one message expands to.
-constexpr size_t kMinSegmentSize = 8;
-
-bool IsIpv4(const uint8_t* ip_packet) { return ip_packet[0] >> 4 == 4; }
-size_t GetTcpHeaderSize(const uint8_t* tcp_header) { return (tcp_header[12] >> 4) * 4; }
-
-void SetIpPacketSize(uint8_t* ip_packet, size_t tcp_offset, size_t size) {
-  if (!IsIpv4(ip_packet)) return Store<uint16_t>(ip_packet + 4, size - packet::kIpv6HeaderSize);
-  Store<uint16_t>(ip_packet + kIpv4SizeOffset, size);
-  Store<uint16_t>(ip_packet + kIpv4ChecksumOffset, 0);
-  Store<uint16_t>(ip_packet + kIpv4ChecksumOffset, ComputeChecksum({ip_packet, tcp_offset}));
-}
 
 // The checksum field holds the pseudo-header's sum. UDP reads 0 as "no checksum"; for TCP either zero is correct.
 void FinishChecksum(std::span<uint8_t> transport, size_t checksum_offset) {
@@ -45,74 +31,8 @@ void FinishChecksum(std::span<uint8_t> transport, size_t checksum_offset) {
                   checksum == 0 && checksum_offset != kTcpChecksumOffset ? 0xffff : checksum);
 }
 
-// Sums the header fields that a burst's segments share only once. Reading each segment's header back would stall on
-// the narrow stores that have just changed it.
-class SegmentWriter {
- public:
-  SegmentWriter(ByteSpan burst, size_t tcp_offset, size_t header_size)
-      : header_(burst.first(header_size)), payload_(burst.subspan(header_size)), tcp_offset_(tcp_offset) {
-    // Adding a field's complement subtracts it.
-    const auto negate_field = [&](size_t offset) { return 0xffff - Load<uint16_t>(&header_[offset]); };
-    ipv4_sum_ = packet::SumWords(header_.first(tcp_offset)) + negate_field(kIpv4SizeOffset) +
-                negate_field(kIpv4IdOffset) + negate_field(kIpv4ChecksumOffset);
-    // The checksum field holds the pseudo-header's sum, which counts the whole payload's length.
-    tcp_sum_ = packet::SumWords(header_.subspan(tcp_offset)) + (0xffff - payload_.size()) +
-               negate_field(tcp_offset + kTcpSequenceOffset) + negate_field(tcp_offset + kTcpSequenceOffset + 2) +
-               (0xffff - header_[tcp_offset + kTcpFlagsOffset]);
-  }
-
-  void WriteSegment(std::span<uint8_t> segment, size_t index, size_t payload_offset) const {
-    const ByteSpan payload = payload_.subspan(payload_offset, segment.size() - header_.size());
-    std::memcpy(segment.data(), header_.data(), header_.size());
-    const uint16_t payload_sum = packet::CopyAndSumWords(payload, &segment[header_.size()]);
-    if (IsIpv4(header_.data())) {
-      const uint16_t id = Load<uint16_t>(&header_[kIpv4IdOffset]) + index;
-      Store<uint16_t>(&segment[kIpv4SizeOffset], segment.size());
-      Store<uint16_t>(&segment[kIpv4IdOffset], id);
-      Store<uint16_t>(&segment[kIpv4ChecksumOffset], ~FoldChecksum(ipv4_sum_ + segment.size() + id));
-    } else {
-      SetIpPacketSize(segment.data(), tcp_offset_, segment.size());
-    }
-    const uint32_t sequence = Load<uint32_t>(&header_[tcp_offset_ + kTcpSequenceOffset]) + payload_offset;
-    uint8_t flags = header_[tcp_offset_ + kTcpFlagsOffset];
-    if (index > 0) flags &= ~kTcpCwr;
-    if (payload_offset + payload.size() < payload_.size()) flags &= ~(packet::kTcpFin | packet::kTcpPsh);
-    uint8_t* const tcp = &segment[tcp_offset_];
-    Store<uint32_t>(tcp + kTcpSequenceOffset, sequence);
-    tcp[kTcpFlagsOffset] = flags;
-    Store<uint16_t>(tcp + kTcpChecksumOffset,
-                    ~FoldChecksum(tcp_sum_ + sequence + flags + payload.size() + payload_sum));
-  }
-
- private:
-  ByteSpan header_;
-  ByteSpan payload_;
-  size_t tcp_offset_;
-  uint64_t ipv4_sum_;
-  uint64_t tcp_sum_;
-};
-
-bool SplitBurst(const OffloadHeader& offload, ByteSpan burst, absl::FunctionRef<uint8_t*(size_t)> reserve) {
-  const size_t tcp_offset = offload.checksum_start;
-  if (packet::GetIpPacketSize(burst) != burst.size() || offload.gso_size < kMinSegmentSize ||
-      tcp_offset < (IsIpv4(burst.data()) ? packet::kIpv4HeaderSize : packet::kIpv6HeaderSize) ||
-      tcp_offset + packet::kTcpHeaderSize > burst.size()) {
-    return false;
-  }
-  const size_t header_size = tcp_offset + GetTcpHeaderSize(&burst[tcp_offset]);
-  if (header_size < tcp_offset + packet::kTcpHeaderSize || header_size >= burst.size()) return false;
-  // Refuses a burst whose repeated headers would make it many times larger.
-  if ((burst.size() - header_size) / offload.gso_size * header_size > 16 * kMaxJoinedSize) return false;
-  const SegmentWriter writer(burst, tcp_offset, header_size);
-  for (size_t offset = 0, index = 0; header_size + offset < burst.size(); offset += offload.gso_size, ++index) {
-    const size_t size = std::min(header_size + offload.gso_size, burst.size() - offset);
-    writer.WriteSegment({reserve(size), size}, index, offset);
-  }
-  return true;
-}
-
 // From UDP_SEGMENT, which only an Ethernet device passes on whole.
-bool SplitDatagrams(const OffloadHeader& offload, ByteSpan burst, absl::FunctionRef<uint8_t*(size_t)> reserve) {
+bool SplitDatagrams(const OffloadHeader& offload, ByteSpan burst, packet::ReserveFunction reserve) {
   constexpr size_t kMaxDatagramCount = 256;
   constexpr size_t kUdpSizeOffset = 4;
   constexpr size_t kUdpChecksumOffset = 6;
@@ -196,7 +116,7 @@ size_t CountJoinableSegments(const Segment& first, std::span<const ByteSpan> pac
     const std::optional<Segment> next = Segment::Parse(packets[count]);
     if (!next || next->bytes.size() > first.bytes.size() || !first.HasSameHeaders(*next)) break;
     size += next->GetPayload().size();
-    if (size > kMaxJoinedSize || next->GetSequence() - last.GetSequence() != last.GetPayload().size()) break;
+    if (size > packet::kMaxBurstSize || next->GetSequence() - last.GetSequence() != last.GetPayload().size()) break;
     if (!next->HasCorrectChecksums() || (count == 1 && !first.HasCorrectChecksums())) break;
     last = *next;
   }
@@ -207,7 +127,16 @@ iovec MakeBuffer(ByteSpan bytes) { return {const_cast<uint8_t*>(bytes.data()), b
 
 }  // namespace
 
-bool SplitTunMessage(ByteSpan message, absl::FunctionRef<uint8_t*(size_t size)> reserve) {
+uint16_t GetPlainGsoSize(ByteSpan message) {
+  OffloadHeader offload;
+  if (message.size() <= sizeof offload) return 0;
+  std::memcpy(&offload, message.data(), sizeof offload);
+  const bool is_plain = offload.IsTcpBurst() && (offload.flags & OffloadHeader::kNeedsChecksum) != 0 &&
+                        packet::IsPlainBurst(message.subspan(sizeof offload), offload.checksum_start, offload.gso_size);
+  return is_plain ? offload.gso_size : 0;
+}
+
+bool SplitTunMessage(ByteSpan message, packet::ReserveFunction reserve) {
   OffloadHeader offload;
   if (message.size() <= sizeof offload) return false;
   std::memcpy(&offload, message.data(), sizeof offload);
@@ -215,9 +144,8 @@ bool SplitTunMessage(ByteSpan message, absl::FunctionRef<uint8_t*(size_t size)> 
   const bool needs_checksum = (offload.flags & OffloadHeader::kNeedsChecksum) != 0;
   offload.gso_type &= ~OffloadHeader::kGsoEcnFlag;
   if (offload.gso_type == OffloadHeader::kGsoUdp) return needs_checksum && SplitDatagrams(offload, bytes, reserve);
-  if (offload.gso_type == OffloadHeader::kGsoTcpV4 || offload.gso_type == OffloadHeader::kGsoTcpV6) {
-    return needs_checksum && SplitBurst(offload, bytes, reserve);
-  }
+  if (offload.IsTcpBurst())
+    return needs_checksum && packet::SplitBurst(bytes, offload.checksum_start, offload.gso_size, reserve);
   if (offload.gso_type != OffloadHeader::kGsoNone) return false;
   if (needs_checksum && size_t{offload.checksum_start} + offload.checksum_offset + 2 > bytes.size()) return false;
   const std::span copy(reserve(bytes.size()), bytes.size());

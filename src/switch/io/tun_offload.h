@@ -1,8 +1,8 @@
 // TCP segmentation offload for TUN ports.
 //
 // A TUN system call costs as much for one packet as for 64 KiB of a TCP stream. So the VM's stack hands over whole
-// bursts with unfinished checksums, which are cut into packets here, and consecutive segments are joined again before
-// they are written. The datapath and the wire see only ordinary packets.
+// bursts with unfinished checksums, which the datapath looks up once and then cuts into packets. Consecutive
+// segments are joined again before they are written. The wire has only ordinary packets.
 #pragma once
 
 #include <sys/uio.h>
@@ -12,8 +12,8 @@
 #include <span>
 #include <vector>
 
-#include "absl/functional/function_ref.h"
 #include "switch/packet/ethernet_header.h"
+#include "switch/packet/tcp_burst.h"
 
 namespace epochwall::vswitch {
 
@@ -26,6 +26,11 @@ struct OffloadHeader {
   static constexpr uint8_t kGsoUdp = 5;
   static constexpr uint8_t kGsoEcnFlag = 0x80;  // The first segment has CWR set.
 
+  bool IsTcpBurst() const {
+    const uint8_t type = gso_type & ~kGsoEcnFlag;
+    return type == kGsoTcpV4 || type == kGsoTcpV6;
+  }
+
   uint8_t flags = 0;
   uint8_t gso_type = kGsoNone;
   uint16_t header_size = 0;
@@ -35,9 +40,11 @@ struct OffloadHeader {
 };
 static_assert(sizeof(OffloadHeader) == 10);
 
+// The GSO size if `message` is a plain burst (packet/tcp_burst.h), and otherwise 0.
+uint16_t GetPlainGsoSize(packet::ByteSpan message);
 // Writes the packets that `message`, as read from a TUN device, stands for into buffers from `reserve`.
 // Returns false, and reserves nothing, if the message is inconsistent.
-bool SplitTunMessage(packet::ByteSpan message, absl::FunctionRef<uint8_t*(size_t size)> reserve);
+bool SplitTunMessage(packet::ByteSpan message, packet::ReserveFunction reserve);
 
 // Turns an Ethernet device's message into a TUN device's, in place. Returns nothing if it is inconsistent.
 std::optional<packet::EthernetHeader> RemoveEthernetHeader(std::span<uint8_t>& message);

@@ -17,16 +17,8 @@ constexpr size_t kMaxFramesPerReceive = 256;
 constexpr size_t kMinBacklogFrameCount = 16;
 constexpr Duration kBacklogTimeout = 50ms;
 
-using ReserveFunction = absl::FunctionRef<uint8_t*(size_t size)>;
-
-bool SplitIpMessage(std::span<uint8_t> message, ReserveFunction reserve) { return SplitTunMessage(message, reserve); }
-
-bool SplitEthernetMessage(std::span<uint8_t> message, ReserveFunction reserve) {
-  const std::optional<packet::EthernetHeader> header = RemoveEthernetHeader(message);
-  return header && SplitTunMessage(message, [&](size_t size) {
-           return std::ranges::copy(header->bytes(), reserve(packet::kEthernetHeaderSize + size)).out;
-         });
-}
+// A larger burst is worth a turn of its own, and so needs no copy.
+constexpr size_t kMaxCopiedBurstSize = 16 << 10;
 
 }  // namespace
 
@@ -54,13 +46,9 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
   Queue& queue = found->second;
   const AttachedDevice& device = *queue.device;
   TakePendingPackets(queue, frames);
-  const auto reserve_packet = [&](size_t size) {
-    return frames.size() < kMaxFramesPerReceive ? AddFrame(device, size, frames)
-                                                : queue.pending_packets.emplace_back(size).data();
-  };
-  const auto split_message = device.is_ethernet ? SplitEthernetMessage : SplitIpMessage;
   bool is_empty = false;
-  for (size_t read_count = 0; !is_empty && read_count < kFramesPerReceive && frames.size() < kFramesPerReceive;
+  for (size_t read_count = 0;
+       !is_empty && read_count < kFramesPerReceive && packet_count_ < kFramesPerReceive && !is_read_buffer_in_use_;
        ++read_count) {
     const ssize_t size = ReadMessage(queue_id, queue);
     if (size < 0 && errno == EBADFD) {
@@ -72,16 +60,47 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
     if (size < 0 && device.is_ethernet && errno == ENETDOWN) continue;
     const bool is_unreadable = size < 0 && device.is_ethernet && errno == EINVAL;
     is_empty = size <= 0 && !is_unreadable;
-    if (is_unreadable || (!is_empty && !split_message(std::span(read_buffer_).first(size), reserve_packet))) {
+    if (is_unreadable || (!is_empty && !AddMessage(queue, std::span(read_buffer_).first(size), frames))) {
       ++malformed_message_count_;
       handlers_.on_malformed_message(device);
     }
   }
   has_read_home_queue_ |= this == queue.home_reader;
-  const bool is_moving = SelectReader(queue, frames.size()) != this && queue.pending_packets.empty();
+  const bool is_moving = SelectReader(queue, packet_count_) != this && queue.pending_packets.empty();
   if (!is_moving && !is_empty) return true;
   (is_moving ? moving_queue_ids_ : emptied_queue_ids_).push_back(queue_id);
   return false;
+}
+
+bool TunReader::AddMessage(Queue& queue, std::span<uint8_t> message, std::vector<datapath::Datagram>& frames) {
+  const AttachedDevice& device = *queue.device;
+  std::optional<packet::EthernetHeader> ethernet_header;
+  if (device.is_ethernet) {
+    ethernet_header = RemoveEthernetHeader(message);
+    if (!ethernet_header) return false;
+  }
+  const packet::ByteSpan prefix = ethernet_header ? packet::ByteSpan(ethernet_header->bytes()) : packet::ByteSpan();
+  const auto reserve_packet = [&](size_t size) {
+    uint8_t* const bytes = packet_count_ < kMaxFramesPerReceive
+                               ? AddFrame(device, prefix.size() + size, frames)
+                               : queue.pending_packets.emplace_back(prefix.size() + size).data();
+    return std::ranges::copy(prefix, bytes).out;
+  };
+  const uint16_t gso_size = GetPlainGsoSize(message);
+  if (gso_size == 0) return SplitTunMessage(message, reserve_packet);
+
+  const std::span burst = message.subspan(sizeof(OffloadHeader));
+  if (burst.size() <= kMaxCopiedBurstSize) {
+    std::memcpy(reserve_packet(burst.size()), burst.data(), burst.size());
+  } else {  // The device's headers are the frame's headroom.
+    static_assert(sizeof(OffloadHeader) >= packet::kVmLinkHeaderSize);
+    const std::span frame(burst.data() - prefix.size() - packet::kVmLinkHeaderSize, std::to_address(burst.end()));
+    std::ranges::copy(prefix, StartFrame(device, frame, frames));
+    is_read_buffer_in_use_ = true;
+  }
+  frames.back().gso_size = gso_size;
+  packet_count_ += packet::CountSegments(burst, gso_size) - 1;
+  return true;
 }
 
 // A VM can enlarge its device's header with TUNSETVNETHDRSZ, and some kernels skip the extra bytes instead of writing
@@ -95,8 +114,8 @@ ssize_t TunReader::ReadMessage(uint64_t queue_id, const Queue& queue) {
   return size;
 }
 
-const TunReader* TunReader::SelectReader(Queue& queue, size_t frame_count) const {
-  const bool has_backlog = frame_count >= kMinBacklogFrameCount;
+const TunReader* TunReader::SelectReader(Queue& queue, size_t packet_count) const {
+  const bool has_backlog = packet_count >= kMinBacklogFrameCount;
   if (this == queue.home_reader) return has_backlog ? queue.backlog_reader : this;
   const Instant now = BootClock::now();
   if (has_backlog) queue.backlog_time = now;
@@ -132,14 +151,21 @@ bool TunReader::ReceivePending(std::vector<datapath::Datagram>& frames) {
 uint8_t* TunReader::AddFrame(const AttachedDevice& device, size_t packet_size,
                              std::vector<datapath::Datagram>& frames) {
   const size_t size = packet::kVmLinkHeaderSize + packet_size;
-  uint8_t* const frame = frame_arena_.Allocate(size);
-  packet::Store<uint64_t>(frame, ToNumber(device.port));
-  frames.push_back({device.is_ethernet ? datapath::kEthernetSource : Endpoint{}, {frame, size}});
-  return frame + packet::kVmLinkHeaderSize;
+  return StartFrame(device, {frame_arena_.Allocate(size), size}, frames);
+}
+
+uint8_t* TunReader::StartFrame(const AttachedDevice& device, std::span<uint8_t> frame,
+                               std::vector<datapath::Datagram>& frames) {
+  packet::Store<uint64_t>(frame.data(), ToNumber(device.port));
+  frames.push_back({device.is_ethernet ? datapath::kEthernetSource : Endpoint{}, frame});
+  ++packet_count_;
+  return frame.data() + packet::kVmLinkHeaderSize;
 }
 
 void TunReader::TakePendingPackets(Queue& queue, std::vector<datapath::Datagram>& frames) {
   frame_arena_.Reset();
+  packet_count_ = 0;
+  is_read_buffer_in_use_ = false;
   for (auto& pending = queue.pending_packets; !pending.empty() && frames.size() < kMaxFramesPerReceive;
        pending.pop_front()) {
     std::ranges::copy(pending.front(), AddFrame(*queue.device, pending.front().size(), frames));

@@ -55,13 +55,16 @@ class TunReader {
     std::list<packet::Bytes> pending_packets;  // The rest of a burst that had too many segments for one turn.
   };
 
-  // Records a Receive of `frame_count` frames, and returns the reader for the next one.
-  const TunReader* SelectReader(Queue& queue, size_t frame_count) const;
+  // Records a Receive of `packet_count` packets, and returns the reader for the next one.
+  const TunReader* SelectReader(Queue& queue, size_t packet_count) const;
   // Reads into `read_buffer_`, and returns as `read` does.
   ssize_t ReadMessage(uint64_t queue_id, const Queue& queue);
   void TakePendingPackets(Queue& queue, std::vector<datapath::Datagram>& frames);
-  // Returns the space for the packet.
+  // Adds the frames of the message in `read_buffer_`. Returns false if it is inconsistent.
+  bool AddMessage(Queue& queue, std::span<uint8_t> message, std::vector<datapath::Datagram>& frames);
+  // These two return the space for the packet.
   uint8_t* AddFrame(const AttachedDevice& device, size_t packet_size, std::vector<datapath::Datagram>& frames);
+  uint8_t* StartFrame(const AttachedDevice& device, std::span<uint8_t> frame, std::vector<datapath::Datagram>& frames);
 
   bool has_read_home_queue_ = false;
   std::vector<uint64_t> emptied_queue_ids_;
@@ -75,6 +78,9 @@ class TunReader {
   size_t dirty_byte_count_ = 0;
   uint64_t dirty_queue_id_ = 0;
   packet::PacketArena frame_arena_;
+  // These two are of the Receive in progress. A burst is one frame, but counts as its segments.
+  size_t packet_count_ = 0;
+  bool is_read_buffer_in_use_ = false;  // A frame refers to it.
   std::atomic<uint64_t> malformed_message_count_ = 0;
 };
 

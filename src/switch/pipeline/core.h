@@ -45,23 +45,4 @@ struct Core {
   EntryQueries entry_queries{context, ports, routes, tracker, pending_drops};
 };
 
-// The index buckets of `packets` are on their way. Each pass is a short loop, so its cache misses overlap.
-template <typename Packet, typename Function>
-void ProcessWithPrefetch(Core& core, std::span<Packet> packets, Function process) {
-  Tracker& tracker = core.tracker;
-  for (Packet& packet : packets) core.context.table.PrefetchEntry(*packet.port->partition, packet.key);
-  // Collected without a branch, which would be mispredicted at about every other packet after an edit.
-  std::array<const Packet*, kBatchSize> stale_packets;
-  size_t stale_count = 0;
-  for (const Packet& packet : packets) {
-    if (packet.key.candidate == kNoSlot) continue;
-    stale_packets[stale_count] = &packet;
-    stale_count += tracker.IsStale(*packet.port, packet.key.candidate) ? 1 : 0;
-  }
-  const std::span stale = std::span(stale_packets).first(stale_count);
-  for (const Packet* packet : stale) tracker.PrefetchRemotePort(packet->key.candidate);
-  for (const Packet* packet : stale) tracker.FindCurrent(*packet->port, packet->key);
-  for (const Packet& packet : packets) process(packet);
-}
-
 }  // namespace epochwall::datapath

@@ -85,7 +85,7 @@ void Dispatcher::LeaveShard(Worker& worker, Shard& shard) {
   PublishShard(worker, shard);
   if (!HasExclusiveAccess(worker)) shard.lock.Unlock();
   if (!shard.backlog.IsEmpty()) worker.pending_shards |= shard.GetBit();
-  worker.SealPackets();
+  worker.EncryptPackets();
 }
 
 void Dispatcher::PublishShard(Worker& worker, Shard& shard) {
@@ -98,7 +98,7 @@ void Dispatcher::PublishShard(Worker& worker, Shard& shard) {
 void Dispatcher::FlushOutput(Worker& worker) {
   worker.needs_flush_under_lock = false;
   if (workers.size() == 1) return;
-  worker.SealPackets();
+  worker.EncryptPackets();
   worker.output.SendReserved();
   for (uint64_t pending = worker.pending_shards; pending != 0; pending &= pending - 1) {
     Inbox& inbox = worker.inboxes[std::countr_zero(pending)];

@@ -26,11 +26,11 @@ class ThreadWorker final : public Output {
     return deliveries_.emplace_back(size).data();
   }
   // Returns the number of delivered frames.
-  size_t SendFrames(Time time, size_t host_index, const std::vector<Bytes>& frames) {
+  size_t SendFrames(Time time, size_t host_index, std::vector<Bytes> frames) {
     running_host_ = host_index;
     fleet_.GetDatapath(host_index).ProcessVmFrames(time, MakeInput(kVmAddress, frames), index_);
     while (!datagrams_.empty()) {
-      const auto batch = datagrams_.extract(datagrams_.begin());
+      auto batch = datagrams_.extract(datagrams_.begin());
       running_host_ = batch.key().second;
       fleet_.GetDatapath(running_host_)
           .ProcessTunnelDatagrams(time, MakeInput(GetTunnelAddress(batch.key().first), batch.mapped()), index_);
@@ -41,9 +41,9 @@ class ThreadWorker final : public Output {
   std::function<void()> on_delivery;  // Called once, with a shard locked.
 
  private:
-  static std::vector<Datagram> MakeInput(Endpoint source, const std::vector<Bytes>& payloads) {
+  static std::vector<Datagram> MakeInput(Endpoint source, std::vector<Bytes>& payloads) {
     std::vector<Datagram> input(payloads.size());
-    std::ranges::transform(payloads, input.begin(), [&](const Bytes& bytes) { return Datagram{source, bytes}; });
+    std::ranges::transform(payloads, input.begin(), [&](Bytes& bytes) { return Datagram{source, bytes}; });
     return input;
   }
 

@@ -2,6 +2,7 @@
 
 #include "switch/pipeline/ethernet_ports.h"
 #include "switch/pipeline/icmp_queries.h"
+#include "switch/pipeline/lookup_stage.h"
 #include "switch/pipeline/router_hop.h"
 #include "switch/pipeline/send_time.h"
 
@@ -21,72 +22,107 @@ bool SelectsOtherPort(const IpPacket& ip, const Entry& entry) {
   return ip.selected_port != PortId{} && ip.selected_port != entry.remote_port && !entry.HasAny(Entry::kPinned);
 }
 
+bool HasLocalPeer(const Core& core, const Entry& entry) {
+  return core.routes.Resolve(entry.remote_port, {entry.GetRemoteBinding(), entry.GetPeer()}).peer ==
+         core.context.address;
+}
+
 }  // namespace
 
 [[gnu::flatten]] void Egress::ProcessBatch(std::span<const Datagram> frames) {
-  const std::span batch(core_.context.worker->outbound_batch);
-  size_t packet_count = 0;
-  for (const Datagram& frame : frames) {
-    OutboundPacket& packet = batch[packet_count];
-    if (!Parse(frame, packet)) continue;
-    table_.PrefetchIndex(*packet.port->partition, packet.ip.tuple, packet.key);
-    ++packet_count;
+  PacketBatch<OutboundPacket>& batch = core_.context.worker->outbound_batch;
+  CheckSources(frames, batch);
+  ParsePackets(batch);
+  LookUpConnections(core_, batch);
+  for (const OutboundPacket& packet : batch) {
+    if (packet.frame.gso_size != 0) {
+      ForwardBurst(packet);
+    } else if (IsIrregular(*packet.port, packet.ip)) [[unlikely]] {
+      slow_path_.ProcessIrregular(*packet.port, packet.ip);
+    } else {
+      ForwardPacket(packet);
+    }
   }
-  const std::span packets = batch.first(packet_count);
-  ProcessWithPrefetch(core_, packets, [&](const OutboundPacket& packet) {
-    if (IsIrregular(*packet.port, packet.ip)) [[unlikely]]
-      return slow_path_.ProcessIrregular(*packet.port, packet.ip);
-    Process(packet);
-  });
-}
-
-bool Egress::Parse(const Datagram& frame, OutboundPacket& packet) {
-  if (frame.bytes.size() < packet::kVmLinkHeaderSize) [[unlikely]] {
-    core_.drops.Record({DropReason::kMalformedPacket});
-    return false;
-  }
-  const PortId id{packet::Load<uint64_t>(frame.bytes.data())};
-  packet.port = core_.ports.Find(id);
-  const bool is_own_source = packet.port != nullptr && packet.port->udp_address == GetVmAddress(frame.source);
-  if ((!is_own_source || !core_.held.empty()) && !slow_path_.AdmitFrame(id, packet.port, frame)) [[unlikely]]
-    return false;
-  if (frame.source == kEthernetSource)
-    return ParseEthernetFrame(core_, *packet.port, frame.bytes.subspan(packet::kVmLinkHeaderSize), packet.ip);
-  if (packet::ParseIpPacket(frame.bytes.subspan(packet::kVmLinkHeaderSize), packet.ip)) [[likely]]
-    return true;
-  core_.drops.Record({DropReason::kMalformedPacket}, {packet.port, id});
-  return false;
 }
 
 void Egress::ProcessPacket(LocalPort& port, const IpPacket& ip) {
-  Process({ip, &port, table_.Hash(*port.partition, conntrack::Key::FromTuple(ip.tuple))});
+  ForwardPacket({ip, &port, table_.Hash(*port.partition, conntrack::Key::FromTuple(ip.tuple))});
 }
 
-void Egress::Process(const OutboundPacket& packet) {
-  LocalPort& port = *packet.port;
+void Egress::CheckSources(std::span<const Datagram> frames, PacketBatch<OutboundPacket>& batch) {
+  batch.FillPackets(frames, [&](const Datagram& frame, OutboundPacket& packet) {
+    if (frame.bytes.size() < packet::kVmLinkHeaderSize) [[unlikely]] {
+      core_.drops.Record({DropReason::kMalformedPacket});
+      return false;
+    }
+    const PortId id = ReadLeadingPort(frame.bytes);
+    packet.port = core_.ports.Find(id);
+    packet.frame = frame;
+    const bool is_own_source = packet.port != nullptr && packet.port->udp_address == GetVmAddress(frame.source);
+    return (is_own_source && core_.held.empty()) || slow_path_.AdmitFrame(id, packet.port, frame);
+  });
+}
+
+void Egress::ParsePackets(PacketBatch<OutboundPacket>& batch) {
+  batch.FilterPackets([&](OutboundPacket& packet) {
+    const packet::ByteSpan bytes = packet.frame.bytes.subspan(packet::kVmLinkHeaderSize);
+    if (packet.frame.source == kEthernetSource) return ParseEthernetFrame(core_, *packet.port, bytes, packet.ip);
+    if (packet::ParseIpPacket(bytes, packet.ip)) [[likely]]
+      return true;
+    core_.drops.Record({DropReason::kMalformedPacket}, {packet.port, packet.port->id});
+    return false;
+  });
+}
+
+void Egress::ForwardPacket(const OutboundPacket& packet) {
   if (!core_.held.empty() && slow_path_.QueueBehindHeldPackets(packet)) [[unlikely]]
     return;
-  const Slot slot = core_.tracker.FindCurrent(port, packet.key);
-  if (slot == kNoSlot) return slow_path_.ProcessSlowPath(packet);
-  const Entry& entry = table_.GetEntry(slot);
-  if (!entry.IsAllowed() || !entry.HasAny(Entry::kResolved) || entry.peer_address == 0 || MayConcernNote(packet.ip) ||
-      packet.ip.is_icmp_error || SelectsOtherPort(packet.ip, entry)) [[unlikely]] {
-    return slow_path_.ProcessSlowPath(packet);
+  const Slot slot = FindEstablishedEntry(packet, packet.ip.bytes.size());
+  slot != kNoSlot ? ApplyAction(packet, slot) : slow_path_.ProcessSlowPath(packet);
+}
+
+// A burst stays whole only on its way to the tunnel. Otherwise each segment is a packet of its own.
+[[gnu::noinline]] void Egress::ForwardBurst(const OutboundPacket& burst) {
+  LocalPort& port = *burst.port;
+  const size_t max_size = size_t{burst.ip.payload_offset} + burst.frame.gso_size;
+  if (max_size <= port.policy->mtu &&
+      !core_.held.FindEarlierWait(port.id, HeldPacket::Stage::kOutbound, burst.key.hash)) [[likely]] {
+    const Slot slot = FindEstablishedEntry(burst, max_size);
+    if (slot != kNoSlot && !HasLocalPeer(core_, table_.GetEntry(slot))) [[likely]]
+      return ApplyAction(burst, slot);
   }
-  const bool is_routed = entry.HasAction(Entry::kRouted);
-  if (is_routed && !PassesRouter(core_.context, entry, packet.ip, packet.ip.bytes.size())) [[unlikely]]
-    return slow_path_.ProcessSlowPath(packet);
-  core_.tracker.RecordPacket(port, slot, Sender::kLocal, packet.ip);
+  for (const Datagram& frame : core_.context.worker->SplitBurst(burst.frame)) {
+    OutboundPacket segment{.port = &port, .key = burst.key, .frame = frame};
+    packet::ParseIpPacket(frame.bytes.subspan(GetFrameHeaderSize(frame.source)), segment.ip);
+    segment.ip.selected_port = burst.ip.selected_port;
+    IsIrregular(port, segment.ip) ? slow_path_.ProcessIrregular(port, segment.ip) : ForwardPacket(segment);
+  }
+}
+
+Slot Egress::FindEstablishedEntry(const OutboundPacket& packet, size_t max_size) {
+  const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
+  if (slot == kNoSlot || MayConcernNote(packet.ip) || packet.ip.is_icmp_error) return kNoSlot;
+  const Entry& entry = table_.GetEntry(slot);
+  if (!entry.IsAllowed() || !entry.HasAny(Entry::kResolved) || entry.peer_address == 0 ||
+      SelectsOtherPort(packet.ip, entry)) [[unlikely]]
+    return kNoSlot;
+  return !entry.HasAction(Entry::kRouted) || PassesRouter(core_.context, entry, packet.ip, max_size) ? slot : kNoSlot;
+}
+
+// The entry caches the destination and its host under its verdict's epoch, so the policy is not read.
+void Egress::ApplyAction(const OutboundPacket& packet, Slot slot) {
+  core_.tracker.RecordPacket(*packet.port, slot, Sender::kLocal, packet.ip);
+  const Entry& entry = table_.GetEntry(slot);
   PacketHeader header{.stamp = core_.tracker.GetEffectiveEpoch(entry),
                       .destination_port = entry.remote_port,
                       .destination_binding = entry.GetRemoteBinding(),
                       .entry_id = entry.GetFlowId(),
                       .flags = static_cast<uint16_t>(DescribeEntry(entry) | GetEgressOrientation(entry) |
-                                                     (is_routed ? PacketHeader::kRouted : 0))};
-  Send(packet, header, entry.GetPeer());
+                                                     (entry.HasAction(Entry::kRouted) ? PacketHeader::kRouted : 0))};
+  SendPacket(packet, header, entry.GetPeer());
 }
 
-void Egress::Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer) {
+void Egress::SendPacket(const OutboundPacket& packet, PacketHeader& header, Endpoint peer) {
   Context& context = core_.context;
   const LocalPort& port = *packet.port;
   peer = core_.routes.Resolve(header.destination_port, {header.destination_binding, peer}).peer;
@@ -98,13 +134,14 @@ void Egress::Send(const OutboundPacket& packet, PacketHeader& header, Endpoint p
   CopyFlowToHeader(packet.ip, header);
   if (core_.routes.HasUnsavedRoute(header.destination_port, header.destination_binding))
     header.flags |= PacketHeader::kUnsavedRoute;
-  if (peer == context.address) {
-    if (context.IsInShard(header.destination_port)) return ingress_.ProcessPacket(header, packet.ip);
-    return context.worker->QueueLocalPacket(header, packet.ip.bytes);
-  }
+  if (peer == context.address && context.IsInShard(header.destination_port))
+    return ingress_.ProcessPacket(header, packet.ip);
+  const packet::ByteSpan bytes =
+      packet.frame.bytes.empty() ? context.worker->CopyBytes(packet.ip.bytes) : packet.ip.bytes;
+  if (peer == context.address) return context.worker->QueueLocalPacket(header, bytes);
   header.flow_hash = packet::ComputeFlowHash(packet.ip.tuple);
   header.send_time = EncodeSendTime(context.now);
-  context.worker->SendPacket(port.tenant->id, peer, header, packet.ip.bytes, packet.key.hash);
+  context.worker->QueueTunnelPacket(port.tenant->id, peer, header, bytes, packet.key.hash, packet.frame.gso_size);
 }
 
 }  // namespace epochwall::datapath

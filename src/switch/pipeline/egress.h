@@ -1,4 +1,10 @@
 // The fast path from a VM to the tunnel, or to another local port: packets of established, allowed connections.
+//
+//   Worker::SortFrames                                              by shard
+//   CheckSources, ParsePackets, LookUpConnections, ForwardPacket    here, under the shard's lock
+//   Worker::EncryptPackets                                          segments, encapsulates and encrypts
+//
+// A stage passes any other packet to the slow path (outbound.h), which ends in SendPacket too.
 #pragma once
 
 #include "switch/pipeline/ingress.h"
@@ -26,11 +32,17 @@ class Egress {
   // `ip.tuple` is complete.
   void ProcessPacket(LocalPort& port, const IpPacket& ip);
   // The last stage, which the slow path shares. Completes `header` with the source's fields.
-  void Send(const OutboundPacket& packet, PacketHeader& header, Endpoint peer);
+  void SendPacket(const OutboundPacket& packet, PacketHeader& header, Endpoint peer);
 
  private:
-  bool Parse(const Datagram& frame, OutboundPacket& packet);
-  void Process(const OutboundPacket& packet);
+  void CheckSources(std::span<const Datagram> frames, PacketBatch<OutboundPacket>& batch);
+  void ParsePackets(PacketBatch<OutboundPacket>& batch);
+  void ForwardPacket(const OutboundPacket& packet);
+  void ForwardBurst(const OutboundPacket& burst);
+  // Returns kNoSlot unless the entry's cached action decides about `packet`, whose segments have at most `max_size`
+  // bytes.
+  Slot FindEstablishedEntry(const OutboundPacket& packet, size_t max_size);
+  void ApplyAction(const OutboundPacket& packet, Slot slot);
 
   Core& core_;
   conntrack::Table& table_;

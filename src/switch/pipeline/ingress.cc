@@ -5,6 +5,7 @@
 #include "switch/packet/hop_limit.h"
 #include "switch/pipeline/ethernet_ports.h"
 #include "switch/pipeline/icmp_queries.h"
+#include "switch/pipeline/lookup_stage.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -29,85 +30,93 @@ DropReason GetDropReason(Kind kind) {
 }  // namespace
 
 [[gnu::flatten]] void Ingress::ProcessBatch(std::span<const packet::TunnelDatagram* const> datagrams) {
-  const std::span batch(core_.context.worker->inbound_batch);
-  size_t packet_count = 0;
-  for (const packet::TunnelDatagram* datagram : datagrams) {
-    InboundPacket& packet = batch[packet_count];
-    if (datagram->kind == Kind::kPacket && ParseWithHeader(datagram->payload, datagram->header, packet.ip)) [[likely]] {
-      packet.header = datagram->header;
-      packet_count += Locate(packet) ? 1 : 0;
-    } else if (datagram->kind == Kind::kUnmarkable && ParseWithHeader(datagram->payload, datagram->header, packet.ip)) {
-      packet.header = datagram->header;
-      packet.port = core_.ports.Find(packet.header.destination_port);
-      const bool is_foreign =
-          packet.port != nullptr && !packet.header.MatchesTenant(packet.port->tenant->id, packet.port->network);
-      slow_path_.HoldOrDropPacket(packet, {is_foreign ? DropReason::kNetworkMismatch : DropReason::kCongestionMark});
-    } else {
-      core_.drops.Record({GetDropReason(datagram->kind)});
-    }
-  }
-  const std::span packets = batch.first(packet_count);
-  ProcessWithPrefetch(core_, packets, [&](const InboundPacket& packet) {
-    if (!TryFastPath(packet)) [[unlikely]]
-      slow_path_.ProcessSlowPath(packet);
-  });
+  PacketBatch<InboundPacket>& batch = core_.context.worker->inbound_batch;
+  ParsePackets(datagrams, batch);
+  batch.FilterPackets([&](InboundPacket& packet) { return CheckDestination(packet); });
+  LookUpConnections(core_, batch);
+  for (const InboundPacket& packet : batch) ReceivePacket(packet);
 }
 
 void Ingress::ProcessPacket(const PacketHeader& header, const IpPacket& ip) {
   InboundPacket packet{header, ip};
-  if (Locate(packet) && !TryFastPath(packet)) slow_path_.ProcessSlowPath(packet);
+  if (!CheckDestination(packet)) return;
+  table_.PrefetchIndex(*packet.port->partition, GetLocalTuple(packet), packet.key);
+  ReceivePacket(packet);
 }
 
-// Sets the port and the key. Returns false, after disposing of the packet, unless it is for a port's current binding
-// on this host and from that port's network.
-bool Ingress::Locate(InboundPacket& packet) {
+void Ingress::ParsePackets(std::span<const packet::TunnelDatagram* const> datagrams,
+                           PacketBatch<InboundPacket>& batch) {
+  batch.FillPackets(datagrams, [&](const packet::TunnelDatagram* datagram, InboundPacket& packet) {
+    const bool is_authentic = datagram->kind == Kind::kPacket || datagram->kind == Kind::kUnmarkable;
+    if (!is_authentic || !ParseWithHeader(datagram->payload, datagram->header, packet.ip)) [[unlikely]] {
+      core_.drops.Record({GetDropReason(datagram->kind)});
+      return false;
+    }
+    packet.header = datagram->header;
+    if (datagram->kind == Kind::kPacket) [[likely]]
+      return true;
+    packet.port = core_.ports.Find(packet.header.destination_port);
+    const bool is_foreign =
+        packet.port != nullptr && !packet.header.MatchesTenant(packet.port->tenant->id, packet.port->network);
+    slow_path_.HoldOrDropPacket(packet, {is_foreign ? DropReason::kNetworkMismatch : DropReason::kCongestionMark});
+    return false;
+  });
+}
+
+// Sets the port. Returns false, after disposing of the packet, unless it is for a port's current binding on this host
+// and from that port's tenant.
+bool Ingress::CheckDestination(InboundPacket& packet) {
   const PacketHeader& header = packet.header;
-  LocalPort* port = packet.port = core_.ports.Find(header.destination_port);
+  const LocalPort* port = packet.port = core_.ports.Find(header.destination_port);
   if (port == nullptr || IsForLaterBinding(header, *port, core_.context.GetAppliedEpoch()) ||
       core_.routes.Resolve(port->id, {port->binding}).binding != port->binding) [[unlikely]] {
     slow_path_.ProcessForOtherBinding(packet);
     return false;
   }
-  if (!header.MatchesTenant(port->tenant->id, port->network)) [[unlikely]] {
-    slow_path_.HoldOrDropPacket(packet, {DropReason::kNetworkMismatch});
-    return false;
-  }
-  table_.PrefetchIndex(*port->partition, packet.ip.tuple.Reverse(), packet.key);
-  return true;
+  if (header.MatchesTenant(port->tenant->id, port->network)) [[likely]]
+    return true;
+  slow_path_.HoldOrDropPacket(packet, {DropReason::kNetworkMismatch});
+  return false;
 }
 
-// For a confirmed, allowed connection on which both ends agree. Returns false, with no effect, for anything else.
-bool Ingress::TryFastPath(const InboundPacket& packet) {
-  const PacketHeader& header = packet.header;
-  const Context& context = core_.context;
-  const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
-  if (slot == kNoSlot) return false;
-  Entry& entry = table_.GetEntry(slot);
+void Ingress::ReceivePacket(const InboundPacket& packet) {
+  const Slot slot = FindEstablishedEntry(packet);
+  if (slot == kNoSlot) return slow_path_.ProcessSlowPath(packet);
+  const Entry& entry = table_.GetEntry(slot);
+  const lease::LeaseSet& leases = core_.context.leases;
   const Epoch epoch = core_.tracker.GetEffectiveEpoch(entry);
+  lease::Lease lease{epoch, leases.GetDeliveryExpiry(epoch)};
+  if (lease.expiry <= core_.context.now) [[unlikely]]  // The delivery gate.
+    return slow_path_.ProcessSlowPath(packet);
+  // A newer stamp allows this packet too. On a cut-off host, the lease for `epoch` may expire before the frame is sent.
+  if (const Epoch stamp = packet.header.stamp; stamp > epoch) lease = {stamp, leases.GetDeliveryExpiry(stamp)};
+  core_.tracker.RecordReceivedPacket(*packet.port, slot, packet.ip, packet.header.stamp);
+  DeliverPacket(packet, GetIngressOrientation(entry), /*has_entry=*/true, lease);
+}
+
+Slot Ingress::FindEstablishedEntry(const InboundPacket& packet) {
+  const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
+  if (slot == kNoSlot || MayConcernNote(packet.ip) || MayHaveUnsolicitedPorts(packet.ip)) return kNoSlot;
+  const PacketHeader& header = packet.header;
+  const Entry& entry = table_.GetEntry(slot);
+  const unsigned required_flags =
+      Entry::kConfirmed | Entry::kResolved | (header.sender == core_.context.address ? Entry::kReplicated : 0);
   const unsigned expected_flags =
       PacketHeader::kHasEntry | PacketHeader::kConfirmed |
       (entry.IsInitiator() ? kDestinationOpened : PacketHeader::kFromInitiator | kSourceOpened);
-  const unsigned required_flags =
-      Entry::kConfirmed | Entry::kResolved | (header.sender == context.address ? Entry::kReplicated : 0);
-  const Instant expiry = context.leases.GetDeliveryExpiry(epoch);
-  if ((header.flags & (PacketHeader::kConnectionFlags | PacketHeader::kRedirected)) != expected_flags ||
-      entry.remote_port != header.source_port || !entry.HasAll(required_flags) || !entry.IsAllowed() ||
-      entry.GetRemoteBinding() > header.stamp || header.source_binding > epoch || MayConcernNote(packet.ip) ||
-      MayHaveUnsolicitedPorts(packet.ip) || expiry <= context.now) [[unlikely]] {
-    return false;
-  }
-  if (!core_.held.empty() && core_.held.HasInboundFlow(packet.port->id, HashFlow(packet))) [[unlikely]]
-    return false;
-  core_.tracker.RecordReceivedPacket(*packet.port, slot, packet.ip, header.stamp);
-  // A newer stamp allows this packet too. On a cut-off host, the lease for `epoch` may expire before the frame is sent.
-  Deliver(packet, GetIngressOrientation(entry), /*has_entry=*/true,
-          header.stamp > epoch ? lease::Lease{header.stamp, context.leases.GetDeliveryExpiry(header.stamp)}
-                               : lease::Lease{epoch, expiry});
-  return true;
+  if (!entry.HasAll(required_flags) || !entry.IsAllowed() || entry.remote_port != header.source_port ||
+      (header.flags & (PacketHeader::kConnectionFlags | PacketHeader::kRedirected)) != expected_flags) [[unlikely]]
+    return kNoSlot;
+  // One end knows of a migration of the source port that the other does not.
+  if (entry.GetRemoteBinding() > header.stamp || header.source_binding > core_.tracker.GetEffectiveEpoch(entry))
+      [[unlikely]]
+    return kNoSlot;
+  return core_.held.empty() || !core_.held.HasInboundFlow(packet.port->id, HashFlow(packet)) ? slot : kNoSlot;
 }
 
 // Every packet that reaches a VM from another VM passes here, under the lease that opened the delivery gate.
-void Ingress::Deliver(const InboundPacket& packet, Orientations orientations, bool has_entry, lease::Lease lease) {
+void Ingress::DeliverPacket(const InboundPacket& packet, Orientations orientations, bool has_entry,
+                            lease::Lease lease) {
   const LocalPort& port = *packet.port;
   if (port.redirect_order && !MayHaveUnsavedRoute(packet.header, port.binding)) [[unlikely]]
     port.redirect_order->RecordDelivery(packet.header, packet.ip, port.partition->usage.entry_count);

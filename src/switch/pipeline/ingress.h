@@ -1,4 +1,9 @@
 // The fast path from the tunnel, or from another local port, to a VM: packets of established, allowed connections.
+//
+//   Worker::DecryptDatagrams                                            in place; also sorts them by shard
+//   ParsePackets, CheckDestination, LookUpConnections, ReceivePacket    here, under the shard's lock
+//
+// A stage passes any other packet to the slow path (inbound.h), which ends in DeliverPacket too.
 #pragma once
 
 #include "switch/pipeline/inbound.h"
@@ -17,15 +22,18 @@ class Ingress {
   void ProcessBatch(std::span<const packet::TunnelDatagram* const> datagrams);
   void ProcessPacket(const PacketHeader& header, const IpPacket& ip);
   // The last stage, which the slow path shares.
-  void Deliver(const InboundPacket& packet, Orientations orientations, bool has_entry, lease::Lease lease);
+  void DeliverPacket(const InboundPacket& packet, Orientations orientations, bool has_entry, lease::Lease lease);
   // Writes a VM-link frame, which must leave before `lease` expires.
   // Returns the copy of `ip_packet`, which may be changed until the next frame is written.
   uint8_t* WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
                       const Admission* admission = nullptr);
 
  private:
-  bool Locate(InboundPacket& packet);
-  bool TryFastPath(const InboundPacket& packet);
+  void ParsePackets(std::span<const packet::TunnelDatagram* const> datagrams, PacketBatch<InboundPacket>& batch);
+  bool CheckDestination(InboundPacket& packet);
+  void ReceivePacket(const InboundPacket& packet);
+  // Returns kNoSlot unless the connection is confirmed and allowed, and both ends agree on it.
+  Slot FindEstablishedEntry(const InboundPacket& packet);
 
   Core& core_;
   conntrack::Table& table_;

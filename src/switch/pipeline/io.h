@@ -8,6 +8,8 @@
 #include "common/ip_address.h"
 #include "protocol/lease/lease_set.h"
 #include "switch/packet/ecn.h"
+#include "switch/packet/ethernet_header.h"
+#include "switch/packet/ip_packet.h"
 #include "switch/pipeline/admission.h"
 
 namespace epochwall::datapath {
@@ -29,11 +31,18 @@ inline constexpr uint64_t kEthernetFrameFlag = uint64_t{1} << 63;
 // The `udp_address` that a port must have to send a frame from `source`.
 inline Endpoint GetVmAddress(Endpoint source) { return source == kEthernetSource ? Endpoint{} : source; }
 
-// One UDP payload, which may end in padding. A frame from a TUN port has a zero `source`.
+// What precedes the IP packet in a frame from `source`.
+inline size_t GetFrameHeaderSize(Endpoint source) {
+  return packet::kVmLinkHeaderSize + (source == kEthernetSource ? packet::kEthernetHeaderSize : 0);
+}
+
+// One UDP payload, which may end in padding, and which the datapath may overwrite.
+// A frame from a TUN port has a zero `source`.
 struct Datagram {
   Endpoint source;
-  packet::ByteSpan bytes;
+  std::span<uint8_t> bytes;
   packet::Ecn outer_ecn = packet::Ecn::kNotEct;  // Of a tunnel datagram.
+  uint16_t gso_size = 0;                         // If nonzero, the frame has a plain burst (packet/tcp_burst.h).
 };
 
 // Of a port's TUN device, or of the socket at its UDP address.

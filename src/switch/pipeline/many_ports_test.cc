@@ -60,7 +60,7 @@ TEST_F(ManyPortsTest, SlowHostFillsReplicasDespiteItsBacklog) {
     fleet.Run(100ms);
     std::vector<Datagram> batch(socket_queue.size());
     std::ranges::transform(socket_queue, batch.begin(),
-                           [&](const Bytes& bytes) { return Datagram{fleet.FindSource(bytes), bytes}; });
+                           [&](Bytes& bytes) { return Datagram{fleet.FindSource(bytes), bytes}; });
     fleet.GetDatapath(0).ProcessTunnelDatagrams(fleet.GetTime(), batch, 0);
     socket_queue.clear();
     fleet.GetDatapath(0).Tick(fleet.GetTime());

@@ -21,6 +21,10 @@ bool Outbound::AdmitFrame(PortId id, const LocalPort* port, const Datagram& fram
                                       ? PacketDisposition{.reason = DropReason::kUnknownPort, .timeout = kMaxWait}
                                       : CheckFrame(id, port, frame.source);
   if (disposition.is_forward) return true;
+  if (frame.gso_size != 0) {  // Segments are held and counted singly, and none is admitted either.
+    for (const Datagram& segment : core_.context.worker->SplitBurst(frame)) AdmitFrame(id, port, segment);
+    return false;
+  }
   if (port == nullptr || port->udp_address == GetVmAddress(frame.source)) ExtendTimeouts(id, frame);
   if (!TryHoldFrame(id, frame, disposition)) core_.drops.Record(disposition, {port, id});
   return false;
@@ -49,7 +53,7 @@ void Outbound::ExtendTimeouts(PortId id, const Datagram& frame) {
   const conntrack::Partition* partition = table_.FindPartition(id);
   if (partition == nullptr || !partition->IsTable()) return;
   packet::Reader reader(frame.bytes);
-  reader.ReadBytes(packet::kVmLinkHeaderSize + (frame.source == kEthernetSource ? packet::kEthernetHeaderSize : 0));
+  reader.ReadBytes(GetFrameHeaderSize(frame.source));
   if (IpPacket ip; packet::ParseIpPacket(reader.rest(), ip)) core_.tracker.ExtendTimeouts(*partition, ip);
 }
 
@@ -68,7 +72,9 @@ void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
         HoldUntilFirstLease(core_, {.reason = DropReason::kSpoofedSource, .may_be_overtaken = true});
     const bool is_held =
         disposition.timeout != Duration() &&
-        TryHoldFrame(port.id, {port.udp_address, packet::BuildVmFrame(port.id, ip.bytes)}, disposition);
+        TryHoldFrame(port.id,
+                     {port.udp_address, core_.context.worker->CopyBytes(packet::BuildVmFrame(port.id, ip.bytes))},
+                     disposition);
     if (!is_held) DropPacket(port, ip, disposition);
     return;
   }

@@ -90,7 +90,7 @@ void Outbound::SendRouted(const OutboundPacket& packet, OutboundPlan& plan) {
   plan.header.flags |= PacketHeader::kRouted;
   const IpPacket& ip = packet.ip;
   const policy::Port* const remote = core_.context.store.FindPort(plan.header.destination_port);
-  if (remote == nullptr || ip.bytes.size() <= remote->mtu) return egress_.Send(packet, plan.header, plan.peer);
+  if (remote == nullptr || ip.bytes.size() <= remote->mtu) return egress_.SendPacket(packet, plan.header, plan.peer);
   for (const packet::Bytes& bytes :
        packet::SplitIntoFragments(ip.bytes, remote->mtu, packet::Load<uint16_t>(&ip.bytes[4]))) {
     OutboundPacket fragment{.port = packet.port, .key = packet.key};
@@ -99,7 +99,7 @@ void Outbound::SendRouted(const OutboundPacket& packet, OutboundPlan& plan) {
     fragment.ip.icmp_identifier = ip.icmp_identifier;
     if (ip.IsSyn()) fragment.ip.tcp_flags = ip.tcp_flags;
     PacketHeader header = plan.header;
-    egress_.Send(fragment, header, plan.peer);
+    egress_.SendPacket(fragment, header, plan.peer);
   }
 }
 

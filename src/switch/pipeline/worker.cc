@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "switch/packet/tcp_burst.h"
+
 namespace epochwall::datapath {
 namespace {
 
@@ -14,6 +16,17 @@ bool ConcernsPort(MessageType type) {
          type >= MessageType::kOpen;
 }
 
+// The inner packet is changed first, so that it keeps the mark if it is held or redirected.
+void ApplyOuterEcn(TunnelDatagram& datagram, const Datagram& outer) {
+  uint8_t* const ip_packet = &outer.bytes[datagram.payload.data() - outer.bytes.data()];
+  const std::optional<packet::Ecn> result = packet::CombineEcn(packet::GetEcn(ip_packet), outer.outer_ecn);
+  if (!result) {
+    datagram.kind = TunnelDatagram::Kind::kUnmarkable;
+  } else if (*result != packet::GetEcn(ip_packet)) {
+    packet::SetEcn(ip_packet, *result);
+  }
+}
+
 }  // namespace
 
 void Worker::BeginCall(Time time) {
@@ -24,15 +37,20 @@ void Worker::BeginCall(Time time) {
 
 void Worker::SortFrames(std::span<const Datagram> frames) {
   counters.vm_frames += frames.size();
-  for (const Datagram& frame : frames) GetInbox(ReadLeadingPort(frame.bytes)).frames.push_back(frame);
+  for (const Datagram& frame : frames) {
+    GetInbox(ReadLeadingPort(frame.bytes)).frames.push_back(frame);
+    if (frame.gso_size != 0)
+      counters.vm_frames +=
+          packet::CountSegments(frame.bytes.subspan(GetFrameHeaderSize(frame.source)), frame.gso_size) - 1;
+  }
 }
 
-void Worker::SortDatagrams(std::span<const Datagram> datagrams) {
+void Worker::DecryptDatagrams(std::span<const Datagram> datagrams) {
   counters.tunnel_datagrams += datagrams.size();
   if (decoded_.size() < datagrams.size()) decoded_.resize(datagrams.size());
   TunnelDatagram* next = decoded_.data();
   for (const Datagram& datagram : datagrams) {
-    codec.OpenDatagram(datagram.source, datagram.bytes, local_bytes_.Allocate(datagram.bytes.size()), *next);
+    codec.OpenDatagram(datagram.source, datagram.bytes, datagram.bytes.data(), *next);
     SortDatagram(*next++, datagram);
   }
 }
@@ -56,20 +74,7 @@ void Worker::SortDatagrams(std::span<const Datagram> datagrams) {
     datagram.kind = TunnelDatagram::Kind::kMalformed;
   }
   GetInbox(is_packet ? header.destination_port : PortId{}).datagrams.push_back(&datagram);
-  if (is_packet && outer.outer_ecn != packet::Ecn::kNotEct) ApplyOuterEcn(datagram, outer.outer_ecn);
-}
-
-// The inner packet is changed first, so that it keeps the mark if it is held or redirected.
-void Worker::ApplyOuterEcn(TunnelDatagram& datagram, packet::Ecn outer_ecn) {
-  const packet::Ecn inner_ecn = packet::GetEcn(datagram.payload.data());
-  const std::optional<packet::Ecn> result = packet::CombineEcn(inner_ecn, outer_ecn);
-  if (!result) {
-    datagram.kind = TunnelDatagram::Kind::kUnmarkable;
-  } else if (*result != inner_ecn) {
-    const std::span<uint8_t> copy = CopyBytes(datagram.payload);
-    packet::SetEcn(copy.data(), *result);
-    datagram.payload = copy;
-  }
+  if (is_packet && outer.outer_ecn != packet::Ecn::kNotEct) ApplyOuterEcn(datagram, outer);
 }
 
 void Worker::SortMessage(const PeerMessage& message) {
@@ -79,12 +84,12 @@ void Worker::SortMessage(const PeerMessage& message) {
 
 std::span<uint8_t> Worker::CopyBytes(packet::ByteSpan bytes) {
   uint8_t* const copy = local_bytes_.Allocate(bytes.size());
-  std::copy_n(bytes.data(), bytes.size(), copy);
+  if (!bytes.empty()) std::memcpy(copy, bytes.data(), bytes.size());
   return {copy, bytes.size()};
 }
 
 void Worker::QueueLocalPacket(const packet::PacketHeader& header, packet::ByteSpan ip_packet) {
-  local_packets_.push_back({TunnelDatagram::Kind::kPacket, header, CopyBytes(ip_packet)});
+  local_packets_.push_back({TunnelDatagram::Kind::kPacket, header, ip_packet});
   Inbox& inbox = GetInbox(header.destination_port);
   inbox.datagrams.push_back(&local_packets_.back());
   ++inbox.local_packet_count;
@@ -100,10 +105,45 @@ void Worker::ReleaseLocalCopies() {
   local_bytes_.Reset();
 }
 
-void Worker::SealPackets() {
-  for (const auto& [header, peer, datagram] : unsealed_packets_)
-    codec.SealPacket(header, peer, datagram.subspan(packet::kPacketHeaderSize), datagram.data());
-  unsealed_packets_.clear();
+std::vector<Datagram> Worker::SplitBurst(const Datagram& frame) {
+  std::vector<Datagram> segments;
+  const size_t header_size = GetFrameHeaderSize(frame.source);
+  packet::SplitPlainBurst(frame.bytes.subspan(header_size), frame.gso_size, [&](size_t size) {
+    segments.push_back({frame.source, {local_bytes_.Allocate(header_size + size), header_size + size}});
+    return std::copy_n(frame.bytes.data(), header_size, segments.back().bytes.data());
+  });
+  return segments;
+}
+
+// The cipher copies a packet from the receive buffer to the send buffer.
+void Worker::EncryptPackets() {
+  for (const TunnelPacket& packet : tunnel_packets_) {
+    if (packet.gso_size != 0) {
+      EncryptBurst(packet);
+      continue;
+    }
+    const size_t size = packet::kPacketHeaderSize + packet.bytes.size();
+    codec.SealPacket(packet.header, packet.peer, packet.bytes,
+                     output.ReserveTunnel(packet.tenant, packet.peer, size, packet.flow_hash));
+  }
+  tunnel_packets_.clear();
+}
+
+// Each segment is built in its send buffer, and encrypted there while it is in the L1 cache.
+void Worker::EncryptBurst(const TunnelPacket& burst) {
+  std::span<uint8_t> segment;
+  const auto seal_segment = [&] {
+    if (!segment.empty())
+      codec.SealPacket(burst.header, burst.peer, segment, segment.data() - packet::kPacketHeaderSize);
+  };
+  packet::SplitPlainBurst(burst.bytes, burst.gso_size, [&](size_t size) {
+    seal_segment();
+    uint8_t* const datagram =
+        output.ReserveTunnel(burst.tenant, burst.peer, packet::kPacketHeaderSize + size, burst.flow_hash);
+    segment = {datagram + packet::kPacketHeaderSize, size};
+    return segment.data();
+  });
+  seal_segment();
 }
 
 }  // namespace epochwall::datapath

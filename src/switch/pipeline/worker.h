@@ -1,4 +1,4 @@
-// What one forwarding thread owns: its output, and the input that it has sorted by shard.
+// What one forwarding thread owns: its output, and the stages of the fast path that need no lock.
 #pragma once
 
 #include <deque>
@@ -28,23 +28,24 @@ class alignas(64) Worker {
   void BeginCall(Time time);
   // These two fill the inboxes, which must be empty.
   void SortFrames(std::span<const Datagram> frames);
-  void SortDatagrams(std::span<const Datagram> datagrams);
-  // These two copy what one port of this host sends to a port in another shard.
+  void DecryptDatagrams(std::span<const Datagram> datagrams);
+  // These two are for what one port of this host sends to a port in another shard.
   void QueueLocalPacket(const packet::PacketHeader& header, packet::ByteSpan ip_packet);
   void QueueLocalMessage(Endpoint sender, const replica::MessageWriter& message);
-  // Frees those copies, and the opened datagrams. The inboxes must be empty.
+  // The bytes of these two, like those of the input, may be queued.
+  std::span<uint8_t> CopyBytes(packet::ByteSpan bytes);
+  std::vector<Datagram> SplitBurst(const Datagram& frame);
+  // Frees their results. The inboxes must be empty.
   void ReleaseLocalCopies();
 
-  void SendPacket(TenantId tenant, Endpoint peer, const packet::PacketHeader& header, packet::ByteSpan ip_packet,
-                  uint32_t flow_hash) {
-    const size_t size = packet::kPacketHeaderSize + ip_packet.size();
-    uint8_t* const datagram = output.ReserveTunnel(tenant, peer, size, flow_hash);
-    std::memcpy(datagram + packet::kPacketHeaderSize, ip_packet.data(), ip_packet.size());
-    unsealed_packets_.push_back({header, peer, {datagram, size}});
-    unsealed_packets_.back().header.flow_hash &= flow_hash_mask_;
+  // Only notes what EncryptPackets will send, so that no shard is locked while the bytes are moved.
+  void QueueTunnelPacket(TenantId tenant, Endpoint peer, const packet::PacketHeader& header, packet::ByteSpan ip_packet,
+                         uint32_t flow_hash, uint16_t gso_size = 0) {
+    tunnel_packets_.push_back({header, tenant, peer, ip_packet, flow_hash, gso_size});
+    tunnel_packets_.back().header.flow_hash &= flow_hash_mask_;
   }
-  // Must follow SendPacket before the Datapath call returns. It is separate, because it needs no shard's lock.
-  void SealPackets();
+  // Segments, encapsulates and encrypts those packets into the Output. It precedes ReleaseLocalCopies.
+  void EncryptPackets();
 
   const size_t index;
   Output& output;
@@ -64,22 +65,25 @@ class alignas(64) Worker {
   std::atomic<Instant> report_deadline = Instant::max();
   std::atomic<bool> is_reporting = false;  // The worker has taken `report` back to extend it.
   // In a shard, these would move between the cores' caches with its lock.
-  std::array<InboundPacket, kBatchSize> inbound_batch;
-  std::array<OutboundPacket, kBatchSize> outbound_batch;
+  PacketBatch<InboundPacket> inbound_batch;
+  PacketBatch<OutboundPacket> outbound_batch;
   void ListHotMemory(PrefetchList& list) const {
     list.AddBytes(this, 1);
-    list.AddMembers(counters, unsealed_packets_);
+    list.AddMembers(counters, tunnel_packets_);
     list.AddObjects(inboxes.front());
-    list.AddBuffers(inboxes.front().frames, inboxes.front().datagrams, host_inbox.received_counts, unsealed_packets_);
+    list.AddBuffers(inboxes.front().frames, inboxes.front().datagrams, host_inbox.received_counts, tunnel_packets_);
     list.AddBytes(decoded_.data(), sizeof(packet::TunnelDatagram));
     codec.ListHotMemory(list);
   }
 
  private:
-  struct UnsealedPacket {
+  struct TunnelPacket {
     packet::PacketHeader header;
+    TenantId tenant{};
     Endpoint peer;
-    std::span<uint8_t> datagram;
+    packet::ByteSpan bytes;
+    uint32_t flow_hash = 0;
+    uint16_t gso_size = 0;
   };
 
   Inbox& GetInbox(PortId port) {
@@ -88,15 +92,14 @@ class alignas(64) Worker {
     return inboxes[index];
   }
   void SortDatagram(packet::TunnelDatagram& datagram, const Datagram& outer);
-  void ApplyOuterEcn(packet::TunnelDatagram& datagram, packet::Ecn outer_ecn);
   void SortMessage(const PeerMessage& message);
-  std::span<uint8_t> CopyBytes(packet::ByteSpan bytes);
+  void EncryptBurst(const TunnelPacket& burst);
 
   const uint8_t flow_hash_mask_;
   std::vector<packet::TunnelDatagram> decoded_;
   std::deque<packet::TunnelDatagram> local_packets_;
   packet::PacketArena local_bytes_;
-  std::vector<UnsealedPacket> unsealed_packets_;
+  std::vector<TunnelPacket> tunnel_packets_;
 };
 
 }  // namespace epochwall::datapath

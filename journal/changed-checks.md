@@ -118,3 +118,36 @@ By a reader (a model) who wrote none of them, from the authors' lists and from t
 | ce6c2f46 | `test_idle_timeouts.py` waits 2 s before it reads the segment's size. | **As strict.** The bound is the same. |
 | 3f987a10, 1037a559 | Tests' sockets force their buffer size, and the virtual clock starts at 10 years. | **As strict.** Only the set-up changed. |
 | 4f31c09c | A merge had lost the MTU in `EncodePort`. | 27f62a18 restored it. Every other line that this commit deletes was moved or replaced on purpose. |
+
+## Pins
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 6905cc30, c1862bdb | `RouteChecker` replaces the oracle's owner rules (340e86c) and its routing hints (77ed622). | **Stricter** about routing: it judges every delivery from the VMs' packets, reads no pin, and has six mutants. The former rule judged only required packets with two candidates. No profile's minimum share was lowered. |
+| 6905cc30 | An empty segment could reach any port that had ever had a SYN on its tuple. Any restoring end with a shared peer address could await all holders. | **Looser without need. Tightened** by 29c7846b: such a segment leaves only a pin that is closed or cannot receive, and a pinned TCP connection awaits no silent holder. |
+| 6905cc30 | A packet may await all holders while its pin is unreplicated. A TCP segment is required only if no other pin is possible. | **Looser, with the design.** Those are the documented waits, and the second replaces two excuses of the same kind. |
+| e89b5f10 | `an open left no entry` no longer excuses a SYN-ACK after a challenge ACK (77ed622). | **Restored.** |
+| none | That check still excuses a SYN-ACK that its sender's switch got twice, if a note is in doubt (1a77990). | **Kept, rightly.** The switch must pass that retransmission, or a connection whose server speaks first hangs. The SYN-ACK's verdict and route are still judged. Its author saw 3 of 13 `collisions` seeds fail without it, and nobody traced those. |
+| 44a7100c | A previous owner's segments and another owner's challenge ACK must be dropped. A UDP flow to an address follows its active owner. | **Changed with the design.** Each test asserts the new receiver. 0.3.0 passed that challenge ACK, so a stale socket on a new owner now delays a reconnection on the same tuple. |
+| 44a7100c | Fixtures lose an entry by a deletion and a wipe, instead of by lost pushes. | **As strict.** An open now waits for those pushes, which new cases assert for each holder. |
+| 44a7100c | Three cases of `SynAckRetransmissionTest` keep the server's entry through its wipe. | **Weaker:** only two cases still lose that entry, and one rejects a wrong server number. |
+| ef3f9498 | 256 datagrams of as many owners on one tuple have 798 ms instead of 30. | **Looser, with the design:** each moves the pin, which takes a round trip. The counts are the same. |
+| 948b6d4d | A flow that one end deleted under 0.3.0 need not keep its owner across the upgrade. | **A loss,** listed as a known issue with a strict test. A TCP connection whose one end 0.3.0 lost in a wipe has it too. |
+| 44a7100c | The tests of owner queries, hints and 0.1.0's import went. The expected failures that pins fix became assertions. | **Removed with their code,** and **stricter**. |
+| 0f2a1059 | The audit accepts a standby as the receiver after its claim. | **New.** Only pairs with a standby have that excuse, which the acknowledged claims bound. |
+
+## Workers, zones and routers
+
+| Change | Verdict |
+| --- | --- |
+| bb0cc409: a batch during an edit may meet two epochs, one for each port. | **Looser, with the design.** Shards differ as two hosts do. Each still applies a transaction whole, and batches outside an edit are judged as before. |
+| `socket_group_test.cc` was rewritten for queues that exist in advance. | **Stricter** for tenants with their own addresses. **Looser** behind one address: over about 1,000 interleaved ranges of ports get no queue, where 0.3.0 separated about 3,500 ports. |
+| The tests of lanes, send tickets and flow classes went, and one `udp_address` need not use several workers. | **Removed with their code.** The changelog names that limit. `test_a_paused_worker_is_not_overtaken` lost its mark, and also forbids loss. |
+| `DispatcherTest`'s first three cases never take a shard for stalled. | **As strict** as before. New cases stall one shard, but none runs concurrent threads at the default timeout. |
+| 9a855542: the oracle does not count a deferred holder, nor its TCP copy once the deferring table has ended or has its own entry. | **Looser, with the design,** as in the model. It reads the deferral from the log, and checks its 1.8 s and a holder in each zone. It does not check that the holder was silent. |
+| b73caab1: a held packet may change a pin for 10 s instead of 2 s. | **Looser, with the switch,** and only if one of its ports was restoring or lacked a holder at 2 s. |
+| A SYN must pass beside two silent holders. | **Changed with the switch.** A datagram must still wait. |
+| 70ac9b5e: the benchmark requires refusals from switches that are isolated with a minority of the relays. | **Stricter.** |
+| `evacuate_vms` without three zones, and `slow_machine`, excuse losses. | **New** with those events. The second excuses every loss at the slow hosts, so it proves their leases and not their forwarding. |
+| be88adcb, b6fa4ddd: two networks without a router give `kNoRouter`. The oracle and the audit know routes and the decremented TTL. | **As strict** without a router. |
+| Tempest's tests of floating IPs are excluded. | **As strict.** They had been skipped. |

@@ -59,3 +59,24 @@ covered only required packets with two candidates. Its first version let any emp
 with a shared peer address. A second reader (a model) found both, and they were narrowed.
 
 One older excuse remains: one end's entry may carry a retransmitted SYN-ACK, so that an open leaves no entry at the other. That is documented behaviour.
+
+All 6 mutants of the pin rules are caught, each within 200 seeds.
+
+## Seeds from 900,000,000
+
+The first 12,500 had 11 failures, although the fixed seeds of `make test` passed.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| `workers` 900000855 | The product: after an unpinning, the fast path took the opener's datagrams without pinning it again, so a claim moved its replies. | An unpinned responder's entry stays on the slow path. `OpenerPinsItsFlowAgainAfterAnUnpinning`. |
+| 3 of `collisions`; by their traces' form, 2 of `workers` | The product: in a simultaneous open with a pinned owner, its SYN-ACK was compared with the earlier handshake, and dropped. | It passes if it repeats a crossed SYN. `SimultaneousOpenWithThePinnedOwnerPassesBothSynAcks`. |
+| `recovery` 900000337, `workers` 900001223 | The oracle counted a port that was never bound as an owner. | It no longer does. |
+| `collisions` 900001153 | The oracle did not know that a packet may wait beyond 2 s for slow holders. | It does. |
+| `workers` 900000129 | The oracle required a RST that waited, behind its VM's SYN-ACK, for a restarted switch's first lease. | Such a packet needs a relay, as one behind an open does. |
+| `workers` 900000889 | The oracle required a datagram that waited for the removal of a deleted sole owner's pin. My first guess, that the removal did not count as unreplicated, left the seed failing. | A removal may wait at any address. |
+
+## Room for translations and counters
+
+A row keeps its 85 bytes, because format 3 is converted in place. An external connection has no remote host, so the 10 bytes of its peer and binding can hold a translation, selected by
+one of the two free bits of `Entry::Action`. A record has six free bits in its extension byte to announce it. Packet and byte counters do not fit the cache line. They belong in
+pages of their own, for only the flows that are logged. Neither is built.

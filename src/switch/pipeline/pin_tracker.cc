@@ -102,6 +102,8 @@ void PinTracker::UpdateResolvedFlag(const LocalPort& port, const HashedKey& key,
     return entry.SetFlags(Entry::kResolved,
                           pin == slot && (entry.HasAny(Entry::kPinReplicated) || IsSoleOwner(port, key, entry)));
   }
+  // The next datagram of the flow's opener must pin it, which the fast path would not do.
+  if (!entry.IsInitiator()) return;
   // No revalidation would notice a change of the active owner up to an adopted verdict's epoch.
   if (!entry.IsAllowed() || entry.GetVerdictEpoch() > context_.GetAppliedEpoch()) return;
   if (HasSharedAddresses(port)) {

@@ -384,6 +384,19 @@ TEST_P(SharedUdpAddressTest, RepliesLeaveADisabledOwnerOnceNoHolderHasItsPin) {
   EXPECT_TRUE(PassesToServer());
 }
 
+TEST_P(SharedUdpAddressTest, OpenerPinsItsFlowAgainAfterAnUnpinning) {
+  const Bytes request = Build(preferred, client, {kServerPort, kClientPort});
+  const Bytes reply = Build(client, preferred, {kClientPort, kServerPort});
+  ASSERT_TRUE(Passes(preferred, client, request));
+  SetPreferredEnabled(false);
+  ASSERT_TRUE(Passes(client, server, reply));
+  SetPreferredEnabled(true);
+  ASSERT_TRUE(Passes(client, preferred, reply) && Passes(preferred, client, request));
+  const Vm new_active_owner{3, 3, server.address};
+  fleet.Commit(1, {new_active_owner.PutPort(), new_active_owner.PutRule(kIngress)});
+  EXPECT_TRUE(Passes(client, preferred, reply));
+}
+
 TEST_P(SharedUdpAddressTest, TwoOwnersOnOneTupleBothMakeProgress) {
   constexpr size_t kDatagramCount = 20;
   for (size_t index = 0; index < kDatagramCount; ++index) {
@@ -610,6 +623,19 @@ TEST_P(ReusedTupleTest, PreviousPinDoesNotStallTheOnlyOwnerThatCanReceive) {
     fleet.Run(1s);
     CutTunnels({});
     EXPECT_TRUE(PassesTo(server, 300'000'001) && PassesTo(server, 300'002'000));
+  }
+}
+
+// The owner's SYN-ACK arrives while the client's end, whose pin has the earlier handshake, is being reversed.
+TEST_P(ReusedTupleTest, SimultaneousOpenWithThePinnedOwnerPassesBothSynAcks) {
+  std::swap(server, preferred);
+  ASSERT_TRUE(Connect());
+  fleet.Run(200ms);
+  for (const uint8_t flags : {packet::kTcpSyn, kTcpSynAck}) {
+    Send(client, Build(client, server, {kClientPort, kServerPort, flags, 1'000'000, 2'000'001}));
+    Send(server, Build(server, client, {kServerPort, kClientPort, flags, 2'000'000, 1'000'001}));
+    fleet.Run(100ms);
+    EXPECT_EQ(fleet.TakeDeliveries().size(), 2);
   }
 }
 

@@ -156,9 +156,10 @@ LivenessChecker::EndCondition LivenessChecker::GetEndCondition(const SentPacket&
       is_tcp && condition.entry_sources.any() && !routes_.HasHadSeveralPeers(sent, side, connection.ports[side]);
   condition.needs_all_holders |=
       condition.is_restoring && connection.vms[1 - side].address == kVirtualAddress && !is_entry_pinned;
-  // On a tuple without an entry, a restarted switch holds an open for its first lease, and later packets behind it.
-  condition.needs_relay = side == sent.side && !end.HasTableEntry(host) &&
-                          sent.time < GetHost(connection, side).started_at() + kMaxHoldTime;
+  // A restarted switch holds an open or a SYN-ACK for its first lease, and the VM's later packets behind it.
+  const RealTime start_time = GetHost(connection, side).started_at();
+  condition.needs_relay = side == sent.side && sent.time < start_time + kMaxHoldTime &&
+                          (!end.HasTableEntry(host) || end.syn_ack_sent_at > start_time - kMaxHoldTime);
   condition.needs_two_holders = is_same_host && !(end.HasTableEntry(host) && end.copies[host]->has_delivered_locally);
   return condition;
 }

@@ -124,7 +124,9 @@ void RouteChecker::AddCandidates(Tuple& tuple, const Input& input) const {
     const auto is_removable = [&](PortId pin) {
       return pin != kNoPin && MayBeUnreachable(tuple, pin, input.host, input.time);
     };
-    if (std::ranges::any_of(pins, is_removable)) add(kNoPin);
+    if (std::ranges::none_of(pins, is_removable)) return;
+    add(kNoPin);
+    tuple.may_have_been_unpinned = true;
     return;
   }
   if (segment.kind > kSynAck && (!pins.contains(kNoPin) || segment.kind >= kChallengeReset)) return;
@@ -252,8 +254,8 @@ bool RouteChecker::MayExpectOtherSender(const SentPacket& sent, PortId receiver)
 
 bool RouteChecker::MayAwaitPin(const SentPacket& sent, Side side, PortId port) {
   const Tuple& tuple = GetTuple(sent.flow, side, port);
-  // A sole owner's pin waits only to replace another port's.
-  if (GetPeerAddress(tuple) != kVirtualAddress && tuple.pins.size() <= 2) return false;
+  // At a sole owner's address, only the replacement or the removal of another port's pin waits.
+  if (GetPeerAddress(tuple) != kVirtualAddress && tuple.pins.size() <= 2 && !tuple.may_have_been_unpinned) return false;
   return tuple.unreplicated_until >= sent.time &&
          (sent.segment.kind == kDatagram || tuple.may_change_until >= sent.time);
 }

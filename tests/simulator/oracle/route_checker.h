@@ -61,6 +61,7 @@ class RouteChecker {
     RealTime received_at{};                            // When a switch last got a packet for this end.
     RealTime unreplicated_until = RealTime::min();
     RealTime may_change_until = RealTime::min();
+    bool may_have_been_unpinned = false;
     bool may_be_closed = false;  // A switch has got a FIN or a RST for this end.
   };
 

@@ -35,7 +35,7 @@ def test_a_slow_machine_keeps_its_lease_and_enforces_a_revocation(
         tenant.api.update_resource("port", server.id, name=str(time.time()))
 
     slow_names = ["switch-0", *cluster.get_node_names("leaf")]
-    with BackgroundTask(rename_port, 0.02), slow_down_machine(cluster, slow_names, ROUND_TRIP_SECONDS, LOSS_SHARE):
+    with slow_down_machine(cluster, slow_names, ROUND_TRIP_SECONDS, LOSS_SHARE), BackgroundTask(rename_port, 0.02):
         for _ in range(80):
             connection.assert_flowing()
             time.sleep(0.1)

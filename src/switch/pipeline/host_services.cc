@@ -55,8 +55,9 @@ bool HostServices::HandleMessage(OwnedMessage& message) {
     case MessageType::kPing:
       // A switch without its relays would not learn that it has been listed.
       if (shared_.replicator.is_active() && context.CanAdmit(context.now)) {
-        context.outbox.Add(peer, MessageWriter(MessageType::kPong,
-                                               {ToNumber(context.host), context.pages.progress().committed_epoch}));
+        MessageWriter pong(MessageType::kPong, {ToNumber(context.host), context.pages.progress().committed_epoch});
+        if (body.rest().size() >= sizeof(uint64_t)) pong.Write<uint64_t>(packet::Reader(body).Read<uint64_t>());
+        context.outbox.Add(peer, pong);
       }
       return true;
     default:
@@ -66,11 +67,15 @@ bool HostServices::HandleMessage(OwnedMessage& message) {
 
 bool HostServices::HandleExclusiveMessage(Endpoint peer, MessageType type, packet::Reader body) {
   switch (type) {
-    case MessageType::kPong:
-      shared_.replicator.planner().HandlePong(HostNumber{body.Read<uint64_t>()});
-      // Version 0.2.0 omits the epoch.
-      if (!body.rest().empty()) shared_.replicator.AdoptCommittedEpoch(body.Read<uint64_t>());
-      return body.is_valid();
+    case MessageType::kPong: {
+      const auto [host, committed_epoch] = replica::ReadFields<2>(body);
+      std::optional<Instant> ping_time;
+      if (!body.rest().empty()) ping_time = Instant(Duration(body.Read<uint64_t>()));
+      if (!body.is_valid()) return false;
+      shared_.replicator.planner().HandlePong(HostNumber{host}, ping_time);
+      shared_.replicator.AdoptCommittedEpoch(committed_epoch);
+      return true;
+    }
     case MessageType::kOpen:
       return shared_.replicator.HandleMessage(peer, type, body);
     default:

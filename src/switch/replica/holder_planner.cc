@@ -29,11 +29,18 @@ constexpr Duration kShortagePingInterval = 250ms;
 constexpr Duration kPingInterval = 1s;
 // A failed holder may still answer pings, for example while its policy lags.
 constexpr Duration kAvoidanceTime = 3s;
+// A host with one slow pong in this time is chosen last: it would fail again as soon as a packet waited for it.
+constexpr Duration kSlowHostTime = 10s;
 constexpr size_t kMaxDelistingsPerRequest = 256;
 
 // Whether the rules for a holder that a restore has yet to read apply to the holder of `stream`.
 bool CountsAsUnread(const ReplicatedPort& port, const Stream& stream) {
   return !stream.IsRead() || port.CanAbandonReadHolder(stream);
+}
+
+void SendPing(Context& context, HostNumber host) {
+  const auto time = static_cast<uint64_t>(context.now.time_since_epoch().count());
+  context.outbox.Add(context.FindTunnel(host), MessageWriter(MessageType::kPing, {time}));
 }
 
 bool CountsAsFilled(const ReplicatedPort& port, const Stream& stream) {
@@ -52,10 +59,11 @@ void HolderPlanner::SetCandidates(std::vector<HostNumber> candidates) {
   needs_plan_ = true;
 }
 
-void HolderPlanner::HandlePong(HostNumber host) {
+void HolderPlanner::HandlePong(HostNumber host, std::optional<Instant> ping_time) {
   if (std::ranges::count(candidates_, host) == 0) return;
   Probe& probe = probes_[host];
   probe.usable_until = context_.now + kPingInterval;
+  if (ping_time && *ping_time <= context_.now - lease::kSlowRoundTrip) probe.slow_until = context_.now + kSlowHostTime;
   // The host's fault affected pings too, so the pong shows that it has ended.
   if (std::exchange(probe.unanswered_ping_count, 0) > kQuickPingCount) probe.avoided_until = Instant::min();
   for (auto& [id, port] : ports_) port.HandleContact();
@@ -167,6 +175,7 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
   const Instant now = context_.now;
   std::vector<HostNumber> chosen;
   std::vector<HostNumber> unproven;
+  std::vector<HostNumber> slow_hosts;
   bool has_unlisted_choice = false;
   std::vector<const policy::Host*> hosts;
   for (const HostNumber number : candidates_) {
@@ -184,8 +193,12 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
     const auto found = listed.find(host);
     if (found == listed.end()) {
       const bool is_usable = is_first_choice || (probe.avoided_until <= now && now < probe.usable_until);
-      if (is_usable) choose_host(host);
-      has_unlisted_choice |= is_usable;
+      if (is_usable && now < probe.slow_until) {
+        slow_hosts.push_back(host);
+      } else if (is_usable) {
+        choose_host(host);
+        has_unlisted_choice = true;
+      }
       // It must stay usable for as long as the request waits for a controller.
       if (!is_first_choice) unproven.push_back(host);
     } else if (!found->second.has_failed && !found->second.is_overdue) {
@@ -198,6 +211,9 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
       next_ping_ = now;
     }
   }
+  slow_hosts.resize(std::min(slow_hosts.size(), kHolderCount - chosen.size()));
+  chosen.insert(chosen.end(), slow_hosts.begin(), slow_hosts.end());
+  has_unlisted_choice |= !slow_hosts.empty();
   if (unproven.empty()) {
     ping_count_ = kQuickPingCount;
     return chosen;
@@ -209,7 +225,7 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
     next_ping_ = now + (ping_count_ < kQuickPingCount ? kQuickPingInterval : interval);
     for (const HostNumber host : unproven) {
       ++probes_[host].unanswered_ping_count;
-      context_.outbox.Add(context_.FindTunnel(host), MessageWriter(MessageType::kPing));
+      SendPing(context_, host);
     }
   }
   next_plan_ = next_ping_;
@@ -291,7 +307,7 @@ void HolderPlanner::PlanDelistings(const ReplicatedPort& port, const HolderState
 void HolderPlanner::PingSilentHosts() {
   if (context_.IsCommitted(context_.pages.progress().placement_epoch) || context_.now < next_commit_ping_) return;
   for (const HostNumber host : silent_hosts_) {
-    context_.outbox.Add(context_.FindTunnel(host), MessageWriter(MessageType::kPing));
+    SendPing(context_, host);
     next_commit_ping_ = context_.now + kQuickPingInterval;
   }
 }

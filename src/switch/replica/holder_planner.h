@@ -27,7 +27,8 @@ class HolderPlanner {
   // The hosts have changed. No working holder is delisted until SetCandidates.
   void MarkCandidatesOutdated() { are_candidates_current_ = false; }
   void SetCandidates(std::vector<HostNumber> candidates);
-  void HandlePong(HostNumber host);
+  // `ping_time` is what the pong echoes of the ping. Release 0.3.0 echoes nothing.
+  void HandlePong(HostNumber host, std::optional<Instant> ping_time = std::nullopt);
   void RequestPlan() { needs_plan_ = true; }
   void Tick();
   Instant GetNextDeadline() const {
@@ -56,6 +57,7 @@ class HolderPlanner {
   struct Probe {
     Instant usable_until = Instant::min();
     Instant avoided_until = Instant::min();
+    Instant slow_until = Instant::min();
     int unanswered_ping_count = 0;
   };
 

@@ -57,3 +57,30 @@ def test_a_switch_that_restarts_on_a_slow_machine_gets_a_lease(private_network: 
         cluster.restart_nodes("switch-0")
         wait_until(lambda: cluster.fetch_metrics("switch-0")["epochwall_switch_subscriptions_total"], "it has a lease",
                    timeout=60)
+
+
+def test_a_slow_holder_is_not_chosen_again(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(6)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    client, server = (tenant.create_vm(0, [group_id]) for _ in range(2))
+    cluster.wait_until_switches_recovered()
+
+    def list_holders() -> list[str]:
+        return next(host["holders"] for host in cluster.admin.call("GET", "/v1/hosts")["hosts"]
+                    if host["host_id"] == "host-0")
+
+    def open_and_check_listing() -> bool:
+        connection = Connection(client, server).open()
+        time.sleep(0.3)
+        connection.reverse().open()  # Only this waits for every holder.
+        return slow_host_id in list_holders()
+
+    slow_host_id = list_holders()[0]
+    with slow_down_machine(cluster, [slow_host_id.replace("host", "switch")], ROUND_TRIP_SECONDS, LOSS_SHARE):
+        wait_until(lambda: not open_and_check_listing(), "the slow holder is delisted")
+        for _ in range(60):
+            time.sleep(0.1)
+            assert slow_host_id not in list_holders()
+    wait_until(lambda: slow_host_id in list_holders(), "it is chosen again once it is fast")

@@ -22,16 +22,18 @@ def run_tc(command: str) -> None:
 
 def limit_control_link(cluster: Cluster, switch_name: str, blocked_names: Sequence[str] = (),
                        htb_parameters: str = "rate 1mbit") -> None:
-    """Limit the switch's incoming TCP, with none from `blocked_names`. Call it only in a PrivateNetwork."""
+    """Limit the switch's incoming TCP and link datagrams, with none from `blocked_names`. Needs a PrivateNetwork."""
     run_tc("qdisc add dev lo root handle 1: htb")
     run_tc(f"class add dev lo parent 1: classid 1:1 htb {htb_parameters} quantum 65536")
     run_tc("class add dev lo parent 1: classid 1:2 htb rate 1mbit quantum 65536")
     run_tc("qdisc add dev lo parent 1:2 pfifo limit 0")
-    match = f"protocol ip u32 match ip protocol 6 0xff match ip dst {cluster.get_node(switch_name)['address']}/32"
-    run_tc(f"filter add dev lo parent 1: prio 2 {match} flowid 1:1")
-    for name in blocked_names:
-        run_tc(f"filter add dev lo parent 1: prio 1 {match} match ip src {cluster.get_node(name)['address']}/32 "
-               "flowid 1:2")
+    relay_port = cluster.get_node("relay-0")["service_address"].partition(":")[2]
+    for protocol in ("protocol 6 0xff", f"protocol 17 0xff match ip sport {relay_port} 0xffff"):
+        match = f"protocol ip u32 match ip {protocol} match ip dst {cluster.get_node(switch_name)['address']}/32"
+        run_tc(f"filter add dev lo parent 1: prio 2 {match} flowid 1:1")
+        for name in blocked_names:
+            run_tc(f"filter add dev lo parent 1: prio 1 {match} match ip src {cluster.get_node(name)['address']}/32 "
+                   "flowid 1:2")
 
 
 def fetch_head_epoch(cluster: Cluster, relay_name: str) -> float:

@@ -92,6 +92,11 @@ std::string Leaf::GetUpstreamName() const {
 
 std::string Leaf::DescribeProblem(Instant now) const {
   const auto upstream = candidates_.find(upstream_);
+  if (const auto history = pings_.find(upstream_); history != pings_.end() && history->second.has_fresh_lease &&
+                                                   now < history->second.answered_time + lease::kLeaseDuration) {
+    if (const Duration round_trip = history->second.round_trips.GetMedian(); round_trip >= lease::kSlowRoundTrip)
+      return fmt::format("is slow: a round trip to {} takes {:.0f} ms", GetUpstreamName(), ToMilliseconds(round_trip));
+  }
   if (upstream != candidates_.end() && upstream->second.IsGranting(now)) return "";
   for (const replication::RelayLinks::Peer& peer : relays_.peers()) {
     if (!peer.refusal.empty()) return fmt::format("no relay is usable ({}: {})", peer.relay.name(), peer.refusal);

@@ -94,6 +94,8 @@ class StatusReport {
     const json::array controller_problems = std::exchange(problems_, {});
     if (active_controller_.empty()) AddProblem("cluster", "quorum", "no controller is active, so edits are refused");
     CheckQuorum(etcd_members_, "etcd members");
+    if (etcd_members_.size() == 2)
+      AddProblem("cluster", "quorum", "edits stop if either of the 2 etcd members fails; add a third");
     CheckQuorum(relays_, "relays");
     problems_.insert(problems_.end(), controller_problems.begin(), controller_problems.end());
     for (const auto& [nodes, role] :

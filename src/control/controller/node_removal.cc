@@ -48,12 +48,13 @@ void NodeRemoval::Serve(const HttpRequest& request, HttpServer::Responder respon
         400, "BadRequest", fmt::format("The name is {}; expected etcd-N or controller-N.", api::Quote(name))));
   }
   store_.FetchMemberStatuses([this, name = std::move(name), respond = std::move(respond)](const auto& statuses) {
-    RemoveNode(name, statuses, respond);
+    FetchUpgradedMembers(name, statuses, respond);
   });
 }
 
 std::string NodeRemoval::DescribeObstacle(const std::string& name, const rpc::MemberListResponse& list,
-                                          const EtcdStore::MemberStatuses& statuses) const {
+                                          const EtcdStore::MemberStatuses& statuses,
+                                          const std::set<std::string>& upgraded_names) const {
   if (HasRole(name, kControllerRole)) {
     const auto remains = [&](const proto::ControllerConfig::Peer& peer) {
       return peer.name() != name &&
@@ -65,39 +66,52 @@ std::string NodeRemoval::DescribeObstacle(const std::string& name, const rpc::Me
   int voter_count = 0;
   int working_count = 0;
   for (const rpc::Member& member : list.members()) {
+    const bool is_working = std::ranges::any_of(
+        statuses, [&](const auto& status) { return IsVoting(status) && status->header().member_id() == member.id(); });
+    if (is_working && !upgraded_names.contains(member.name()))
+      return member.name() + " runs an earlier release, or has just joined";
     if (member.name() == name || member.is_learner()) continue;
     ++voter_count;
-    working_count += std::ranges::any_of(
-        statuses, [&](const auto& status) { return IsVoting(status) && status->header().member_id() == member.id(); });
+    working_count += is_working;
   }
   if (2 * working_count > voter_count) return "";
   return fmt::format("only {} of the {} remaining etcd members answer, which is no majority", working_count,
                      voter_count);
 }
 
-// The members' maintenance processes change etcd's membership once they find the key.
-void NodeRemoval::RemoveNode(const std::string& name, const EtcdStore::MemberStatuses& statuses,
-                             HttpServer::Responder respond) {
+void NodeRemoval::FetchUpgradedMembers(const std::string& name, const EtcdStore::MemberStatuses& statuses,
+                                       HttpServer::Responder respond) {
   const auto voter = std::ranges::find_if(statuses, IsVoting);
   if (voter == statuses.end()) return respond(MakeUnavailableResponse("no member has a leader"));
   if (etcd::HasSpaceAlarm(**voter)) return respond(api::MakeErrorResponse(507, "OutOfSpace", "etcd is out of space."));
   const auto index = static_cast<int>(voter - statuses.begin());
+  store_.client().Call(
+      index, etcd::kRange, etcd::MakeUpgradedMembersRequest(), kCallTimeout,
+      [=, this, respond = std::move(respond)](const etcd::CallStatus& status, const rpc::RangeResponse& response) {
+        if (!status.IsOk()) return respond(MakeUnavailableResponse(status.error));
+        RemoveNode(name, index, statuses, etcd::ParseNodeNames(response), respond);
+      });
+}
+
+// The members' maintenance processes change etcd's membership once they find the key.
+void NodeRemoval::RemoveNode(const std::string& name, int member_index, const EtcdStore::MemberStatuses& statuses,
+                             const std::set<std::string>& upgraded_names, HttpServer::Responder respond) {
   const auto handle_list = [=, this, respond = std::move(respond)](const etcd::CallStatus& list_status,
                                                                    const rpc::MemberListResponse& list) {
     if (!list_status.IsOk()) return respond(MakeUnavailableResponse(list_status.error));
-    if (const std::string obstacle = DescribeObstacle(name, list, statuses); !obstacle.empty()) {
+    if (const std::string obstacle = DescribeObstacle(name, list, statuses, upgraded_names); !obstacle.empty()) {
       return respond(
           api::MakeErrorResponse(409, "NodeInUse", fmt::format("{} cannot be removed: {}.", name, obstacle)));
     }
     const bool is_pending = std::ranges::count(list.members(), name, &rpc::Member::name) > 0 ||
                             name == daemon_.config().name() || !router_.IsControllerSilent(name);
     store_.client().Call(
-        index, etcd::kPut, etcd::MakeRemovalRequest(name), kCallTimeout,
+        member_index, etcd::kPut, etcd::MakeRemovalRequest(name), kCallTimeout,
         [respond, is_pending](const etcd::CallStatus& status, const auto&) {
           respond(status.IsOk() ? HttpResponse{is_pending ? 202 : 204} : MakeUnavailableResponse(status.error));
         });
   };
-  store_.client().Call(index, etcd::kMemberList, {}, kCallTimeout, handle_list);
+  store_.client().Call(member_index, etcd::kMemberList, {}, kCallTimeout, handle_list);
 }
 
 void NodeRemoval::CheckOwnRemoval() {
@@ -106,7 +120,7 @@ void NodeRemoval::CheckOwnRemoval() {
   if (voter == statuses.end()) return;
   store_.client().Call(static_cast<int>(voter - statuses.begin()), etcd::kRange, etcd::MakeRemovedNodesRequest(),
                        kCallTimeout, [this](const etcd::CallStatus& status, const rpc::RangeResponse& response) {
-                         if (!status.IsOk() || !etcd::ParseRemovedNodes(response).contains(daemon_.config().name()) ||
+                         if (!status.IsOk() || !etcd::ParseNodeNames(response).contains(daemon_.config().name()) ||
                              std::exchange(is_removed_, true)) {
                            return;
                          }

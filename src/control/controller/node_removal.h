@@ -1,6 +1,8 @@
 // DELETE /v1/control-plane/NAME, and this controller's watch for its own removal. See control/etcd/removed_nodes.h.
 #pragma once
 
+#include <set>
+
 #include "common/daemon.h"
 #include "common/http_server.h"
 #include "control/controller/etcd_store.h"
@@ -23,8 +25,12 @@ class NodeRemoval {
  private:
   // Returns why the cluster cannot do without the node `name`, or an empty string.
   std::string DescribeObstacle(const std::string& name, const etcd::rpc::MemberListResponse& list,
-                               const EtcdStore::MemberStatuses& statuses) const;
-  void RemoveNode(const std::string& name, const EtcdStore::MemberStatuses& statuses, HttpServer::Responder respond);
+                               const EtcdStore::MemberStatuses& statuses,
+                               const std::set<std::string>& upgraded_names) const;
+  void FetchUpgradedMembers(const std::string& name, const EtcdStore::MemberStatuses& statuses,
+                            HttpServer::Responder respond);
+  void RemoveNode(const std::string& name, int member_index, const EtcdStore::MemberStatuses& statuses,
+                  const std::set<std::string>& upgraded_names, HttpServer::Responder respond);
   void CheckOwnRemoval();
 
   Daemon& daemon_;

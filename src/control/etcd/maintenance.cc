@@ -113,7 +113,7 @@ class Maintenance {
 
   // A member replays its log from the last entry that changed a key, and during an alarm only a deletion can. So
   // deleting this key before the alarm ends keeps the puts that were refused until then from being replayed.
-  std::string GetReplayBarrierKey() const { return "replay-barrier/" + config_.name(); }
+  std::string GetReplayBarrierKey() const { return kReplayBarrierPrefix + config_.name(); }
 
   void CreateReplayBarrier() {
     if (has_replay_barrier_) return;

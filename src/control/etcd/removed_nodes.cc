@@ -4,7 +4,15 @@ namespace epochwall::etcd {
 namespace {
 
 constexpr std::string_view kKeyPrefix = "removed/";
-constexpr char kKeyRangeEnd[] = "removed0";  // '0' follows '/'.
+
+rpc::RangeRequest MakePrefixRequest(std::string_view prefix) {
+  rpc::RangeRequest request;
+  request.set_key(std::string(prefix));
+  request.set_range_end(request.key());
+  ++request.mutable_range_end()->back();
+  request.set_serializable(true);
+  return request;
+}
 
 }  // namespace
 
@@ -14,23 +22,18 @@ rpc::PutRequest MakeRemovalRequest(const std::string& node_name) {
   return request;
 }
 
-rpc::RangeRequest MakeRemovedNodesRequest() {
-  rpc::RangeRequest request;
-  request.set_key(std::string(kKeyPrefix));
-  request.set_range_end(kKeyRangeEnd);
-  request.set_serializable(true);
-  return request;
-}
+rpc::RangeRequest MakeRemovedNodesRequest() { return MakePrefixRequest(kKeyPrefix); }
+rpc::RangeRequest MakeUpgradedMembersRequest() { return MakePrefixRequest(kReplayBarrierPrefix); }
 
-std::set<std::string> ParseRemovedNodes(const rpc::RangeResponse& response) {
+std::set<std::string> ParseNodeNames(const rpc::RangeResponse& response) {
   std::set<std::string> names;
-  for (const rpc::KeyValue& entry : response.kvs()) names.insert(entry.key().substr(kKeyPrefix.size()));
+  for (const rpc::KeyValue& entry : response.kvs()) names.insert(entry.key().substr(entry.key().find('/') + 1));
   return names;
 }
 
 std::optional<std::set<std::string>> FetchRemovedNodes(Client& client, int member_index, Duration timeout) {
   const auto response = client.CallAndWait(member_index, kRange, MakeRemovedNodesRequest(), timeout);
-  return response ? std::optional(ParseRemovedNodes(*response)) : std::nullopt;
+  return response ? std::optional(ParseNodeNames(*response)) : std::nullopt;
 }
 
 }  // namespace epochwall::etcd

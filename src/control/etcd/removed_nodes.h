@@ -13,10 +13,15 @@ namespace epochwall::etcd {
 
 inline constexpr char kRemovedNodeProblem[] = "has been removed from the cluster; stop it and delete its directory";
 
+// A member has such a key, which ends with its name, unless it runs release 0.3.0. That release ignores removals.
+inline constexpr char kReplayBarrierPrefix[] = "replay-barrier/";
+
 rpc::PutRequest MakeRemovalRequest(const std::string& node_name);
 // Reads the member's own copy. A stale one only delays a removal.
 rpc::RangeRequest MakeRemovedNodesRequest();
-std::set<std::string> ParseRemovedNodes(const rpc::RangeResponse& response);
+rpc::RangeRequest MakeUpgradedMembersRequest();
+// For the response to either.
+std::set<std::string> ParseNodeNames(const rpc::RangeResponse& response);
 std::optional<std::set<std::string>> FetchRemovedNodes(Client& client, int member_index, Duration timeout);
 
 }  // namespace epochwall::etcd

@@ -10,6 +10,7 @@ from support.control_plane import EditStream, find_active_controller, find_etcd_
 from support.deployment import Deployment
 from support.etcd import MEMBERS, fetch_members, wait_for_log
 from support.network import PrivateNetwork
+from support.programs import BUILD_DIRECTORY
 from support.waiting import wait_until
 
 
@@ -70,6 +71,19 @@ def test_a_removal_that_would_stop_edits_is_refused(start_cluster: Callable[...,
     tenant_client = type(cluster.admin)(cluster.admin.urls[:1], cluster.admin.ca_file, token)
     assert tenant_client.send("DELETE", "/v1/control-plane/etcd-2").status == 401
     assert list_voters(cluster, "etcd-0") == list(MEMBERS)
+
+
+def test_a_member_is_not_removed_beside_the_previous_release(start_cluster: Callable[..., Cluster],
+                                                             previous_build_directory: Path) -> None:
+    cluster = start_cluster(0, build_directory=previous_build_directory)
+    cluster.build_directory = BUILD_DIRECTORY
+    assert_refused(cluster.run_command("node", "add", "etcd", check=False), "runs an earlier release")
+    cluster.run_command("node", "restart", "--role", "controller")
+    assert_refused(cluster.run_command("node", "remove", "etcd-0", check=False), "runs an earlier release")
+    cluster.run_command("node", "restart", "--role", "etcd")
+    wait_until(lambda: cluster.run_command("node", "remove", "etcd-1", check=False).returncode == 0, "it is removed")
+    assert list_voters(cluster, "etcd-0") == ["etcd-0", "etcd-2"]
+    assert "add a third" in cluster.run_command("status", check=False).stdout
 
 
 def test_a_dead_machine_is_replaced_and_cannot_return(private_network: PrivateNetwork, tmp_path: Path,

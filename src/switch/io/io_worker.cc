@@ -40,15 +40,13 @@ TunReader::Handlers IoWorker::MakeTunHandlers() {
 
 LinkReader IoWorker::MakeReader(Link link, const Shared& shared) {
   const auto on_readable = [this, link](const ReceiveQueue& queue) { AddSource(queue.account, {link, queue.index}); };
-  const auto on_overflow = [this, link, &has_overflowed = shared.has_overflowed](TenantId tenant,
-                                                                                 uint64_t packet_count) {
-    has_overflowed = true;
+  const auto on_overflow = [this, link](TenantId tenant, uint64_t packet_count) {
     processor_.RecordIoDrop({.reason = datapath::DropReason::kReceiveOverflow,
                              .tenant = tenant,
                              .packet_count = packet_count,
                              .is_tunnel = link == Link::kTunnel});
   };
-  return {loop_, receive_buffers_, on_readable, on_overflow, shared.on_flood};
+  return {loop_, receive_buffers_, on_readable, on_overflow, shared.on_flood, &shared.has_overflowed};
 }
 
 void IoWorker::AddSource(TenantId account, PacketSource source) {

@@ -38,7 +38,17 @@ bool LinkReader::Receive(Instant now, size_t queue_index, std::vector<datapath::
   message_count_ += context_.receiver.message_count();
   if (!has_more && watch.watcher) watch.watcher->Resume();
   if (!splits_.empty()) FinishSplits();
+  if (!has_more && watch.queue->is_buffer_limited()) RestoreIdleBuffers();
   return has_more;
+}
+
+void LinkReader::RestoreIdleBuffers() {
+  const Instant now = BootClock::now();
+  for (const Watch& watch : watches_) {
+    if (watch.queue == nullptr || !watch.queue->is_buffer_limited()) continue;
+    watch.queue->RestoreBufferIfIdle(now);
+    restore_timer_.StartAt(now + OverloadControl::kMaxReadInterval, [this] { RestoreIdleBuffers(); });
+  }
 }
 
 void LinkReader::ListHotMemory(PrefetchList& list) const {

@@ -23,10 +23,11 @@ class LinkReader {
 
   // `on_readable` is not called again for a queue until Receive has emptied it.
   LinkReader(EventLoop& loop, const UdpReceiver::Buffers& buffers, std::function<void(const ReceiveQueue&)> on_readable,
-             ReceiveQueue::OverflowHandler on_overflow, ReceiveQueue::FloodHandler on_flood)
+             ReceiveQueue::OverflowHandler on_overflow, ReceiveQueue::FloodHandler on_flood,
+             std::atomic<bool>* has_overflowed = nullptr)
       : loop_(loop),
         on_readable_(std::move(on_readable)),
-        context_{UdpReceiver(buffers), std::move(on_overflow), std::move(on_flood)} {}
+        context_{UdpReceiver(buffers), std::move(on_overflow), std::move(on_flood), has_overflowed} {}
 
   // A queue that is no longer assigned is still read until it is empty.
   void SetAssignment(const Assignment& assignment);
@@ -44,11 +45,13 @@ class LinkReader {
   };
 
   void FinishSplits();
+  void RestoreIdleBuffers();
 
   EventLoop& loop_;
   const std::function<void(const ReceiveQueue&)> on_readable_;
   std::vector<Watch> watches_;      // By the queue's index.
   std::vector<QueueSplit> splits_;  // The watchers of their targets are suspended.
+  Timer restore_timer_{loop_};
   size_t message_count_ = 0;
   ReceiveQueue::ReadContext context_;
 };

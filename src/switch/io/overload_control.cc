@@ -13,9 +13,8 @@ constexpr Duration kLossWindow = 50ms;
 constexpr int kMinLossWindowCount = 3;
 // A queue just beyond its capacity takes this long to become stale again.
 constexpr Duration kOverloadTimeout = 3s;
-// After a longer pause, the backlog says nothing about the load.
-constexpr Duration kMaxReadInterval = 250ms;
 constexpr Duration kAdjustmentInterval = 50ms;
+constexpr Duration kLargeStepDelay = 45ms;
 constexpr double kMinBufferShare = 1.0 / 512;
 
 }  // namespace
@@ -31,19 +30,23 @@ void OverloadControl::RecordBacklog(Instant now, Duration delay, uint64_t loss_c
   }
   read_time_ = now;
   if (!is_overloaded_ && DetectOverload(now, delay, has_loss)) is_overloaded_ = true;
-  is_batch_stale_ = is_overloaded_ && delay > kMaxDelay;
-  if (!is_overloaded_ || has_loss || is_batch_stale_) congestion_time_ = now;
+  batch_delay_ = delay;
+  if (!is_overloaded_ || has_loss || delay > kMaxDelay) congestion_time_ = now;
   if (is_overloaded_) AdjustBuffer(now, delay);
 }
 
 void OverloadControl::RecordEmptyQueue(Instant now) {
   backlog_.reset();
   if (!needs_timestamps_) return;
-  is_batch_stale_ = false;
+  batch_delay_ = {};
   // The limit has left the reader idle, or the overload is over.
-  if (std::exchange(is_buffer_limited_, false)) buffer_share_ = std::min(2 * buffer_share_, 1.0);
+  if (is_overloaded_) ScaleBuffer(now, 1.5);
   if (HasExpired(now)) *this = {};
   read_time_ = now;
+}
+
+void OverloadControl::ExpireIfIdle(Instant now) {
+  if (!backlog_ && HasExpired(now)) *this = {};
 }
 
 bool OverloadControl::HasExpired(Instant now) const {
@@ -69,17 +72,17 @@ bool OverloadControl::DetectOverload(Instant now, Duration delay, bool has_loss)
   return backlog.loss_window_count >= kMinLossWindowCount || backlog.growth_count >= kMinGrowthCount;
 }
 
-// The minimum delay ignores the reader's preemptions. Only packets that a limit has admitted show its effect.
+// The minimum delay ignores the reader's preemptions, and only packets that a limit has admitted show its effect. A
+// reader that runs in slices never reaches the target, so the last steps are small, and an empty queue undoes several.
 void OverloadControl::AdjustBuffer(Instant now, Duration delay) {
-  if (!is_buffer_limited_) {
-    if (delay <= kTargetDelay) return;
-    is_buffer_limited_ = true;
-  } else {
-    if (now - delay > adjustment_time_) min_delay_ = std::min(min_delay_, delay);
-    if (now < adjustment_time_ + kAdjustmentInterval || min_delay_ == Duration::max()) return;
-    const double factor = std::clamp(ToSeconds(kTargetDelay) / ToSeconds(min_delay_ + 1ms), 0.25, 1.25);
-    buffer_share_ = std::clamp(buffer_share_ * factor, kMinBufferShare, 1.0);
-  }
+  if (now - delay > adjustment_time_) min_delay_ = std::min(min_delay_, delay);
+  if (now < adjustment_time_ + kAdjustmentInterval || min_delay_ == Duration::max()) return;
+  const double small_step = min_delay_ > kTargetDelay ? 0.9 : 1.1;
+  ScaleBuffer(now, min_delay_ > kLargeStepDelay ? 0.4 : small_step);
+}
+
+void OverloadControl::ScaleBuffer(Instant now, double factor) {
+  buffer_share_ = std::clamp(buffer_share_ * factor, kMinBufferShare, 1.0);
   adjustment_time_ = now;
   min_delay_ = Duration::max();
 }

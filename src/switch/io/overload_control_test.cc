@@ -43,7 +43,7 @@ class OverloadControlTest : public testing::Test {
 
   void AddPackets(size_t tenant, int count, bool is_shared) {
     counts_[tenant].sent += count;
-    const double limit = static_cast<double>(buffer_size_) * (is_shared ? 1 : control_.GetBufferShare());
+    const double limit = static_cast<double>(buffer_size_) * (is_shared ? 1 : control_.buffer_share());
     for (; count > 0 && static_cast<double>(queue_.size()) < limit; --count)
       queue_.push_back({tenant, now_, control_.needs_timestamps()});
     loss_count_ += count;
@@ -62,8 +62,9 @@ class OverloadControlTest : public testing::Test {
       control_.RecordEmptyQueue(now_);
     }
     for (const Packet& packet : batch) {
-      const bool is_stale = control_.is_batch_stale();
-      const bool is_admitted = is_shared ? shares_.AdmitPacket(TenantId{packet.tenant}, 1, is_stale) : !is_stale;
+      const bool is_stale =
+          control_.IsBatchStale(is_shared ? OverloadControl::kMaxDelay : OverloadControl::kMaxLimitedDelay);
+      const bool is_admitted = is_shared ? shares_.AdmitPackets(TenantId{packet.tenant}, 1, is_stale) : !is_stale;
       budget_ -= is_admitted ? kForwardingCost : 1;
       if (!is_admitted) continue;
       shares_.RecordForwarded(1);
@@ -94,6 +95,21 @@ TEST_F(OverloadControlTest, SustainedOverloadKeepsTheCapacityAndBoundsTheDelay) 
     EXPECT_FALSE(control_.is_overloaded());
     EXPECT_FALSE(control_.needs_timestamps());
   }
+}
+
+TEST_F(OverloadControlTest, ReaderThatRunsInSlicesKeepsItsCapacity) {
+  buffer_size_ = 40'000;
+  const auto run_slices = [&] {
+    for (int slice = 0; slice < 200; ++slice) {
+      RunFor(18ms, {kCapacity / 5}, /*is_paused=*/true);
+      RunFor(2ms, {kCapacity / 5});
+    }
+  };
+  run_slices();
+  counts_.clear();
+  run_slices();
+  EXPECT_GE(counts_[0].forwarded, 0.95 * 400 * kCapacity);
+  EXPECT_LT(counts_[0].max_delay, 100ms);
 }
 
 TEST_F(OverloadControlTest, PausesBurstsAndBriefOverloadsLoseNothing) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cmath>
+#include <numeric>
 
 #include "common/apportion.h"
 #include "switch/packet/tunnel_layout.h"
@@ -24,7 +25,7 @@ constexpr uint64_t kFloodRatio = 16;
 constexpr int64_t kMinMessageOverhead = 256;
 constexpr Duration kMaxBatchTime = 500us;
 constexpr Duration kFloodReportInterval = 100ms;
-constexpr Duration kLongBacklogCheckInterval = 25ms;
+constexpr Duration kDropSampleInterval = 25ms;
 // Less than this is the time of the read itself, which a message without a timestamp gets.
 constexpr Duration kMinMeasuredDelay = 1ms;
 constexpr double kMinBufferSize = 64 << 10;
@@ -45,12 +46,26 @@ bool HasMixedMessage(const TenantDirectory& directory, std::span<const Datagram>
   return false;
 }
 
+void ListRuns(const TenantDirectory& directory, std::span<const Datagram> datagrams,
+              std::vector<ReceiveQueue::Run>& runs) {
+  for (uint64_t run_key = 0; const Datagram& datagram : datagrams) {
+    const uint64_t key = directory.ReadKey(datagram.bytes);
+    if (std::exchange(run_key, key) != key || runs.empty()) runs.push_back({directory.FindTenant(datagram.bytes)});
+    ++runs.back().count;
+    runs.back().unit_count += GetBacklogUnits(datagram);
+  }
+}
+
 }  // namespace
 
+uint64_t TenantDirectory::ReadKey(packet::ByteSpan datagram) const {
+  if (datagram.size() < sizeof(uint64_t)) return UINT64_MAX;
+  return is_tunnel ? packet::Load<uint32_t>(&datagram[packet::kVniOffset]) >> 8
+                   : packet::Load<uint64_t>(datagram.data());
+}
+
 TenantId TenantDirectory::FindTenant(packet::ByteSpan datagram) const {
-  if (datagram.size() < sizeof(uint64_t)) return kUnknownTenant;
-  const auto found = tenants.find(is_tunnel ? packet::Load<uint32_t>(&datagram[packet::kVniOffset]) >> 8
-                                            : packet::Load<uint64_t>(datagram.data()));
+  const auto found = tenants.find(ReadKey(datagram));
   return found != tenants.end() ? found->second : kUnknownTenant;
 }
 
@@ -72,13 +87,17 @@ bool ReceiveQueue::Receive(Instant now, ReadContext& context, std::vector<Datagr
   size_message_limit_ = receiver.message_limit();
   last_message_count_ = receiver.message_count();
   if (!has_more) empty_time = now;
+  context.runs.clear();
+  if (has_more || backlog_ + datagrams.size() >= kMinBacklog || shares_)
+    ListRuns(*context.directory, std::span(datagrams).subspan(first_index), context.runs);
   TrackBacklog(now, context, std::span(datagrams).subspan(first_index), has_more);
   if (is_address_shared && !has_mixed_messages) ReportFloods(now, context, std::span(datagrams).subspan(first_index));
   if (account != kPeerMessageAccount) ControlOverload(now, context, datagrams, first_index, has_more);
   if (!tenant_backlogs_.empty()) ShedFloods(context, datagrams, first_index);
   if (shares_) {
-    for (const Datagram& datagram : std::span(datagrams).subspan(first_index))
-      shares_->RecordForwarded(GetBacklogUnits(datagram));
+    const std::span forwarded = std::span(datagrams).subspan(first_index);
+    shares_->RecordForwarded(
+        std::transform_reduce(forwarded.begin(), forwarded.end(), uint64_t{0}, std::plus(), GetBacklogUnits));
   }
   if (datagrams.empty()) unprocessed_time = Instant::max();
   return has_more;
@@ -108,9 +127,8 @@ void ReceiveQueue::TrackBacklog(Instant now, const ReadContext& context, std::sp
   message_count_ += last_message_count_;
   // A hypervisor may still send for a deleted port of another tenant.
   const bool may_mix_tenants = account == kSharedAccount || !context.directory->is_tunnel;
-  if (may_mix_tenants && (has_more || backlog_ >= kMinBacklog)) {
-    for (const Datagram& datagram : datagrams)
-      tenant_backlogs_[context.directory->FindTenant(datagram.bytes)] += GetBacklogUnits(datagram);
+  if (may_mix_tenants) {
+    for (const Run& run : context.runs) tenant_backlogs_[run.tenant] += run.unit_count;
   }
   if (backlog_ >= (has_more ? kBacklogPerOverflowCheck : kMinBacklog) || now >= overflow_check_time_) {
     backlog_ = std::min(backlog_, kMinBacklog);  // So that the end of the backlog is checked too.
@@ -130,39 +148,53 @@ void ReceiveQueue::ControlOverload(Instant now, const ReadContext& context, std:
   if (has_more) {
     if (has_timestamps_) delay = WallClock::now() - context.receiver.arrival_time();
     if (delay < kMinMeasuredDelay) delay = {};
-    overload_.RecordBacklog(now, delay, overflow_count + shed_count_);
+    if (has_timestamps_ && now >= drop_sample_time_) {
+      drop_sample_time_ = now + kDropSampleInterval;
+      sampled_drop_count_ = GetReceiveDropCount(socket);
+    }
+    overload_.RecordBacklog(now, delay, sampled_drop_count_ + shed_count_);
   } else {
     overload_.RecordEmptyQueue(now);
   }
   if (!has_timestamps_ && !overload_.needs_timestamps()) [[likely]]
     return;
-  if (std::exchange(has_timestamps_, overload_.needs_timestamps()) != overload_.needs_timestamps())
-    SetTimestampReports(socket, has_timestamps_);
-  overflow_check_time_ = std::min(overflow_check_time_, now + kLongBacklogCheckInterval);
-
+  ConfigureSocket();
   const bool is_shared = account == kSharedAccount;
-  const double buffer_share = is_shared ? 1 : overload_.GetBufferShare();
-  if (std::exchange(buffer_share_, buffer_share) != buffer_share)
-    LimitReceiveBuffer(
-        socket, static_cast<size_t>(std::max(buffer_share * static_cast<double>(full_buffer_size_), kMinBufferSize)));
   if (!is_shared || !has_timestamps_) shares_.reset();
   if (is_shared && has_timestamps_ && !shares_) shares_ = std::make_unique<TenantShares>();
   if (shares_ && has_more) shares_->StartBatch(now, delay);
-  if (shares_ || overload_.is_batch_stale()) DiscardStaleDatagrams(context, datagrams, first_index);
+  if (shares_ || overload_.IsBatchStale(OverloadControl::kMaxLimitedDelay))
+    DiscardStaleDatagrams(context, datagrams, first_index);
+}
+
+void ReceiveQueue::ConfigureSocket() {
+  if (std::exchange(has_timestamps_, overload_.needs_timestamps()) != overload_.needs_timestamps())
+    SetTimestampReports(socket, has_timestamps_);
+  const double buffer_share = account == kSharedAccount ? 1 : overload_.buffer_share();
+  if (std::exchange(buffer_share_, buffer_share) == buffer_share) return;
+  LimitReceiveBuffer(
+      socket, static_cast<size_t>(std::max(buffer_share * static_cast<double>(full_buffer_size_), kMinBufferSize)));
+}
+
+void ReceiveQueue::RestoreBufferIfIdle(Instant now) {
+  overload_.ExpireIfIdle(now);
+  ConfigureSocket();
 }
 
 void ReceiveQueue::DiscardStaleDatagrams(const ReadContext& context, std::vector<Datagram>& datagrams,
                                          size_t first_index) {
+  const bool is_stale = overload_.IsBatchStale(OverloadControl::kMaxDelay);
   absl::flat_hash_map<TenantId, uint64_t> discard_counts;
-  const auto is_discarded = [&](const Datagram& datagram) {
-    const TenantId tenant = context.directory->FindTenant(datagram.bytes);
-    if (shares_ && shares_->AdmitPacket(tenant, GetBacklogUnits(datagram), overload_.is_batch_stale())) return false;
-    ++discard_counts[tenant];
-    return true;
-  };
-  datagrams.erase(
-      std::remove_if(datagrams.begin() + static_cast<ptrdiff_t>(first_index), datagrams.end(), is_discarded),
-      datagrams.end());
+  Datagram* kept_end = datagrams.data() + first_index;
+  for (Datagram* next = kept_end; const Run& run : context.runs) {
+    if (shares_ && shares_->AdmitPackets(run.tenant, run.unit_count, is_stale)) {
+      kept_end = kept_end == next ? next + run.count : std::copy_n(next, run.count, kept_end);
+    } else {
+      discard_counts[run.tenant] += run.count;
+    }
+    next += run.count;
+  }
+  datagrams.resize(kept_end - datagrams.data());
   for (const auto& [tenant, count] : discard_counts) context.on_overflow(tenant, count);
 }
 
@@ -213,6 +245,7 @@ void ReceiveQueue::ReportOverflow(const ReadContext& context) {
   if (message_count == 0) return;
   reported_overflow_count += message_count;
   overflow_count += message_count;
+  if (context.has_overflowed != nullptr) *context.has_overflowed = true;
   min_buffer_usage_ = 0;  // A flooder loses datagrams anyway, so it may lose more to free space.
   const uint64_t packet_count = std::llround(message_count * mean_batch_size_);
   if (!Apportion(packet_count, tenant_backlogs_, context.on_overflow))

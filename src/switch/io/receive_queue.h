@@ -17,6 +17,7 @@ namespace epochwall::vswitch {
 
 // Tells whose a datagram is, without authenticating it.
 struct TenantDirectory {
+  uint64_t ReadKey(packet::ByteSpan datagram) const;
   // kUnknownTenant if `tenants` lacks the datagram's key.
   TenantId FindTenant(packet::ByteSpan datagram) const;
 
@@ -32,12 +33,20 @@ class alignas(64) ReceiveQueue {
   using OverflowHandler = std::function<void(TenantId tenant, uint64_t packet_count)>;
   // For a queue with `is_address_shared`: `tenant` has a backlog in it, or `has_mixed_messages` has become true.
   using FloodHandler = std::function<void(uint32_t queue_index, TenantId tenant)>;
+  // Consecutive datagrams of one tenant.
+  struct Run {
+    TenantId tenant{};
+    size_t count = 0;
+    uint64_t unit_count = 0;  // As in `backlog_`.
+  };
   // What the queues of one reader and link share.
   struct ReadContext {
     UdpReceiver receiver;
     OverflowHandler on_overflow;
     FloodHandler on_flood;
+    std::atomic<bool>* has_overflowed = nullptr;  // Set when a `reported_overflow_count` changes.
     std::shared_ptr<const TenantDirectory> directory;
+    std::vector<Run> runs;  // Of the last batch, if it is part of a backlog.
   };
 
   ReceiveQueue(FileDescriptor socket, uint32_t index);
@@ -49,6 +58,9 @@ class alignas(64) ReceiveQueue {
   // A drain ends when all that the socket held at its start has been read. A flood may never let it run empty.
   void StartDrain();
   bool IsDraining() const { return undrained_byte_count_ > 0; }
+  bool is_buffer_limited() const { return buffer_share_ < 1; }
+  // As OverloadControl::ExpireIfIdle.
+  void RestoreBufferIfIdle(Instant now);
 
   const FileDescriptor socket;
   const uint32_t index;  // In the kernel's group.
@@ -68,6 +80,7 @@ class alignas(64) ReceiveQueue {
                     bool has_more);
   void ReportFloods(Instant now, const ReadContext& context, std::span<const datapath::Datagram> datagrams);
   void ShedFloods(const ReadContext& context, std::vector<datapath::Datagram>& datagrams, size_t first_index);
+  void ConfigureSocket();
   void ControlOverload(Instant now, const ReadContext& context, std::vector<datapath::Datagram>& datagrams,
                        size_t first_index, bool has_more);
   void DiscardStaleDatagrams(const ReadContext& context, std::vector<datapath::Datagram>& datagrams,
@@ -90,6 +103,9 @@ class alignas(64) ReceiveQueue {
   double mean_batch_size_ = 1;
   OverloadControl overload_;
   std::unique_ptr<TenantShares> shares_;  // During a long backlog of several tenants.
+  // The kernel's drops are sampled more often than they are reported, because a report outdates the exported sockets.
+  uint32_t sampled_drop_count_ = 0;
+  Instant drop_sample_time_{};
   uint64_t shed_count_ = 0;
   bool has_timestamps_ = false;
   double buffer_share_ = 1;

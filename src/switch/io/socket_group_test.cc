@@ -310,6 +310,27 @@ TEST_F(VmLinkGroupTest, OverflowOfASharedQueueIsChargedByWhatItHolds) {
   EXPECT_THAT(overflow_counts_, ElementsAre(Pair(kFlooder, 3000 - received_count)));
 }
 
+TEST_F(VmLinkGroupTest, OverloadLimitsTheBufferUntilTheQueueIsIdleAndEveryLossIsCounted) {
+  group_->AddReference(MakeReference(client_, 10, kFlooder));
+  UpdateSteering();
+  ReceiveQueue& queue = FindQueue(client_);
+  const size_t full_size = GetReceiveBufferSize(queue.socket);
+  size_t sent_count = 0;
+  std::vector<datapath::Datagram> forwarded;
+  for (const Instant deadline = BootClock::now() + 60s; !queue.is_buffer_limited(); usleep(5000)) {
+    ASSERT_LT(BootClock::now(), deadline);
+    SendFrames(client_, 10, 8 * UdpReceiver::kMaxMessageCount);
+    sent_count += 8 * UdpReceiver::kMaxMessageCount;
+    queue.Receive(BootClock::now(), context_, forwarded);
+  }
+  EXPECT_LT(GetReceiveBufferSize(queue.socket), full_size);
+  while (queue.Receive(BootClock::now(), context_, forwarded)) {
+  }
+  queue.RestoreBufferIfIdle(BootClock::now() + OverloadControl::kMaxReadInterval);
+  EXPECT_EQ(GetReceiveBufferSize(queue.socket), full_size);
+  EXPECT_THAT(overflow_counts_, ElementsAre(Pair(kFlooder, sent_count - forwarded.size())));
+}
+
 TEST_F(SharedAddressTest, FlooderGetsOneQueueForAllOfItsPortsAndKeepsItInAHandover) {
   constexpr uint64_t kGeneration = uint64_t{1} << 44;
   AddPort(kGeneration + 10, kNeighbour);

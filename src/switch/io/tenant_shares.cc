@@ -46,7 +46,7 @@ void TenantShares::ComputeShares(double wall_seconds, double arrival_seconds) {
   for (auto& [tenant, usage] : usages_) usage = {.exceeds_share = get_rate(usage) > share_};
 }
 
-bool TenantShares::AdmitPacket(TenantId tenant, uint64_t cost, bool is_stale) {
+bool TenantShares::AdmitPackets(TenantId tenant, uint64_t cost, bool is_stale) {
   Usage& usage = usages_[tenant];
   usage.demand += cost;
   if (is_stale && usage.exceeds_share && static_cast<double>(usage.admitted_cost) >= guaranteed_cost_) return false;

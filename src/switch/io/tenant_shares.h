@@ -12,9 +12,9 @@ class TenantShares {
  public:
   // Precedes each batch, whose last packet has waited for `delay`.
   void StartBatch(Instant now, Duration delay);
-  // For every packet. A stale one is admitted only if its tenant's demand is within its share, or if the tenant has
+  // For all packets. Stale ones are admitted only if their tenant's demand is within its share, or if the tenant has
   // had under half of its share.
-  bool AdmitPacket(TenantId tenant, uint64_t cost, bool is_stale);
+  bool AdmitPackets(TenantId tenant, uint64_t cost, bool is_stale);
   void RecordForwarded(uint64_t cost) { forwarded_cost_ += cost; }
 
  private:

@@ -94,17 +94,17 @@ MUTANTS = [
                  "ORIGINAL if (ACTIVE) table_.GetEntry(slot).SetVerdict(false, verdict->epoch);"),
             # A switch would otherwise classify again, and correct the stored denial.
             Edit(TRACKER, "newest.IsAllowed()", ALWAYS_TRUE)]),
-    Mutant("drop_one_frame_on_change", None, [Edit(INGRESS, FRAME_SIZE, """
+    Mutant("drop_one_frame_on_change", None, [Edit(INGRESS, "std::optional<Admission> admission;", """
         static Epoch last_period = 0;
         const Epoch period = core_.context.GetAppliedEpoch() / 32;
         if (ACTIVE && std::exchange(last_period, period) != period) return;
         ORIGINAL""")]),
-    Mutant("cross_tenant_delivery", "default", [Edit(INGRESS, "WriteFrame(*packet.port,", """
+    Mutant("cross_tenant_delivery", "default", [Edit(INGRESS, "uint8_t* const written = WriteFrame(*packet.port,", """
         const LocalPort* destination = packet.port;
         for (const auto& [id, other] : core_.ports.ports()) {
           if (ACTIVE && other.tenant != packet.port->tenant) destination = &other;
         }
-        WriteFrame(*destination,""")]),
+        uint8_t* const written = WriteFrame(*destination,""")]),
 
     # Silent drops, which the benchmark must not take for loss in the underlay.
     Mutant("drop_before_sending", None,

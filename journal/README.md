@@ -37,6 +37,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [The edit rate of one sequencer thread, and one tenant's effect on the others](controller-throughput.md)
 - [The etcd write on an edit's path](etcd-commit-path.md)
 - [How an etcd member knows that its disk is old](etcd-member-recovery.md)
+- [Adding and removing controllers and etcd members](control-plane-membership.md)
 
 ## Relays
 
@@ -48,6 +49,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Leaves, and failover from a silent relay](relay-tree.md)
 - [Hedging: the first of two relays](hedging.md)
 - [The slowest host of a wide edit](slowest-host.md)
+- [Keeping a slow machine's leases](slow-machines.md)
 - [Loading a large tenant beside the updates](tenant-preloading.md)
 
 ## The packet path

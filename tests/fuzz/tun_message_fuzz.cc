@@ -1,13 +1,17 @@
-// Splits the input as a message read from a TUN device, then joins the packets as for a write.
+// Splits the input as a message read from a TUN or Ethernet device, then joins the packets as for a write.
 #include <cstdlib>
 
 #include "switch/io/tun_offload.h"
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   using namespace epochwall;
+  packet::Bytes copy(data, data + size);
+  std::span<uint8_t> message(copy);
+  const bool is_ethernet = size > 0 && (data[0] & 0x80) != 0;  // The offload header has no such flag.
+  if (is_ethernet && !vswitch::RemoveEthernetHeader(message)) return 0;
   std::vector<packet::Bytes> packets;
-  const bool is_valid = vswitch::SplitTunMessage(
-      {data, size}, [&](size_t packet_size) { return packets.emplace_back(packet_size).data(); });
+  const bool is_valid =
+      vswitch::SplitTunMessage(message, [&](size_t packet_size) { return packets.emplace_back(packet_size).data(); });
   if (is_valid == packets.empty()) std::abort();
 
   const std::vector<packet::ByteSpan> views(packets.begin(), packets.end());

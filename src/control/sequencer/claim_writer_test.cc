@@ -72,6 +72,21 @@ TEST_F(ClaimWriterTest, ARequestBecomesAnEditOfThePortsProject) {
             api::ExpandIds("PUT /v2.0/ports/$91/claim_addresses"));
 }
 
+TEST_F(ClaimWriterTest, OnlyTheDestinationOfAMigrationCanTakeAPort) {
+  const auto request_port = [&](size_t switch_index) {
+    const policy::ClaimRequest request{requests_[0].port, requests_[0].binding};
+    switches_[switch_index].subscriber.RequestClaims({&request, 1});
+    RunFor(100ms);
+    return api::ReadResponseText(Call("GET", "/v2.0/ports/$90"), "/port/binding:host_id");
+  };
+  EXPECT_EQ(request_port(1), "host-0");
+  Call("POST", "/v2.0/ports/$90/bindings", R"({"binding": {"host": "host-1"}})");
+  EXPECT_EQ(request_port(2), "host-0");
+  EXPECT_EQ(request_port(1), "host-1");
+  // The source now has the inactive binding, but its request is from before the migration.
+  EXPECT_EQ(request_port(0), "host-1");
+}
+
 TEST_F(ClaimWriterTest, ARequestMustNameTheLatestClaim) {
   ASSERT_TRUE(RequestClaim(1, 1, 0));
   RunFor(2s);

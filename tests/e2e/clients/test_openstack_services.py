@@ -2,7 +2,7 @@
 
 import http.client
 import json
-import socket
+import sqlite3
 import ssl
 import subprocess
 from collections.abc import Callable, Iterator
@@ -18,6 +18,7 @@ from support.api import ApiClient, Json, get_path
 from support.cluster import Cluster
 from support.connection import Connection
 from support.deployment import Deployment
+from support.ethernet import get_tap_name, run_adopter, run_ip
 from support.known_issues import check_promise, intermittent_known_issue
 from support.neutron import Neutron
 from support.nova import Nova
@@ -25,6 +26,8 @@ from support.openstack_cloud import UNPACKED_ROOT, PASSWORD, Cloud, User
 from support.programs import BUILD_DIRECTORY, run_epochwall
 from support.vm import Tenant
 from support.waiting import wait_until
+
+pytestmark = pytest.mark.usefixtures("module_network")
 
 HOST_IDS = ["compute-01.example.org", "c" * 63]
 NEW_NETWORK = {"network": {"name": "net"}}
@@ -247,26 +250,37 @@ def test_nova_boots_migrates_and_deletes_an_instance(cloud: Cloud, cluster: Clus
                "Nova waits for the port", timeout=120, interval=0.3)
     [port] = list_ports()
     assert (port["status"], nova.get_instance(instance_id)["status"]) == ("DOWN", "BUILD")
+    assert port["binding:vif_type"] == "tap"
+    device = get_tap_name(port)
 
-    # The fake driver makes no device, so the test does.
-    with socket.socket(type=socket.SOCK_DGRAM) as link:
-        link.bind(("127.0.0.1", 0))
-        profile = {"udp_address": f"127.0.0.1:{link.getsockname()[1]}"}
-        cluster.admin.update_resource("port", port["id"], **{"binding:profile": profile})
+    def create_device() -> None:
+        """The fake driver makes none. With both ends up, this one has a carrier without a hypervisor."""
+        run_ip("link", "add", device, "type", "veth", "peer", "name", "guest0")
+        run_ip("link", "set", "guest0", "up")
+
+    with run_adopter(cluster):
+        create_device()
         instance = nova.wait_until_active(instance_id)
         assert instance["addresses"]["net"][0]["addr"] == port["fixed_ips"][0]["ip_address"]
         assert instance["OS-EXT-SRV-ATTR:host"] == port["binding:host_id"]
+        with closing(sqlite3.connect(cloud.directory / "nova.db", timeout=60)) as database:
+            [[network_info]] = database.execute("SELECT network_info FROM instance_info_caches")
+        assert [(vif["type"], vif["devname"]) for vif in json.loads(network_info)] == [("tap", device)]
 
         [destination] = set(HOST_IDS) - {port["binding:host_id"]}
         nova.call("POST", f"/servers/{instance_id}/action", {"os-migrateLive": {"host": None, "block_migration": True}})
         assert nova.wait_until_active(instance_id)["OS-EXT-SRV-ATTR:host"] == destination
-        cluster.admin.update_resource("port", port["id"], **{"binding:profile": profile})  # The destination's device.
-        wait_until(lambda: nova.count_events("plugged", port["id"]) >= 2, "the port is plugged at the destination")
-        [port] = list_ports()
-        assert (port["binding:host_id"], port["binding:profile"], port["status"]) == (destination, profile, "ACTIVE")
         wait_until(lambda: len(cluster.admin.call("GET", f"/v2.0/ports/{port['id']}/bindings")["bindings"]) == 1,
                    "Nova has deleted the source's binding")
+        cluster.admin.wait_until_enforced(api.get_resource("port", port["id"])["epoch"])
+        # Both hosts are on this machine, where only one device can have the name.
+        run_ip("link", "delete", device)
+        create_device()
+        wait_until(lambda: nova.count_events("plugged", port["id"]) >= 2, "the port is plugged at the destination")
+        [port] = list_ports()
+        assert (port["binding:host_id"], port["binding:profile"], port["status"]) == (destination, {}, "ACTIVE")
         unplugged_count = nova.count_events("unplugged", port["id"])
+    run_ip("link", "delete", device)
     wait_until(lambda: nova.count_events("unplugged", port["id"]) > unplugged_count, "Nova has the unplugged event")
 
     second_port_id = api.create_resource("port", network_id=network_id)["id"]
@@ -297,11 +311,11 @@ def test_import_copies_from_neutron(cloud: Cloud, cluster: Cluster, member: User
 
     network_id = create("network", name="net")
     create("subnet", network_id=network_id, cidr="10.0.0.0/24", ip_version=4, gateway_ip=None)
-    create("subnet", network_id=network_id, cidr="fd00::/64", ip_version=6)
+    create("subnet", network_id=network_id, cidr="fd00::/64", ip_version=6, ipv6_address_mode="slaac")
     group_id = create("security_group", name="web")
     create("security_group_rule", security_group_id=group_id, direction="ingress", protocol="tcp", port_range_min=22,
            port_range_max=22, remote_address_group_id=create("address_group", addresses=["10.8.0.0/16"]))
-    create("port", network_id=network_id)
+    create("port", network_id=network_id, extra_dhcp_opts=[{"opt_name": "bootfile-name", "opt_value": "boot"}])
     create("port", network_id=network_id, security_groups=[group_id], **{"binding:host_id": HOST_IDS[0]},
            allowed_address_pairs=[{"ip_address": "10.0.0.250"}])
     stateless_id = create("security_group", stateful=False)
@@ -322,9 +336,9 @@ def test_import_copies_from_neutron(cloud: Cloud, cluster: Cluster, member: User
     api = connect(cluster, member.token)
     for kind, fields in {
         "address_group": "addresses", "security_group": "name", "network": "name",
-        "subnet": "cidr gateway_ip allocation_pools",
+        "subnet": "cidr gateway_ip allocation_pools ipv6_address_mode",
         "security_group_rule": "direction ethertype protocol port_range_max remote_group_id remote_address_group_id",
-        "port": "mac_address fixed_ips security_groups allowed_address_pairs binding:host_id",
+        "port": "mac_address fixed_ips security_groups allowed_address_pairs binding:host_id extra_dhcp_opts",
     }.items():
         path = f"{get_path(kind)}?project_id={member.project_id}"
         source, copy = ({item["id"]: [item[field] for field in fields.split()] for item in body[kind + "s"]}

@@ -2,7 +2,6 @@
 
 import os
 import signal
-import subprocess
 import sys
 import time
 from collections.abc import Callable
@@ -11,10 +10,9 @@ import pytest
 
 from support.attachment import wait_for_ping
 from support.cluster import Cluster
-from support.ethernet import AttachGuest, create_bound_port, list_device_holders, run_ip, wait_for_status
+from support.ethernet import AttachGuest, create_bound_port, list_device_holders, run_adopter, run_ip, wait_for_status
 from support.namespace_vm import AttachVm, Stream
 from support.packets import build_udp
-from support.programs import BUILD_DIRECTORY
 from support.traffic import edit_continuously
 from support.vm import Tenant
 from support.waiting import wait_until
@@ -73,6 +71,26 @@ def test_a_stream_survives_edits_a_kill_a_wipe_and_a_handover_until_it_is_revoke
     stream.finish_and_verify()
 
 
+def test_guests_reach_another_network_through_a_router(tenant: Tenant, attach_guest: AttachGuest) -> None:
+    api, group_id = tenant.api, tenant.create_open_security_group()
+    network_id, router_id = api.create_resource("network")["id"], api.create_resource("router")["id"]
+    subnet_ids = [tenant.subnet_id, tenant.subnet6_id, *(
+        api.create_resource("subnet", network_id=network_id, cidr=cidr)["id"] for cidr in ("10.1.0.0/24", "fd01::/64"))]
+    interfaces = [api.call("PUT", f"/v2.0/routers/{router_id}/add_router_interface", {"subnet_id": subnet_id})
+                  for subnet_id in subnet_ids]
+    client = attach_guest(tenant, 0, [group_id], configures=False)
+    server = attach_guest(tenant, 1, [group_id], configures=False, network_id=network_id)
+    for guest in (client, server):
+        guest.run_dhclient()
+        guest.configure_ipv6()
+    wait_for_ping(client, "10.0.0.1", server.address, server.address6)
+    assert "ttl=63" in client.run("ping", "-c", 1, "-W", 10, server.address).stdout
+    assert client.get_neighbor("10.0.0.1") == api.get_resource("port", interfaces[0]["port_id"])["mac_address"]
+    stream = Stream(client, server)
+    stream.wait_for_more(5 * MEGABYTE)
+    stream.finish_and_verify()
+
+
 def test_the_status_follows_the_link(tenant: Tenant, attach_guest: AttachGuest) -> None:
     group_id = tenant.create_open_security_group()
     guest, peer = attach_guest(tenant, 0, [group_id]), attach_guest(tenant, 1, [group_id])
@@ -94,8 +112,7 @@ def test_adoption_serves_novas_devices_and_leaves_the_others(tenant: Tenant, att
     cluster, group_id = tenant.cluster, tenant.create_open_security_group()
     peer = attach_guest(tenant, 1, [group_id])
     unbound = attach_guest(tenant, 0, [group_id], attaches=False, **{"binding:host_id": ""})
-    adopter = subprocess.Popen([BUILD_DIRECTORY / "bin/epochwall", "port", "adopt", "--state-dir", cluster.directory])
-    try:
+    with run_adopter(cluster) as adopter:
         guest = attach_guest(tenant, 2, [group_id], attaches=False)
         guest.configure_ipv4()
         wait_for_ping(guest, peer.address)
@@ -107,9 +124,6 @@ def test_adoption_serves_novas_devices_and_leaves_the_others(tenant: Tenant, att
         wait_for_ping(guest, peer.address)
         cluster.admin.update_resource("port", unbound.id, **{"binding:host_id": "host-3"})
         wait_for_status(tenant, unbound.id, "ACTIVE")
-    finally:
-        adopter.terminate()
-        adopter.wait()
     wait_for_ping(guest, peer.address)
 
 

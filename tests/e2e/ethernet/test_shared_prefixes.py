@@ -2,6 +2,7 @@
 
 import shutil
 import subprocess
+import sys
 from collections.abc import Callable, Iterator
 from pathlib import Path
 
@@ -67,6 +68,21 @@ def test_nodes_that_share_a_pod_prefix_reach_each_others_pods(tenant: Tenant, at
     stream = Stream(nodes[1], nodes[2])
     stream.wait_for_more(5 * MEGABYTE)
     stream.finish_and_verify()
+
+
+def test_an_unanswered_flow_follows_the_guests_route(tenant: Tenant, attach_guest: AttachGuest) -> None:
+    group_id = tenant.create_open_security_group()
+    guest = attach_guest(tenant, 0, [group_id])
+    owners = [tenant.create_vm(index, [group_id], allowed_address_pairs=[{"ip_address": "10.244.0.0/16"}])
+              for index in (1, 2)]
+    # The first owner is the active one, and its second datagram takes the fast path.
+    for owner in (owners[0], owners[0], owners[1], owners[1], owners[0]):
+        guest.run("ip", "route", "replace", "10.244.0.0/16", "via", owner.address)
+        guest.run(sys.executable, "-c", "from socket import *\nsender = socket(AF_INET, SOCK_DGRAM)\n"
+                  "sender.bind(('', 9))\nsender.sendto(b'x', ('10.244.0.1', 9))")
+        packet = owner.receive()
+        assert packet and packet.destination == "10.244.0.1"
+    assert not any(owner.receive_all() for owner in owners)
 
 
 def test_a_route_through_an_appliance_passes_it_both_ways(tenant: Tenant, attach_guest: AttachGuest) -> None:

@@ -4,14 +4,16 @@ import json
 import os
 import subprocess
 import sys
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
 from .api import Json
+from .cluster import Cluster
 from .namespace_vm import Namespace, NamespaceVm
 from .packets import is_ipv6
+from .programs import BUILD_DIRECTORY
 from .vm import Tenant
 from .waiting import wait_until
 
@@ -133,6 +135,16 @@ def list_device_holders(marker: str) -> list[int]:
             if has_marker and os.readlink(directory / "ns/net") == namespace:
                 process_ids.append(int(directory.name))
     return process_ids
+
+
+@contextmanager
+def run_adopter(cluster: Cluster) -> Iterator[subprocess.Popen[bytes]]:
+    adopter = subprocess.Popen([BUILD_DIRECTORY / "bin/epochwall", "port", "adopt", "--state-dir", cluster.directory])
+    try:
+        yield adopter
+    finally:
+        adopter.terminate()
+        adopter.wait()
 
 
 def count_drops(tenant: Tenant, host_index: int, reason: str) -> float:

@@ -34,6 +34,7 @@ class CatalogBuilder {
     if (IsForeign()) RecordImport();
     VisitBackupRows(&CatalogBuilder::LoadSavedRow);
     fleet_.LoadResources(result_.catalog);
+    PublishLinkSettings();
     UpdateTimestamps();
     if (live_.catalog != nullptr) AddKeyTombstones(*live_.catalog, result_.catalog);
     for (Resource& resource : saved_hosts_and_ports_) fleet_.RenumberPort(resource);
@@ -242,23 +243,38 @@ class CatalogBuilder {
     tokens.AddNotes(result_.notes);
   }
 
+  // The ports of a backup from before the upgrade may have Ethernet devices by now. See api/resources/link_settings.h.
+  void PublishLinkSettings() {
+    if (result_.catalog.GetClusterVersion() < policy::kClusterVersion) return;
+    UpdateResources([](Resource& resource) {
+      if (resource.has_port()) resource.mutable_port()->set_has_link_in_policy(true);
+      if (resource.has_subnet()) resource.mutable_subnet()->set_is_in_policy(true);
+    });
+  }
+
+  void UpdateResources(absl::FunctionRef<void(Resource&)> update) {
+    std::vector<std::pair<std::string, std::string>> rows;
+    VisitRows(result_.catalog, RowType::kResource, [&](std::string_view key, std::string_view value) {
+      auto resource = api::ParseRow<Resource>(value);
+      update(resource);
+      if (std::string row = resource.SerializeAsString(); row != value) rows.emplace_back(key, std::move(row));
+    });
+    for (const auto& [key, value] : rows) result_.catalog.LoadRow(key, value);
+  }
+
   // A poll with `changed_since` must find what the restore changes. Without a current catalog, that may be anything.
   void UpdateTimestamps() {
     const bool is_catalog_current =
         IsFleetCurrent() && live_.catalog != nullptr && live_.catalog->GetHeadEpoch() == live_.fleet.epoch;
     const int64_t now = WallClock::to_time_t(WallClock::now());
-    std::vector<std::pair<std::string, std::string>> rows;
-    VisitRows(result_.catalog, RowType::kResource, [&](std::string_view key, std::string_view value) {
-      auto resource = api::ParseRow<Resource>(value);
+    UpdateResources([&](Resource& resource) {
       if (resource.has_project_settings() || resource.has_host()) return;
       const std::optional<Resource> live =
           is_catalog_current ? live_.catalog->FindResource({api::kOperatorTenant}, resource.number()) : std::nullopt;
       if (live) resource.set_updated_at(live->updated_at());
       if (!live || live->SerializeAsString() != resource.SerializeAsString())
         resource.set_updated_at(std::max(now, resource.updated_at()));
-      if (std::string row = resource.SerializeAsString(); row != value) rows.emplace_back(key, std::move(row));
     });
-    for (const auto& [key, value] : rows) result_.catalog.LoadRow(key, value);
   }
 
   void RestorePlacements(std::optional<bool> keeps_connections) {

@@ -189,6 +189,7 @@ void RegisterInspectionCommands(CLI::App& app) {
   AddFilter(trace, "--dst-port", "dst_port", "NUMBER", "Required for a protocol that has ports");
   AddFilter(trace, "--src-port", "src_port", "NUMBER", "Or the ICMP echo identifier; finds a live connection's entry");
   AddFilter(trace, "--src-ip", "source", "IP", "Default: the sending port's fixed IP");
+  AddFilter(trace, "--via", "via", "PORT", "The next hop of an Ethernet guest's route");
   AddFilter(trace, "--icmp-type", "icmp_type", "NUMBER", "Default: echo request");
   AddFilter(trace, "--icmp-code", "icmp_code", "NUMBER", "Default: 0");
 

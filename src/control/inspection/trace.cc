@@ -156,8 +156,8 @@ class TraceRenderer {
 }  // namespace
 
 void TracePacket(Inspection& inspection) {
-  inspection.call().RefuseParametersExcept(
-      {"project_id", "port", "source", "destination", "protocol", "src_port", "dst_port", "icmp_type", "icmp_code"});
+  inspection.call().RefuseParametersExcept({"project_id", "port", "source", "destination", "protocol", "src_port",
+                                            "dst_port", "icmp_type", "icmp_code", "via"});
   const std::optional<proto::Resource> port = inspection.FindResource("port", proto::Resource::kPort);
   if (!port) api::ThrowBadRequest("The query parameter 'port' is required.");
   const std::string source_host = port->port().host().id();
@@ -169,6 +169,11 @@ void TracePacket(Inspection& inspection) {
   query.set_tenant(port->project().number());
   query.mutable_trace()->set_source_port(port->number());
   *query.mutable_trace()->mutable_tuple() = ReadTuple(inspection, *port);
+  if (const std::optional<proto::Resource> next_hop = inspection.FindResource("via", proto::Resource::kPort)) {
+    if (next_hop->port().network().number() != port->port().network().number())
+      api::ThrowInvalidInput("via", next_hop->id(), "is not in the source's network");
+    query.mutable_trace()->set_next_hop_port(next_hop->number());
+  }
 
   // Only the source's switch knows where it would send the packet.
   inspection.SendQuery({source_host}, query, [&inspection, query, source_host](Answers answers) {

@@ -199,7 +199,8 @@ proto::TraceAnswer QueryService::AnswerTrace(Instant now, TenantId tenant, const
   if (query.has_header())
     header = {PortId{query.header().destination_port()}, static_cast<uint8_t>(query.header().flags()),
               query.header().is_syn()};
-  return EncodeTrace(dependencies_.datapath.TracePacket(now, port->id, *tuple, header, queried_tuple.ports.dst_port),
+  return EncodeTrace(dependencies_.datapath.TracePacket(now, port->id, *tuple, header, queried_tuple.ports.dst_port,
+                                                        PortId{query.next_hop_port()}),
                      dependencies_.store.applied_epoch());
 }
 

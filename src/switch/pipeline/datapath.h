@@ -173,7 +173,8 @@ class Datapath {
   // its connection has an entry and is not closed, and a SYN otherwise. Changes no entry. `header` is from the source's
   // switch; without it, both ends are taken to agree.
   TraceResult TracePacket(Instant now, PortId source_port, const packet::Tuple& tuple,
-                          const std::optional<TracedHeader>& header = {}, uint16_t icmp_type_and_code = 0);
+                          const std::optional<TracedHeader>& header = {}, uint16_t icmp_type_and_code = 0,
+                          PortId next_hop = {});
   void ListHotMemory(PrefetchList& list) const;
 
  private:

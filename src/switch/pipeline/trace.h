@@ -11,6 +11,6 @@ std::optional<packet::Tuple> ParseTracedTuple(const packet::Tuple& tuple);
 
 // As Datapath::TracePacket. `icmp_type_and_code` is the packet's own, which the `tuple` of an ICMP reply lacks.
 TraceResult TracePacket(Core& core, Instant now, PortId source_port, packet::Tuple tuple,
-                        const std::optional<TracedHeader>& header, uint16_t icmp_type_and_code);
+                        const std::optional<TracedHeader>& header, uint16_t icmp_type_and_code, PortId next_hop);
 
 }  // namespace epochwall::datapath

@@ -9,6 +9,7 @@ from pathlib import Path
 import pytest
 
 from support.attachment import wait_for_ping
+from support.cli import Cli
 from support.cluster import Cluster
 from support.ethernet import AttachGuest, EthernetGuest
 from support.namespace_vm import Stream
@@ -70,7 +71,7 @@ def test_nodes_that_share_a_pod_prefix_reach_each_others_pods(tenant: Tenant, at
     stream.finish_and_verify()
 
 
-def test_an_unanswered_flow_follows_the_guests_route(tenant: Tenant, attach_guest: AttachGuest) -> None:
+def test_an_unanswered_flow_follows_the_guests_route(tenant: Tenant, cli: Cli, attach_guest: AttachGuest) -> None:
     group_id = tenant.create_open_security_group()
     guest = attach_guest(tenant, 0, [group_id])
     owners = [tenant.create_vm(index, [group_id], allowed_address_pairs=[{"ip_address": "10.244.0.0/16"}])
@@ -82,6 +83,9 @@ def test_an_unanswered_flow_follows_the_guests_route(tenant: Tenant, attach_gues
                   "sender.bind(('', 9))\nsender.sendto(b'x', ('10.244.0.1', 9))")
         packet = owner.receive()
         assert packet and packet.destination == "10.244.0.1"
+        trace = cli.run_json("trace", guest.id, "10.244.0.1", "--dst-port", 80, "--via", owner.id)
+        assert trace["destination"]["port_id"] == owner.id
+        assert [host["drop_reason"] for host in trace["hosts"]] == [None, None]
     assert not any(owner.receive_all() for owner in owners)
 
 

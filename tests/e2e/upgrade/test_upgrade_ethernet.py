@@ -10,6 +10,7 @@ from support.ethernet import SWITCH_MAC_ADDRESS, AttachGuest
 from support.programs import BUILD_DIRECTORY
 from support.upgrade import wait_until_upgraded
 from support.vm import Tenant
+from support.waiting import wait_until
 
 pytestmark = pytest.mark.usefixtures("module_network")
 
@@ -24,6 +25,7 @@ def test_an_older_port_gets_an_ethernet_device_after_the_upgrade_and_one_update(
     def attach_device() -> str:
         return cluster.run_command("port", "attach", guest.id, "--device", guest.host_device, check=False).stderr
 
+    cluster.run_command("backup", cluster.directory / "backup")
     cluster.build_directory = BUILD_DIRECTORY
     for arguments in (["--role", "relay"], ["--role", "controller"], ["switch-0"]):
         cluster.run_command("node", "restart", *arguments)
@@ -46,3 +48,6 @@ def test_an_older_port_gets_an_ethernet_device_after_the_upgrade_and_one_update(
     packet = link_vm.receive()
     assert packet and packet.source == guest.address
     assert guest.get_neighbor(link_vm.address) == SWITCH_MAC_ADDRESS
+
+    cluster.run_command("restore", cluster.directory / "backup")
+    wait_until(lambda: "new_domain_name_servers" not in guest.run_dhclient(), "the restored subnet is announced")

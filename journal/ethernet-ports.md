@@ -50,7 +50,17 @@ Release 0.3.0 rejects a new kind of change and drops unknown port fields, and a 
 of every port, or another stepwise upgrade. Each row instead has a flag that its first write at version 4 sets. Binding a port is such a write. An older port without a MAC address is still reachable:
 ARP answers with the switch's own. The cost is one manual update of a port that was bound before the upgrade and then gets an Ethernet device.
 
+**A wrong guess:** that a flag, once set, stays. Restoring the backup from before the upgrade cleared it and cut off every such guest. A restore rewrites the whole policy anyway, so it now sets all flags.
+
 ## Live migration
 
 Nova activates the destination's binding only after libvirt has told it that the VM has moved. So the destination's switch asks for the port itself when QEMU's RARP frame arrives, as a claim
 request without addresses. The controller grants it only to the host that the operator has named.
+
+`bench/ethernet_ports.py migration`, alternating, on four cores of a machine with a load average of 90: the guest was silent for 33, 34, 25, 30 and 22 ms longer than QEMU's own pause, and on a Linux
+bridge for 20, 26, 26, 29 and 25 ms. So most of that is not the switch's. Activation through the API was not measured. Packets that reach the source's device during the pause are lost on both.
+
+## Throughput
+
+One TCP stream between two hosts with one worker each, on the same loaded cores, before bursts passed the pipeline whole: veth pairs carried 3.30, 2.80 and 2.06 Gbit/s, and TUN devices 3.10, 3.39
+and 3.05. That is too noisy to call them equal; `bench/ethernet_ports.py throughput` has yet to run on an idle machine.

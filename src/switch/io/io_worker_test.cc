@@ -38,6 +38,7 @@ class SlowForwarder : public PacketProcessor {
   }
   void FinishPass() override {}
 
+  size_t max_packet_microseconds = 10;
   datapath::Output* output = nullptr;
   Endpoint peer;
 
@@ -47,7 +48,7 @@ class SlowForwarder : public PacketProcessor {
       const packet::Bytes datagram = EncapsulatePacket(each.bytes.subspan(header_size), /*is_tunnel=*/true);
       std::ranges::copy(datagram, output->ReserveTunnel(kTenant, peer, datagram.size(), 0));
     }
-    usleep(random_() % (10 * input.size()));
+    usleep(random_() % (max_packet_microseconds * input.size()));
   }
 
   std::mt19937 random_{1};
@@ -157,6 +158,24 @@ TEST_P(IoWorkerTest, HandoverToAnotherWorkerCountLosesAndReordersNothing) {
   EXPECT_EQ(reordered_count_, 0);
 }
 
+using QueueMoveTest = IoWorkerTest;
+
+// The first of two workers starts with three quarters of the packets.
+TEST_P(QueueMoveTest, QueueThatLeavesABusyWorkerLosesAndReordersNothing) {
+  for (SlowForwarder& forwarder : forwarders_) forwarder.max_packet_microseconds = 600;
+  AddPort();
+  const Instant deadline = BootClock::now() + 60s;
+  for (int later_round_count = 0; later_round_count < 50; later_round_count += io_->queue_move_count() > 0 ? 1 : 0) {
+    ASSERT_LT(BootClock::now(), deadline);
+    SendBurst(64);
+    ASSERT_TRUE(WaitUntilOutstanding(later_round_count % 2 == 0 ? 0 : 64));
+    io_->Flush();
+  }
+  ASSERT_TRUE(WaitUntilOutstanding(0));
+  EXPECT_EQ(reordered_count_, 0);
+}
+
+INSTANTIATE_TEST_SUITE_P(ThreadCounts, QueueMoveTest, testing::Values(3));
 INSTANTIATE_TEST_SUITE_P(WorkerCounts, IoWorkerTest, testing::Values(2, 3, 8));
 
 }  // namespace

@@ -24,6 +24,10 @@ void LinkReader::SetAssignment(const Assignment& assignment) {
   FinishSplits();
 }
 
+void LinkReader::ReleaseQueue(size_t queue_index) {
+  if (queue_index < watches_.size()) watches_[queue_index] = {};
+}
+
 void LinkReader::FinishSplits() {
   std::erase_if(splits_, [&](const QueueSplit& split) {
     if (split.source->IsDraining()) return false;
@@ -34,6 +38,7 @@ void LinkReader::FinishSplits() {
 
 bool LinkReader::Receive(Instant now, size_t queue_index, std::vector<datapath::Datagram>& datagrams) {
   const Watch& watch = watches_[queue_index];
+  if (watch.queue == nullptr) return false;
   const bool has_more = watch.queue->Receive(now, context_, datagrams);
   message_count_ += context_.receiver.message_count();
   if (!has_more && watch.watcher) watch.watcher->Resume();

@@ -31,6 +31,8 @@ class LinkReader {
 
   // A queue that is no longer assigned is still read until it is empty.
   void SetAssignment(const Assignment& assignment);
+  // The queue is not read again, even if it has been reported as readable.
+  void ReleaseQueue(size_t queue_index);
   // As ReceiveQueue::Receive.
   bool Receive(Instant now, size_t queue_index, std::vector<datapath::Datagram>& datagrams);
   ReceiveQueue& GetQueue(size_t queue_index) const { return *watches_[queue_index].queue; }

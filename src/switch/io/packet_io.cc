@@ -16,6 +16,7 @@ constexpr size_t kMinReceiveBufferSize = 4 << 20;
 constexpr Duration kDefaultCoalescingInterval = 200us;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kCleanupInterval = 60s;
+constexpr Duration kBalanceInterval = 100ms;
 
 Duration GetCoalescingInterval(const PacketIo::Options& options, size_t worker_count) {
   if (options.busy_poll_time > 0us) return 0us;
@@ -98,6 +99,26 @@ void PacketIo::AssignQueues() {
         reader->SetAssignment(assignment);
       });
     }
+  }
+}
+
+void PacketIo::BalanceQueues(Instant now) {
+  std::vector<QueueLoad> loads;
+  for (SocketGroup* link : {&tunnel_, &vm_link_}) link->TakeLoads(loads);
+  const Duration interval = now - std::exchange(last_balance_time_, now);
+  for (const QueueMove& move : PlanQueueMoves(std::move(loads), workers_.size(), interval)) {
+    SocketGroup& sockets = move.load.is_tunnel ? tunnel_ : vm_link_;
+    sockets.StartMove(move.load.queue_index);
+    GetLoop(move.load.reader_index).Post([this, &sockets, move] {
+      IoWorker& worker = *workers_[move.load.reader_index];
+      worker.GetReader(move.load.is_tunnel ? Link::kTunnel : Link::kVmLink).ReleaseQueue(move.load.queue_index);
+      worker.SendReserved();  // So that the next reader overtakes nothing.
+      loop_.Post([this, &sockets, move] {
+        sockets.FinishMove(move.load.queue_index, move.new_reader_index);
+        ++queue_move_count_;
+        AssignQueues();
+      });
+    });
   }
 }
 
@@ -208,6 +229,7 @@ void PacketIo::Flush() {
     if (link->UpdateSteering(now)) has_export_changed_ = true;
   }
   AssignQueues();
+  if (!threads_.empty() && now >= last_balance_time_ + kBalanceInterval) BalanceQueues(now);
   if (now >= maintenance_time_) Maintain(now);
 }
 

@@ -72,6 +72,7 @@ class PacketIo final : public datapath::Output {
   uint64_t GetForwardedPacketCount() const;
   // The packets and peer messages that each worker has sent, on all links.
   std::vector<uint64_t> ListWorkerPacketCounts() const;
+  uint64_t queue_move_count() const { return queue_move_count_; }
   TunPorts& tun_ports() { return tun_ports_; }
 
  private:
@@ -86,6 +87,7 @@ class PacketIo final : public datapath::Output {
   void WatchWakeups();
   void UpdateReferences(PortId port, const Port& keys, void (SocketGroup::*update)(const SocketGroup::Reference&));
   void AssignQueues();
+  void BalanceQueues(Instant now);
   void StartThreads();
   void Maintain(Instant now);
 
@@ -108,6 +110,8 @@ class PacketIo final : public datapath::Output {
   uint64_t tun_overflow_count_ = 0;
   // Reported by a device before the switch knew its port's tenant, as at a start.
   absl::flat_hash_map<PortId, uint64_t> early_overflow_counts_;
+  Instant last_balance_time_ = BootClock::now();
+  uint64_t queue_move_count_ = 0;
   Instant maintenance_time_{};
   Instant cleanup_time_{};
 };

@@ -24,6 +24,7 @@ constexpr uint64_t kFloodRatio = 16;
 // The kernel charges a message more than this besides its bytes: its sk_buff and skb_shared_info.
 constexpr int64_t kMinMessageOverhead = 256;
 constexpr Duration kMaxBatchTime = 500us;
+constexpr Duration kMaxBusyTime = 20ms;  // Of one batch. More is a pause.
 constexpr Duration kFloodReportInterval = 100ms;
 constexpr Duration kDropSampleInterval = 25ms;
 // Less than this is the time of the read itself, which a message without a timestamp gets.
@@ -104,6 +105,7 @@ bool ReceiveQueue::Receive(Instant now, ReadContext& context, std::vector<Datagr
 }
 
 void ReceiveQueue::FinishBatch(Duration time) {
+  busy_time = Duration(busy_time) + std::min(time, kMaxBusyTime);
   unprocessed_time = Instant::max();
   const size_t limit =
       time > kMaxBatchTime ? last_message_count_ * kMaxBatchTime.count() / time.count() : time_message_limit_ + 1;

@@ -72,6 +72,7 @@ class alignas(64) ReceiveQueue {
   Relaxed<bool> has_mixed_messages;                    // A GSO message from that address had frames of two tenants.
   Relaxed<uint32_t> reported_overflow_count;           // The kernel's count, which earlier processes share.
   Relaxed<uint64_t> overflow_count;                    // In messages.
+  Relaxed<Duration> busy_time;                         // The sum of its batches' times, less long pauses.
   Relaxed<Instant> empty_time;                         // Of the last Receive that emptied the socket.
   Relaxed<Instant> unprocessed_time = Instant::max();  // Bounds the arrival of what has been read, but not processed.
 

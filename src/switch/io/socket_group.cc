@@ -178,9 +178,9 @@ void SocketGroup::HandleFloodReport(uint32_t queue_index, TenantId tenant) {
 
 // It has the same reader as the address's queue, which alone can tell when that has been drained.
 void SocketGroup::AddFlooderQueue(uint64_t address, Owner& owner, TenantId tenant) {
-  if (BootClock::now() < flooder_retry_time_) return;
+  if (BootClock::now() < flooder_retry_time_ || moving_indexes_.contains(owner.first_index)) return;
   const auto has_same_reader = [&](uint32_t index) {
-    return GetReaderIndex(index) == GetReaderIndex(owner.first_index);
+    return GetReaderIndex(index) == GetReaderIndex(owner.first_index) && !moving_indexes_.contains(index);
   };
   try {
     while (std::ranges::none_of(free_first_indexes_, has_same_reader)) AddFreeQueues();
@@ -338,7 +338,9 @@ std::vector<LinkReader::Assignment> SocketGroup::TakeAssignments() {
   }
   are_assignments_stale_ = false;
   std::vector<LinkReader::Assignment> assignments(thread_count_, {.directory = directory_});
-  for (const uint32_t index : active_indexes_) assignments[GetReaderIndex(index)].queues.push_back(&queues_[index]);
+  for (const uint32_t index : active_indexes_) {
+    if (!moving_indexes_.contains(index)) assignments[GetReaderIndex(index)].queues.push_back(&queues_[index]);
+  }
   for (const LinkReader::QueueSplit& split : std::exchange(new_splits_, {})) {
     if (active_indexes_.contains(split.target->index))
       assignments[GetReaderIndex(split.target->index)].new_splits.push_back(split);
@@ -346,9 +348,32 @@ std::vector<LinkReader::Assignment> SocketGroup::TakeAssignments() {
   return assignments;
 }
 
-// It never changes, so two threads never read one queue.
+void SocketGroup::TakeLoads(std::vector<QueueLoad>& loads) {
+  // A flooder's queue must have the reader of its address's.
+  std::set<uint32_t> split_indexes;
+  for (const auto& [id, owner] : owners_) {
+    for (const auto& [tenant, queue] : owner.flooder_queues) split_indexes.insert({owner.first_index, queue.index});
+  }
+  taken_busy_times_.resize(queues_.size());
+  for (const uint32_t index : active_indexes_) {
+    const Duration total_time = queues_[index].busy_time;
+    const Duration busy_time = total_time - std::exchange(taken_busy_times_[index], total_time);
+    if (busy_time == Duration::zero() || GetReaderIndex(index) == 0) continue;
+    loads.push_back({is_tunnel_, index, GetReaderIndex(index), busy_time,
+                     !split_indexes.contains(index) && !moving_indexes_.contains(index)});
+  }
+}
+
+void SocketGroup::FinishMove(uint32_t queue_index, size_t reader_index) {
+  moving_indexes_.erase(queue_index);
+  moved_readers_[queue_index] = reader_index;
+  are_assignments_stale_ = true;
+}
+
+// Only a move changes it, so two threads never read one queue.
 size_t SocketGroup::GetReaderIndex(uint32_t queue_index) const {
   if (thread_count_ == 1 || std::ranges::binary_search(unowned_indexes_, queue_index)) return 0;
+  if (const auto found = moved_readers_.find(queue_index); found != moved_readers_.end()) return found->second;
   // The two links start at opposite ends of the workers.
   const size_t position = (queue_index - (is_tunnel_ ? 2 : 1)) % (thread_count_ - 1);
   return is_tunnel_ ? thread_count_ - 1 - position : 1 + position;

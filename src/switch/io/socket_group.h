@@ -20,6 +20,7 @@
 #include "common/local_socket.h"
 #include "proto/handover.pb.h"
 #include "switch/io/link_reader.h"
+#include "switch/io/queue_balancer.h"
 #include "switch/io/steering_program.h"
 
 namespace epochwall::vswitch {
@@ -61,6 +62,12 @@ class SocketGroup {
   bool HasNewAssignments() const { return are_assignments_stale_ || CanActivateQueues(); }
   // One for each thread.
   std::vector<LinkReader::Assignment> TakeAssignments();
+
+  // Appends the loads of the workers' queues since the last call.
+  void TakeLoads(std::vector<QueueLoad>& loads);
+  // A queue is in no assignment between these two. Its old reader must release it, and send what it has read.
+  void StartMove(uint32_t queue_index) { moving_indexes_.insert(queue_index); }
+  void FinishMove(uint32_t queue_index, size_t reader_index);
 
   // No packet that is in a socket, or has been read but not processed, arrived earlier.
   Instant GetMinArrivalTime() const;
@@ -115,6 +122,9 @@ class SocketGroup {
   std::deque<uint32_t> free_first_indexes_;  // The longest unused first.
   std::set<uint32_t> active_indexes_;        // Those that have a reader.
   std::deque<std::vector<uint32_t>> waiting_indexes_;  // Each list becomes active after a drain of the active unowned.
+  std::set<uint32_t> moving_indexes_;
+  std::map<uint32_t, size_t> moved_readers_;  // By the queue's index.
+  std::vector<Duration> taken_busy_times_;    // Likewise.
   std::map<uint64_t, Owner> owners_;
   std::vector<LinkReader::QueueSplit> new_splits_;
   absl::flat_hash_map<uint64_t, TenantKey> tenant_keys_;

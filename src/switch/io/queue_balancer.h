@@ -1,0 +1,27 @@
+// Chooses receive queues to move from busy workers to others, because a queue's first reader is chosen without knowing
+// its load. See journal/worker-independence.md.
+#pragma once
+
+#include <vector>
+
+#include "common/clock.h"
+
+namespace epochwall::vswitch {
+
+struct QueueLoad {
+  bool is_tunnel = false;
+  uint32_t queue_index = 0;
+  size_t reader_index = 0;  // From 1.
+  Duration busy_time{};
+  bool is_movable = false;
+};
+
+struct QueueMove {
+  QueueLoad load;
+  size_t new_reader_index = 0;
+};
+
+// `loads` were measured over `interval`. Thread 0 is the control thread, which gets no queue.
+std::vector<QueueMove> PlanQueueMoves(std::vector<QueueLoad> loads, size_t thread_count, Duration interval);
+
+}  // namespace epochwall::vswitch

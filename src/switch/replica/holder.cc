@@ -311,9 +311,12 @@ bool Holder::ApplyPush(Replica& replica, const Push& push) {
 }
 
 bool Holder::WriteRecord(MessageWriter& message, Slot slot) const {
-  if (!context_.table.GetEntry(slot).IsConnectionOrPin()) return true;
+  const Entry& entry = context_.table.GetEntry(slot);
+  const conntrack::RecordFormat format = context_.GetRecordFormat();
+  // Release 0.3.0 restores every record that it reads as a connection, even a deleted one.
+  if (format == conntrack::RecordFormat::kPrevious ? !entry.IsConnection() : !entry.IsConnectionOrPin()) return true;
   if (!message.HasRoom(Record::kMaxSize)) return false;
-  Record::FromTable(context_.table, slot).Write(message, context_.GetRecordFormat());
+  Record::FromTable(context_.table, slot).Write(message, format);
   return true;
 }
 

@@ -6,6 +6,7 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
+from support.connection import Connection
 from support.known_issues import check_promise, known_issue
 from support.packets import ACK, RST, SYN, build_icmp, build_tcp, build_udp
 from support.programs import BUILD_DIRECTORY
@@ -192,3 +193,15 @@ def test_holders_of_the_previous_release_keep_a_moved_pin(shared: SharedAddress)
     shared.cluster.restart_nodes("switch-0", wipe=True)
     shared.cluster.wait_until_switches_recovered()
     assert_delivered(shared.server, shared.standby, shared.build_reply(ACK, STANDBY_ISN + 1, STANDBY_ISN + 1))
+
+
+def test_the_previous_release_restores_no_deleted_connection_from_its_pin(shared: SharedAddress) -> None:
+    shared.upgrade_switches(0, 1)
+    connection = Connection(shared.preferred, shared.server).open()
+    shared.cluster.wait_until_replicated()
+    wait_until(lambda: not shared.tenant.api.call("DELETE", "/v1/connections?all=true")["unanswered_hosts"],
+               "every switch has deleted its connections")
+    shared.tenant.migrate_vm(shared.server, 3)
+    shared.cluster.wait_until_switches_recovered()
+    assert shared.cluster.fetch_metrics("switch-3")["epochwall_switch_connections"] == 0
+    assert not connection.try_send(from_client=True, timeout=0.3)

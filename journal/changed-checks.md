@@ -151,3 +151,4 @@ By a reader (a model) who wrote none of them, from the authors' lists and from t
 | `evacuate_vms` without three zones, and `slow_machine`, excuse losses. | **New** with those events. The second excuses every loss at the slow hosts, so it proves their leases and not their forwarding. |
 | be88adcb, b6fa4ddd: two networks without a router give `kNoRouter`. The oracle and the audit know routes and the decremented TTL. | **As strict** without a router. |
 | Tempest's tests of floating IPs are excluded. | **As strict.** They had been skipped. |
+| b6fa4ddd: the audit took a connection that the server opens for allowed while its route was removed. | **Wrong both ways, and corrected** by its reader, so without a second one. It reported a right drop (seed 9101), and would have missed a delivery. A removed route now denies both directions, and a lost entry excuses no routed delivery. |

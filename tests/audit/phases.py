@@ -41,7 +41,7 @@ def list_phases(calls: list[Json]) -> defaultdict[int, list[Phase]]:
 def orient_phases(flow: Flow, phases: list[Phase], initiator: int) -> list[Phase]:
     """Returns the verdicts of `flow` if `initiator` opened it: rule edits concern only what the client opens."""
     if initiator != CLIENT:
-        is_replaced = flow.pair.mechanism is Mechanism.REPLACEMENT
-        phases = [phase._replace(allowed=flow.pair.allows_opposite_direction and (phase.allowed or not is_replaced))
+        denies_both = flow.pair.mechanism is Mechanism.REPLACEMENT or flow.pair.is_routed
+        phases = [phase._replace(allowed=flow.pair.allows_opposite_direction and (phase.allowed or not denies_both))
                   for phase in phases]
     return merge_phases(phases)

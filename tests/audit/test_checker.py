@@ -358,6 +358,18 @@ def test_flow_after_a_stalled_recorders_datagram_is_judged_where_both_directions
     assert list_violations(record) == ["denied_packet_delivered" if is_denied else "allowed_packet_lost"]
 
 
+@pytest.mark.parametrize("is_delivered, violations", [(False, []), (True, ["denied_packet_delivered"])])
+def test_a_removed_route_also_denies_what_the_server_opens(is_delivered: bool, violations: list[str]) -> None:
+    flow = next(flow for flow in PLAN.flows
+                if flow.pair.is_routed and flow.pair.allows_opposite_direction and flow.initiator == SERVER)
+    record = make_record()
+    record.calls.append(make_call("edit", 0.1, epoch=101, key="route", gate=flow.pair.gate,
+                                  state={"allowed": False, "replicas": [0, 0]}))
+    get_call(record, "history")["epochs"].append(101)
+    add_packet(record, flow, 20, is_delivered, Kind.ACCEPT if is_delivered else Kind.OPEN)
+    assert list_violations(record) == violations
+
+
 @pytest.mark.parametrize("kind, send_time, is_unsent", [
     ("power_loss", 31, False), ("power_loss", 29, True), ("power_loss", 33, True), ("wipe", 31, True)])
 def test_power_loss_may_truncate_a_log(kind: str, send_time: float, is_unsent: bool) -> None:

@@ -194,7 +194,7 @@ class FlowChecker:
         return self._requests[index - 1].marker.send_time if index else packet.time
 
     def _find_orientation_excuse(self, packet: Packet) -> str | None:
-        if not self._flow.pair.allows_opposite_direction:
+        if not self._flow.pair.allows_opposite_direction or self._flow.pair.is_routed:  # Routes have no direction.
             return None
         if self._flow.protocol == UDP and packet.time + self._error > self._history.loss_time:
             return NO_ENTRY

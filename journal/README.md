@@ -70,6 +70,8 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [The tunnel's authentication tag](tunnel-tag.md)
 - [Finding where packets are lost](peer-counters.md)
 - [Workers that do not wait for each other](worker-independence.md)
+- [The fast path as stages](staged-fast-path.md)
+- [Bounding the delay under overload](overload-control.md)
 - [Encrypting the tunnel](tunnel-encryption.md)
 
 ## Replicas and restarts

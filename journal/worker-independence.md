@@ -65,6 +65,34 @@ A batch that spans shards can now meet two epochs, as two hosts can; the stamp a
 A first draft replaced a scope's copy when a shared group was relinked without a change of verdicts. Ports cache their scope's address and are refreshed
 only for changed scopes, so that left them a dangling pointer. A copy now lasts until its scope is reported as changed.
 
+## Measured with sockets
+
+On 32 idle cores, three alternating runs of `bench/datapath/run.py`. The new version also has the encrypted tunnel, which alone had lowered
+the first row to 9.3 and the TCP rate of eight pairs to 9.2.
+
+| Case | 0.3.0 | Own sockets and snapshots |
+| --- | --- | --- |
+| small packets, 8 workers, Mpps | 15.8, 11.7, 13.3 | **5.2, 5.4, 5.2** |
+| the same with one worker | 4.0, 3.4, 4.0 | 1.9, 2.9, 2.9 |
+| one busy VM, 8 workers | 4.3, 4.5, 4.5 | 4.7, 4.1, 3.9 |
+| TCP between 8 pairs, 8 workers, Gbit/s | 10.8, 12.2, 12.9 | 21.9, 21.1, 20.1 |
+| 16 streams between one pair | 9.7, 10.2, 10.6 | 21.2, 23.2, 20.2 |
+| one stream | 7.2, 7.6, 8.1 | 7.2, 8.0, 6.7 |
+
+The lanes' memory limit, which had halved parallel TCP, went with them: a batch now stays in its worker's own buffers.
+We expected the busy VM to lose, because one address has one worker. It did not; the single reader had been the limit before.
+
+## Moving queues
+
+The loss on small packets was not expected. That benchmark has one tenant and eight addresses. Its four tunnel queues went to four workers that also
+had an address, so those carried 18.75% of the packets each and the others 6.25%. By that arithmetic 9.3 Mpps becomes 6.2.
+
+| Option | Assessment |
+| --- | --- |
+| Eight flow classes | Doubles every sender's messages and sockets, also where one worker receives. Not built. |
+| Keep addresses off the workers with a tunnel queue | Fits only that benchmark, and halves a load in one direction. Not built. |
+| Move queues by measured time | Chosen. Every 100 ms the control thread moves a queue if that lowers a busy worker's time by 15%. The old reader sends first, so order holds. |
+
 ## The price
 
 - One `udp_address` has one worker, and one tenant at most four on the tunnel. Lanes spread one address over all workers.

@@ -77,6 +77,9 @@ class alignas(64) ReceiveQueue {
   Relaxed<Instant> unprocessed_time = Instant::max();  // Bounds the arrival of what has been read, but not processed.
 
  private:
+  // These are in receive_queue_backlog.cc. The batch is `datagrams` from `first_index`.
+  void HandleBacklog(Instant now, ReadContext& context, std::vector<datapath::Datagram>& datagrams, size_t first_index,
+                     bool has_more);
   void TrackBacklog(Instant now, const ReadContext& context, std::span<const datapath::Datagram> datagrams,
                     bool has_more);
   void ReportFloods(Instant now, const ReadContext& context, std::span<const datapath::Datagram> datagrams);

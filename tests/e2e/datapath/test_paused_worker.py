@@ -11,6 +11,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.known_issues import check_promise, known_issue
 from support.vm import Tenant, Vm
 from support.waiting import wait_until
 
@@ -125,3 +126,24 @@ def test_a_worker_paused_with_a_locked_shard_costs_other_workers_flows_nothing(
     assert server.is_received(trigger_packet)
     received_packets = [trigger.client.receive() for _ in delayed_packets]
     assert [packet and packet.data for packet in received_packets] == delayed_packets
+
+
+@known_issue
+def test_a_new_port_lets_no_lease_lapse_while_a_shard_is_stalled(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2, "--workers", WORKER_COUNT)
+    tenant = Tenant(cluster)
+    group = tenant.create_open_security_group()
+    trigger = Connection(tenant.create_vm(0, [group]), tenant.create_vm(1, [group])).open()
+    cluster.wait_until_replicated()
+    worker_index = find_worker(cluster, (trigger, True))
+    with stop_thread(cluster.get_process_id("switch-0"), f"worker-{worker_index}") as step_thread:
+        trigger.client.send(trigger.build_packet(from_client=True))
+        for _ in range(1000):
+            step_thread(200)
+            if cluster.fetch_metrics("switch-0")["epochwall_switch_stalled_shards"] == 1:
+                break
+        assert cluster.fetch_metrics("switch-0")["epochwall_switch_stalled_shards"] == 1
+        cluster.admin.create_resource("port", project_id=tenant.api.project_id, network_id=tenant.network_id,
+                                      **{"binding:host_id": "host-0"})
+        time.sleep(PAUSE_SECONDS)
+        check_promise(cluster.fetch_metrics("switch-0")["epochwall_switch_admits_connections"] == 1, "the lease lapsed")

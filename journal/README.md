@@ -51,6 +51,10 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [The slowest host of a wide edit](slowest-host.md)
 - [Keeping a slow machine's leases](slow-machines.md)
 - [Loading a large tenant beside the updates](tenant-preloading.md)
+- [Letting one tenant lag](lagging-tenants.md)
+- [Catching up by scope](catch-up.md)
+- [Port edits in the largest tenant](port-edits.md)
+- [The round trips of an enforcement wait](enforcement-waits.md)
 
 ## The packet path
 

@@ -40,7 +40,7 @@ LEASE_SET = "protocol/lease/lease_set.cc"
 LEASE_FINDER = "control/relay/quorum_lease_finder.cc"
 NO_STAMP_ADOPTION = [
     Edit(INBOUND_PLAN, "(header.flags & orientation) != 0", ALWAYS_FALSE),
-    Edit(TRACKER, "verdict.epoch <= GetEffectiveEpoch(entry)", ALWAYS_TRUE),
+    Edit(TRACKER, "verdict.epoch <= GetEffectiveEpoch(port, entry)", ALWAYS_TRUE),
 ]
 FRAME_SIZE = "const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();"
 APPLIES_TRANSITION = "(facts & (required_facts | excluded_facts)) == required_facts"
@@ -87,10 +87,10 @@ MUTANTS = [
             }
             ORIGINAL""")]),
     Mutant("no_revalidation", "default",
-           [Edit(TRACKER, "if (!is_expired && !IsStale(port, slot)) return true;",
+           [Edit(TRACKER, "TryRenewVerdict(port, slot))) return true;",
                  "ORIGINAL if (ACTIVE && !is_expired && table_.GetEntry(slot).verdict != 0) return true;")]),
     Mutant("drop_on_change", "default",
-           [Edit(TRACKER, "SetVerdict(table_.GetEntry(slot), *verdict);",
+           [Edit(TRACKER, "SetVerdict(port, table_.GetEntry(slot), *verdict);",
                  "ORIGINAL if (ACTIVE) table_.GetEntry(slot).SetVerdict(false, verdict->epoch);"),
             # A switch would otherwise classify again, and correct the stored denial.
             Edit(TRACKER, "newest.IsAllowed()", ALWAYS_TRUE)]),
@@ -165,6 +165,8 @@ MUTANTS = [
     Mutant("abandon_without_complete_replicas", "recovery",
            [Edit(REPLICATED_PORT, "bool ReplicatedPort::CanAbandonHolder() const {",
                  "ORIGINAL if (ACTIVE) return true;")]),
+    Mutant("lagging_tenant_at_switch_epoch", "default",
+           [Edit("switch/pipeline/ports.cc", "port.scope->max_epoch()", "(ACTIVE ? policy::kNoMaxEpoch : ORIGINAL)")]),
     Mutant("stale_partial_group", "shared-groups",
            [Edit("control/relay/switch_stream.cc", "held->second != overlaps", ALWAYS_FALSE)]),
 

@@ -29,7 +29,8 @@ void SwitchNode::CreateProcess() {
   worker_count_ = options.datapath.worker_count = 1 + world().random().DrawNumber() % kMaxWorkerCount;
   if (deployment_.has_small_limits) {
     options.max_inline_update_size = 0;
-    options.min_preload_item_count = 1;
+    options.min_preload_item_count = options.min_lag_bytes = 1;
+    options.datapath.min_deferring_port_count = 1;
   }
   storage_.emplace(datapath::Datapath::GetMaxStorageSize(kMaxEntryCount, /*partition_count=*/0), table_bytes_);
   transport_.emplace(deployment_.network, *this, deployment_.listeners);

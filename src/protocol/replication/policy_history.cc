@@ -121,6 +121,7 @@ void PolicyHistory::TrimThrough(Epoch epoch, bool keeps_old_deltas) {
                                           history.end_offset - deltas.front().offset > max_size;
            deltas.pop_front()) {
         history.complete_after = deltas.front().epoch;
+        history.joined_deltas.RemovePrefix(deltas.front().message.size());
       }
       if (!history.deltas.empty() || store_.HasScope(scope) || !GetHostsOfScope(scope).empty()) continue;
       histories_.erase(scope);
@@ -265,9 +266,10 @@ const std::vector<HostNumber>& PolicyHistory::GetHostsOfScope(ScopeId scope) {
 }
 
 bool PolicyHistory::AppendDeltas(ScopeId scope, Epoch epoch, absl::Cord& message) const {
-  std::vector<const Delta*> deltas;
-  if (!AppendDeltas(scope, epoch, deltas)) return false;
-  for (const Delta* delta : deltas) message.Append(delta->message);
+  const std::optional<size_t> size = FindDeltaSize(scope, epoch);
+  if (size.value_or(0) == 0) return size.has_value();
+  const absl::Cord& joined = histories_.at(scope).joined_deltas;
+  message.Append(joined.Subcord(joined.size() - *size, *size));
   return true;
 }
 
@@ -325,6 +327,7 @@ void PolicyHistory::AddDelta(Epoch epoch, ScopeId scope, absl::Cord message) {
   SetLastChange(scope, epoch);
   const absl::Cord& bytes = history.deltas.emplace_back(Delta{epoch, std::move(message), history.end_offset}).message;
   history.end_offset += bytes.size();
+  history.joined_deltas.Append(bytes);
   if (!history.snapshot) return;
   history.snapshot->message.Append(bytes);
   if (history.snapshot->message.size() > history.snapshot->byte_limit) history.snapshot.reset();

@@ -120,7 +120,8 @@ class PolicyHistory {
   struct ScopeHistory {
     Epoch complete_after = 0;  // `deltas` has every delta after this epoch.
     std::deque<Delta> deltas;
-    size_t end_offset = 0;  // That of the next delta.
+    absl::Cord joined_deltas;  // So that a long range costs each switch no step for each delta.
+    size_t end_offset = 0;     // That of the next delta.
     Epoch last_reference_epoch = 0;
     std::optional<Snapshot> snapshot;
     std::optional<std::vector<HostNumber>> hosts;  // Absent until needed.

@@ -39,6 +39,13 @@ bool ReadsConnections(const proto::SwitchQuery& query) {
   return query.has_trace() || query.has_connections() || query.has_deletion() || query.has_dry_run();
 }
 
+// Tenant 0 stands for all.
+Epoch GetAppliedEpoch(const policy::Store& store, TenantId tenant) {
+  if (tenant == TenantId{}) return store.GetMinAppliedEpoch();
+  const policy::Scope* const scope = store.FindScope(tenant);
+  return std::min(store.applied_epoch(), scope != nullptr ? scope->max_epoch() : policy::kNoMaxEpoch);
+}
+
 }  // namespace
 
 QueryService::QueryService(std::string host_id, Dependencies dependencies)
@@ -68,7 +75,8 @@ void QueryService::ScheduleQuery(WaitingQuery waiting) {
 bool QueryService::TryStartQuery(Instant now, WaitingQuery& waiting) try {
   proto::SwitchQuery& query = *waiting.query;
   if (!waiting.deadline) waiting.deadline = now + replication::kQueryReadinessTimeout;
-  const bool is_behind = ReadsConnections(query) && dependencies_.store.applied_epoch() < query.min_epoch();
+  const bool is_behind =
+      ReadsConnections(query) && GetAppliedEpoch(dependencies_.store, TenantId{query.tenant()}) < query.min_epoch();
   const bool is_restoring = ReadsConnections(query) && !is_behind && IsRestoring(TenantId{query.tenant()});
   if ((is_behind || is_restoring) && now < *waiting.deadline) return false;
   if (is_behind) {
@@ -201,7 +209,7 @@ proto::TraceAnswer QueryService::AnswerTrace(Instant now, TenantId tenant, const
               query.header().is_syn()};
   return EncodeTrace(dependencies_.datapath.TracePacket(now, port->id, *tuple, header, queried_tuple.ports.dst_port,
                                                         PortId{query.next_hop_port()}),
-                     dependencies_.store.applied_epoch());
+                     GetAppliedEpoch(dependencies_.store, port->tenant->id()));
 }
 
 proto::DropAnswer QueryService::AnswerDrops(TenantId tenant, const proto::DropQuery& query) const {

@@ -110,6 +110,9 @@ replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options
           .leaves = options.leaves,
           .pending_deltas = policy_->pending_deltas,
           .partial_groups = store_.ListPartialGroups(),
+          .min_lag_bytes = options.min_lag_bytes,
+          .lagging_tenants = store_.ListLaggingTenants(),
+          .min_deferring_port_count = options.datapath.min_deferring_port_count,
           .near_relays = options.near_relays};
 }
 
@@ -134,6 +137,7 @@ Instant SwitchCore::Poll(Instant now) {
   if (datapath_.GetNextDeadline() <= now) datapath_.Tick(MakeTime(now));
   if (const auto request = datapath_.TakePlacementRequest()) subscriber_.RequestPlacement(*request);
   subscriber_.RequestClaims(datapath_.TakeClaimRequests(now));
+  if (datapath_.TakeUpdateRequest(now)) subscriber_.RequestUpdate();
   queries_.RunSlice(now);
   paths_.Poll(now);
   cache_writer_.Poll(now);
@@ -269,6 +273,11 @@ void SwitchCore::HandleQuery(Instant /*now*/, uint64_t query_id, std::string_vie
   queries_.StartQuery(query_id, payload);
 }
 
+std::unique_ptr<policy::Scope> SwitchCore::CopyScope(ScopeId id) {
+  const policy::Scope* const scope = store_.FindScope(id);
+  return scope == nullptr ? nullptr : std::make_unique<policy::Scope>(*scope);
+}
+
 uint64_t SwitchCore::GetConnectionCount() { return datapath_.GetTable().GetUsage().entry_count; }
 
 bool SwitchCore::HasDevice(const policy::Port& port) {
@@ -281,6 +290,10 @@ std::vector<std::string> SwitchCore::ListProblems(Instant now) const {
   if (!leases_.CanAdmit(now, store_.applied_epoch())) {
     problems.push_back(
         fmt::format("no relay's lease covers applied epoch {}: new connections are refused", store_.applied_epoch()));
+  } else if (!leases_.CanAdmit(now, store_.GetMinAppliedEpoch())) {
+    problems.push_back(
+        fmt::format("a tenant's large edit after epoch {} has not arrived: its new connections are refused",
+                    store_.GetMinAppliedEpoch()));
   }
   const datapath::Status status = datapath_.GetHealthStatus();
   if (status.entry_count >= status.max_entries) {

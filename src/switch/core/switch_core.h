@@ -32,7 +32,8 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
     std::vector<proto::Relay> relays;  // Used unless the cached policy names a relay set.
     // An update with more changes and address group members than this is built in the background.
     size_t max_inline_update_size = 256;
-    size_t min_preload_item_count = 4096;  // About 2 ms of building. See protocol/replication/preload.h.
+    size_t min_preload_item_count = 4096;                // About 2 ms of building. See protocol/replication/preload.h.
+    size_t min_lag_bytes = replication::kFragmentBytes;  // See control/relay/lagging_tenants.h.
     std::vector<proto::Relay> leaves;
     std::vector<std::string> near_relays;
   };
@@ -111,6 +112,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   void RunPreloadWork(Instant now, std::function<void()> work, std::function<void(Instant)> finish) override;
   void AddLease(Instant now, lease::Lease lease) override;
   void HandleQuery(Instant now, uint64_t query_id, std::string_view payload) override;
+  std::unique_ptr<policy::Scope> CopyScope(ScopeId id) override;
   uint64_t GetConnectionCount() override;
   void AddPortReport(proto::SwitchReport& report) override { *report.mutable_ports() = port_monitor_.UpdateReport(); }
   void SetStartEpoch(Instant now, Epoch epoch) override { datapath_.SetStartEpoch(MakeTime(now), epoch); }

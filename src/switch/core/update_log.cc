@@ -38,6 +38,8 @@ uint32_t ComputeChecksum(std::string_view payload, uint32_t previous = 0) {
 std::string ComputeDigest(const replication::Position& position, const policy::Store& store) {
   std::vector<ScopeId> scopes = store.ListScopes();
   std::ranges::copy(store.ListPartialGroups(), std::back_inserter(scopes));
+  // A relay that lacks the position can advance these without changing it.
+  for (const auto& [tenant, epoch] : store.ListLaggingTenants()) scopes.insert(scopes.end(), {tenant, ScopeId{epoch}});
   std::string bytes = replication::EncodePosition(position).SerializeAsString();
   bytes.append(reinterpret_cast<const char*>(scopes.data()), scopes.size() * sizeof(ScopeId));
   return ComputeSha256(bytes);

@@ -56,6 +56,7 @@ SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
                    .tunnel_address = Endpoint::ParseField("switch.tunnel_address", config.tunnel_address()),
                    .keys = ReadTunnelKeys(config),
                    .seed = GenerateRandomNumber(),
+                   .min_deferring_port_count = replication::kMinDeferringPortCount,
                    .worker_count = ChooseWorkerCount(config),
                    .tunnel_protection =
                        packet::ParseTunnelProtection("switch.tunnel_protection", config.tunnel_protection())},

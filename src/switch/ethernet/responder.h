@@ -11,6 +11,7 @@ struct Response {
   Status status = Status::kHandled;
   std::optional<Frame> reply;
   std::optional<IpAddress> announced_address;  // The guest has announced that it now serves this address.
+  bool is_neighbor_unknown = false;            // No port owns the address that the guest asks for.
 };
 
 // Whether `ip` could change a guest's neighbours, routes or addresses. Only the switch sends such packets to one.

@@ -15,7 +15,7 @@ Readmission Readmit(Core& core, Instant now, const Admission& admission) {
   if (port == nullptr || port->binding != admission.binding) return {.refusal = DropReason::kUnknownPort};
   if (core.deletions.MayBeDeleted(admission)) return {.refusal = DropReason::kNoConnection};
   // The frame's stamp may be newer than this switch's policy.
-  if (admission.epoch < context.GetAppliedEpoch()) {
+  if (admission.epoch < port->GetAppliedEpoch(context)) {
     if (port->tenant_shard->classifier.IsThrottled(now)) return {};
     const policy::Port* const remote = context.store.FindPort(admission.remote_port);
     for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
@@ -25,7 +25,7 @@ Readmission Readmit(Core& core, Instant now, const Admission& admission) {
       }
     }
   }
-  const Instant expiry = context.leases.GetDeliveryExpiry(std::max(admission.epoch, context.GetAppliedEpoch()));
+  const Instant expiry = context.leases.GetDeliveryExpiry(std::max(admission.epoch, port->GetAppliedEpoch(context)));
   if (expiry <= now) return {.refusal = DropReason::kLeaseExpired};
   return {.expiry = std::min(expiry, deadline)};
 }

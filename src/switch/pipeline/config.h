@@ -36,6 +36,7 @@ struct Config {
   uint32_t default_tenant_quota = 1'000'000;  // Entries on this host.
   std::vector<conntrack::ImportedEntry> imported_entries;
   conntrack::PreparedIndex* prepared_index = nullptr;  // As for conntrack::Table.
+  size_t min_deferring_port_count = 0;                 // As in proto::Subscription.
   size_t worker_count = 1;                             // At most kMaxWorkerCount.
   packet::TunnelProtection tunnel_protection = packet::TunnelProtection::kEncrypt;
 };

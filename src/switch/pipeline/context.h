@@ -30,6 +30,7 @@ struct Context : replica::Context {
       : replica::Context(resources, leases, seed,
                          [this](Endpoint peer, packet::ByteSpan payload) { SendMessages(peer, payload); }),
         shard_index(shard_index),
+        min_deferring_port_count(config.min_deferring_port_count == 0 ? SIZE_MAX : config.min_deferring_port_count),
         costly_tenants{.shards_per_worker = static_cast<int>(config.GetShardCount() / config.worker_count)} {}
 
   // Another worker may have come earlier with a later time.
@@ -47,6 +48,7 @@ struct Context : replica::Context {
   }
 
   size_t shard_index;
+  size_t min_deferring_port_count;
   Endpoint address;  // This switch's tunnel endpoint, as other switches know it.
   Instant start_time;
   mutable TenantClassifier::CostlyTenants costly_tenants;

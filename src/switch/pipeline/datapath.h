@@ -116,6 +116,8 @@ class Datapath {
   std::optional<policy::PlacementRequest> TakePlacementRequest();
   // The same for the VMs' address announcements. Call it when Tick is due.
   std::vector<policy::ClaimRequest> TakeClaimRequests(Instant now);
+  // The same for Subscriber::RequestUpdate.
+  bool TakeUpdateRequest(Instant now);
   // Does a bounded slice of background work. Calling it early is harmless.
   void Tick(Time time);
   // When Tick is next due, which may be in the past. Any other non-const call may move it earlier.

@@ -113,7 +113,7 @@ Slot Egress::FindEstablishedEntry(const OutboundPacket& packet, size_t max_size)
 void Egress::ApplyAction(const OutboundPacket& packet, Slot slot) {
   core_.tracker.RecordPacket(*packet.port, slot, Sender::kLocal, packet.ip);
   const Entry& entry = table_.GetEntry(slot);
-  PacketHeader header{.stamp = core_.tracker.GetEffectiveEpoch(entry),
+  PacketHeader header{.stamp = core_.tracker.GetEffectiveEpoch(*packet.port, entry),
                       .destination_port = entry.remote_port,
                       .destination_binding = entry.GetRemoteBinding(),
                       .entry_id = entry.GetFlowId(),

@@ -3,6 +3,8 @@
 #include "protocol/policy/cluster_version.h"
 #include "switch/ethernet/responder.h"
 #include "switch/ethernet/vrrp.h"
+#include "switch/packet/builder.h"
+#include "switch/pipeline/outbound_plan.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -31,12 +33,22 @@ void WriteReply(Core& core, const LocalPort& port, const ethernet::Frame& reply)
   writer.WriteBytes(reply.payload);
 }
 
+// A guest repeats its request only after a second. Its other frames pass this one, which has a flow hash of its own.
+void HoldNeighborRequest(Core& core, const LocalPort& port, packet::ByteSpan frame) {
+  constexpr uint64_t kFlowHash = UINT64_MAX;
+  PacketDisposition wait = HoldForUnknownAddress(core, port, VerdictUse::kPacket);
+  const HeldPacket held{HeldPacket::Stage::kFrame, {.sender = kEthernetSource}, kFlowHash};
+  core.held.TryHold(port.id, port.tenant->id, held, packet::BuildVmFrame(port.id, frame), wait);
+}
+
 [[gnu::noinline]] std::optional<DropReason> AnswerFrame(Core& core, LocalPort& port, packet::ByteSpan frame) {
   if (port.policy->disabled) return DropReason::kPolicyDenied;
   if (!TryTakeTokens(port.responder_limiter, core.context.now, 1)) return DropReason::kLinkRateLimit;
   const ethernet::Response response =
       ethernet::RespondToFrame(GetLink(port), EthernetHeader(frame), frame.subspan(kEthernetHeaderSize));
   if (response.reply) WriteReply(core, port, *response.reply);
+  if (response.is_neighbor_unknown && port.scope->ports().size() >= core.context.min_deferring_port_count)
+    HoldNeighborRequest(core, port, frame);
   if (response.announced_address) core.HandleAnnouncement(port, {{*response.announced_address}});
   return response.status == Status::kHandled ? std::nullopt : std::optional(GetDropReason(response.status));
 }

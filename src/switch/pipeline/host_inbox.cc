@@ -42,7 +42,7 @@ void HostInbox::Clear() {
   drops.clear();
   lease_senders.clear();
   watched_peers.clear();
-  needs_plan = false;
+  needs_plan = needs_update = false;
 }
 
 void HostInbox::AppendInbox(const HostInbox& other) {
@@ -58,6 +58,7 @@ void HostInbox::AppendInbox(const HostInbox& other) {
     return std::tuple(item.reason, item.tenant, item.source_port, item.destination_port, item.is_tunnel);
   });
   needs_plan |= other.needs_plan;
+  needs_update |= other.needs_update;
 }
 
 }  // namespace epochwall::datapath

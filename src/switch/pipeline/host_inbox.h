@@ -30,7 +30,7 @@ struct IoDropSample : DropSample {
 
 struct HostInbox {
   // Otherwise it has only counts, which can wait.
-  bool IsUrgent() const { return !messages.empty() || !lease_senders.empty() || needs_plan; }
+  bool IsUrgent() const { return !messages.empty() || !lease_senders.empty() || needs_plan || needs_update; }
   bool IsEmpty() const {
     return !IsUrgent() && received_counts.empty() && sent_counts.empty() && drops.empty() && watched_peers.empty();
   }
@@ -46,6 +46,7 @@ struct HostInbox {
   std::vector<Endpoint> lease_senders;  // Their packets failed the delivery gate.
   std::vector<Endpoint> watched_peers;  // For PeerOutages.
   bool needs_plan = false;              // As in replica::Scheduler.
+  bool needs_update = false;            // A packet waits for a port whose creation the relay may have deferred.
 };
 
 }  // namespace epochwall::datapath

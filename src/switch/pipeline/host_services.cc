@@ -21,6 +21,7 @@ void HostServices::ProcessInbox(HostInbox& inbox) {
   for (const Endpoint peer : inbox.watched_peers) shared_.outages.WatchPeer(peer);
   std::ranges::copy(inbox.lease_senders, std::back_inserter(lease_senders_));
   std::ranges::move(inbox.messages, std::back_inserter(queued_messages_));
+  if (inbox.needs_update) update_request_time_ = earliest_update_request_time_;
   if (inbox.needs_plan) shared_.replicator.planner().RequestPlan();
   inbox.Clear();
 }
@@ -135,9 +136,19 @@ void HostServices::TickExclusively() {
   shared_.outages.Tick(paths);
 }
 
+bool HostServices::TakeUpdateRequest(Instant now) {
+  // Bounds what a VM that scans unused addresses costs the relay.
+  constexpr Duration kMinInterval = 20ms;
+  if (now < update_request_time_) return false;
+  update_request_time_ = Instant::max();
+  earliest_update_request_time_ = now + kMinInterval;
+  return true;
+}
+
 Instant HostServices::GetNextDeadline() const {
   if (HasUrgentWork()) return context.now;
-  return std::min({ranking_time_, peer_leases_.GetNextDeadline(), paths.GetNextDeadline()});
+  return std::min({std::max(update_request_time_, context.now), ranking_time_, peer_leases_.GetNextDeadline(),
+                   paths.GetNextDeadline()});
 }
 
 Instant HostServices::GetExclusiveDeadline() const {

@@ -49,6 +49,9 @@ class alignas(64) HostServices {
     list.AddBytes(&peer_leases_, 1);
   }
 
+  // Returns whether to ask the relay for its deferred edits now.
+  bool TakeUpdateRequest(Instant now);
+
  private:
   bool HandleMessage(OwnedMessage& message);
   bool HandleExclusiveMessage(Endpoint peer, MessageType type, packet::Reader body);
@@ -62,6 +65,8 @@ class alignas(64) HostServices {
   std::vector<Endpoint> lease_senders_;
   std::optional<Epoch> pending_start_epoch_;
   std::optional<Epoch> pending_committed_epoch_;
+  Instant update_request_time_ = Instant::max();
+  Instant earliest_update_request_time_ = Instant::min();
   Instant ranking_time_ = Instant::max();
   Instant earliest_ranking_time_ = Instant::min();
 };

@@ -127,7 +127,7 @@ class InboundPlanner {
     VersionedVerdict verdict = core_.tracker.FindVerdict(port_, packet_.key, plan_.flow, header.source_port,
                                                          is_initiator, packet_.ip.IsSyn(), use_);
     // An entry's binding may be rounded up, which would make a sender that has missed a restore a former host.
-    if (verdict.remote_binding > header.stamp && verdict.epoch == context_.GetAppliedEpoch()) {
+    if (verdict.remote_binding > header.stamp && verdict.epoch == port_.GetAppliedEpoch(context_)) {
       if (const policy::Port* source = context_.store.FindPort(header.source_port))
         verdict.remote_binding = source->binding;
     }
@@ -142,7 +142,7 @@ class InboundPlanner {
     }
     const VersionedVerdict* answer = core_.exchange.FindAnswer(header, packet_.key.key, is_initiator);
     if (answer != nullptr && verdict.IsAllowed() && answer->epoch > verdict.epoch) verdict = *answer;
-    core_.tracker.AdoptVerdict(plan_.flow, is_initiator, verdict);
+    core_.tracker.AdoptVerdict(port_, plan_.flow, is_initiator, verdict);
     return verdict;
   }
 

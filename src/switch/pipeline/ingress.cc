@@ -84,7 +84,7 @@ void Ingress::ReceivePacket(const InboundPacket& packet) {
   if (slot == kNoSlot) return slow_path_.ProcessSlowPath(packet);
   const Entry& entry = table_.GetEntry(slot);
   const lease::LeaseSet& leases = core_.context.leases;
-  const Epoch epoch = core_.tracker.GetEffectiveEpoch(entry);
+  const Epoch epoch = core_.tracker.GetEffectiveEpoch(*packet.port, entry);
   lease::Lease lease{epoch, leases.GetDeliveryExpiry(epoch)};
   if (lease.expiry <= core_.context.now) [[unlikely]]  // The delivery gate.
     return slow_path_.ProcessSlowPath(packet);
@@ -108,8 +108,8 @@ Slot Ingress::FindEstablishedEntry(const InboundPacket& packet) {
       (header.flags & (PacketHeader::kConnectionFlags | PacketHeader::kRedirected)) != expected_flags) [[unlikely]]
     return kNoSlot;
   // One end knows of a migration of the source port that the other does not.
-  if (entry.GetRemoteBinding() > header.stamp || header.source_binding > core_.tracker.GetEffectiveEpoch(entry))
-      [[unlikely]]
+  if (entry.GetRemoteBinding() > header.stamp ||
+      header.source_binding > core_.tracker.GetEffectiveEpoch(*packet.port, entry)) [[unlikely]]
     return kNoSlot;
   return core_.held.empty() || !core_.held.HasInboundFlow(packet.port->id, HashFlow(packet)) ? slot : kNoSlot;
 }

@@ -47,7 +47,7 @@ PacketDisposition CheckDestination(const Core& core, const OutboundPacket& packe
   const bool has_entry = plan.flow[EntryType::kConnection] != kNoSlot || plan.flow[EntryType::kReceivedSyn] != kNoSlot;
   if ((ip.IsSyn() || !has_entry) && !packet.port->policy->OwnsAddress(ip.tuple.source))
     return HoldUntilFirstLease(core, {DropReason::kSpoofedSource});
-  if (remote_port == PortId{}) return HoldUntilFirstLease(core, {DropReason::kNoRoute});
+  if (remote_port == PortId{}) return HoldForUnknownAddress(core, *packet.port, use);
   if (IsKeyFull(slots, plan.flow) && (ip.IsSyn() || CanOpenFlow(ip))) return {DropReason::kQuotaExceeded};
   if (plan.step == HandshakeStep::kDrop) return {DropReason::kNoConnection};
   if (ip.IsSynAck() && plan.step != HandshakeStep::kComplete &&
@@ -57,6 +57,15 @@ PacketDisposition CheckDestination(const Core& core, const OutboundPacket& packe
 }
 
 }  // namespace
+
+PacketDisposition HoldForUnknownAddress(const Core& core, const LocalPort& port, VerdictUse use) {
+  PacketDisposition drop{DropReason::kNoRoute};
+  if (use == VerdictUse::kPacket && port.scope->ports().size() >= core.context.min_deferring_port_count) {
+    core.context.worker->host_inbox.needs_update = true;
+    drop.timeout = kAnswerTimeout;  // Outlasts the interval between grants, which bring the port in any case.
+  }
+  return HoldUntilFirstLease(core, drop);
+}
 
 OutboundPlan PlanOutboundPacket(const Core& core, const OutboundPacket& packet, const conntrack::SlotList& slots,
                                 VerdictUse use) {

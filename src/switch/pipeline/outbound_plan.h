@@ -33,4 +33,8 @@ inline PacketDisposition HoldUntilFirstLease(const Core& core, PacketDisposition
   return drop;
 }
 
+// For a packet to an address without an owner. In a large tenant the owner may be a new port that the relay has not
+// sent yet (control/relay/port_edit_deferrer.h), so the packet waits while the switch asks for an update.
+PacketDisposition HoldForUnknownAddress(const Core& core, const LocalPort& port, VerdictUse use);
+
 }  // namespace epochwall::datapath

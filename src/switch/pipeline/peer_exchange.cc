@@ -76,7 +76,7 @@ void PeerExchange::AdoptVerdictAnswer(Endpoint peer, LocalPort& port, const Flow
   if (receiving_binding != port.binding) return;
   port.binding_confirmed_epoch = std::max(port.binding_confirmed_epoch, stamp);
   const VersionedVerdict verdict{{policy::VerdictReason::kAllowed}, stamp, sending_binding, peer};
-  tracker_.AdoptVerdict(flow, is_initiator, verdict);
+  tracker_.AdoptVerdict(port, flow, is_initiator, verdict);
   if (held_.empty() || answers_.size() == kMaxAnswerCount) answers_.clear();
   // A replay repeats the request, so one without progress would never end.
   VersionedVerdict& answer = answers_[{port.id, message.sending_port, message.key, is_initiator}];

@@ -9,7 +9,7 @@ namespace {
 using conntrack::SlotList;
 
 bool CanReceive(const Context& context, const LocalPort& port, const packet::Tuple& tuple, const Entry& entry) {
-  if (entry.GetVerdictEpoch() > context.GetAppliedEpoch()) return entry.IsAllowed();
+  if (entry.GetVerdictEpoch() > port.GetAppliedEpoch(context)) return entry.IsAllowed();
   return policy::CanReceiveFrom(MakeReceiverQuery(port, tuple), context.store.FindPort(entry.remote_port));
 }
 
@@ -43,7 +43,7 @@ PortId ResolveDatagram(const Context& context, const OutboundPacket& packet, con
   const IpAddress& address = packet.ip.tuple.destination;
   // A sender's stamp may show that this switch's policy is too old to judge the pinned port.
   const auto has_newer_stamp = [&](Slot slot) {
-    return context.table.GetEntry(slot).datagram.highest_stamp > context.GetAppliedEpoch();
+    return context.table.GetEntry(slot).datagram.highest_stamp > packet.port->GetAppliedEpoch(context);
   };
   if (packet.ip.is_icmp_error || CanReceive(context, *packet.port, packet.ip.tuple, pin) ||
       std::ranges::any_of(slots, has_newer_stamp))

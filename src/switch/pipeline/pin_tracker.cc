@@ -105,7 +105,7 @@ void PinTracker::UpdateResolvedFlag(const LocalPort& port, const HashedKey& key,
   // The next datagram of the flow's opener must pin it, which the fast path would not do.
   if (!entry.IsInitiator()) return;
   // No revalidation would notice a change of the active owner up to an adopted verdict's epoch.
-  if (!entry.IsAllowed() || entry.GetVerdictEpoch() > context_.GetAppliedEpoch()) return;
+  if (!entry.IsAllowed() || entry.GetVerdictEpoch() > port.GetAppliedEpoch(context_)) return;
   if (HasSharedAddresses(port)) {
     const packet::Tuple tuple = key.key.ToTuple();
     const policy::Port* const owner = FindActiveOwner(port, tuple);

@@ -62,7 +62,7 @@ bool Outbound::TryProcessAtRouter(const OutboundPacket& packet, const OutboundPl
   const PortId remote_port = plan.header.destination_port;
   if (!ip.is_icmp_error && IsEchoToRouter(port, ip.tuple)) {
     // Unlike an error, a reply claims that the interface exists.
-    const Epoch epoch = context.GetAppliedEpoch();
+    const Epoch epoch = port.GetAppliedEpoch(context);
     if (context.HasLease(epoch)) {
       ingress_.WriteFrame(port, packet::ReflectEchoRequest(ip), packet.key.hash,
                           {epoch, context.leases.GetDeliveryExpiry(epoch)});

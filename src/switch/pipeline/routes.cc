@@ -15,7 +15,7 @@ constexpr int kMaxRetryDoublings = 5;
 
 }  // namespace
 
-void Routes::EraseAppliedRoutes() { learned_.EraseRoutes(context_.GetAppliedEpoch()); }
+void Routes::EraseAppliedRoutes() { learned_.EraseRoutes(context_.store.GetMinAppliedEpoch()); }
 
 void Routes::StartAnnouncement(const LocalPort& port) {
   if (port.partition->header->is_announced) return;
@@ -106,7 +106,7 @@ bool Routes::HandleMessage(Endpoint peer, MessageType type, packet::Reader body)
     if (found != announcements_.end() && ports_.Find(port)->binding == binding) {
       found->second.targets[HostNumber{host}].next_attempt = Instant::max();
     }
-  } else if (binding <= context_.GetAppliedEpoch()) {
+  } else if (binding <= context_.store.GetMinAppliedEpoch()) {
     context_.outbox.Add(peer, MessageWriter(MessageType::kAnnouncementAck, {port_number, binding, host}));
   } else {
     learned_.PutRoute(port, {binding, peer});

@@ -30,7 +30,7 @@ inline VersionedVerdict Classify(const Context& context, const LocalPort& port, 
   const policy::Flow flow = MakeFlow(is_initiator ? tuple : tuple.Reverse());
   VersionedVerdict result{port.tenant_shard->classifier.ComputeVerdict(context.now, *port.scope, initiator, responder,
                                                                        flow, context.costly_tenants, use),
-                          context.GetAppliedEpoch()};
+                          port.GetAppliedEpoch(context)};
   if (remote == nullptr) return result;
   result.remote_binding = remote->binding;
   result.peer = remote->host->tunnel;

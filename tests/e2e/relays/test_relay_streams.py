@@ -1,4 +1,4 @@
-"""Known issues of the path from the relays to the switches."""
+"""The path from the relays to the switches."""
 
 from collections.abc import Callable, Iterator
 from contextlib import closing
@@ -11,21 +11,52 @@ from support.control_plane import EditStream
 from support.delaying_proxy import DelayingProxy
 from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
+from support.packets import SYN
 from support.preload import build_addresses, limit_control_link
-from support.vm import Tenant
+from support.vm import Tenant, send_until_delivered
 from support.waiting import wait_until
 
 
-@known_issue
 def test_a_large_edit_delays_no_neighbour_on_a_slow_link(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    tenant, neighbour = Tenant(cluster), Tenant(cluster)
+    group_id, neighbour_group_id = tenant.create_open_security_group(), neighbour.create_security_group()
+    client, server = (tenant.create_vm(0, [group_id]) for _ in range(2))
+    neighbour_client, neighbour_server = (neighbour.create_vm(0, [neighbour_group_id]) for _ in range(2))
+    cluster.wait_until_switches_recovered()
+    connection = Connection(client, server).open()
+    limit_control_link(cluster, "switch-0")
+    tenant.api.create_resource("address_group", name="list", addresses=build_addresses(200_000))
+    rule = tenant.api.create_resource("security_group_rule", security_group_id=group_id, direction="ingress",
+                                      action="deny", priority=1)
+    neighbour.api.create_resource("security_group_rule", security_group_id=neighbour_group_id, direction="ingress")
+    assert not neighbour.api.wait_until_enforced()["fenced_hosts"], "the neighbour's edit took over 2 s"
+
+    # The denial waits behind the large edit, and keeps its deadline also across a restart.
+    assert tenant.api.wait_until_enforced(rule["epoch"])["fenced_hosts"] == ["host-0"]
+    for restarts in (False, True):
+        if restarts:
+            cluster.restart_nodes("switch-0")
+        send_until_delivered(neighbour_client, neighbour_server,
+                             Connection(neighbour_client, neighbour_server).build_packet(True, SYN))
+        assert not connection.try_send(from_client=True)
+        Connection(client, server).assert_refused()
+
+
+@known_issue
+def test_a_large_shared_edit_delays_no_neighbour_on_a_slow_link(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)
     tenant, neighbour = Tenant(cluster), Tenant(cluster)
-    neighbour_group_id = neighbour.create_security_group()
-    tenant.create_vm(0, [tenant.create_security_group()])
+    group_id, neighbour_group_id = tenant.create_security_group(), neighbour.create_security_group()
+    shared_id = cluster.admin.create_resource("address_group", shared=True, addresses=["192.0.2.1/32"])["id"]
+    tenant.create_vm(0, [group_id])
+    tenant.create_rule(group_id, remote_address_group_id=shared_id)
     neighbour.create_vm(0, [neighbour_group_id])
     limit_control_link(cluster, "switch-0")
-    tenant.api.create_resource("address_group", name="list", addresses=build_addresses(200_000))
+    cluster.admin.call("PUT", f"/v2.0/address-groups/{shared_id}/add_addresses",
+                       {"addresses": build_addresses(199_000)})
     neighbour.api.create_resource("security_group_rule", security_group_id=neighbour_group_id, direction="ingress")
     check_promise(not neighbour.api.wait_until_enforced()["fenced_hosts"], "the neighbour's edit took over 2 s")
 

@@ -1,0 +1,45 @@
+# Catching up by scope
+
+## Problem
+
+A relay kept a scope's deltas only as long as the log's 65,536 records, which is 22 s at 3,000 edits/s, and a relay that had loaded a snapshot had none.
+A switch that lacked a single epoch then got the snapshot of every scope. When all relays restarted under 2,000 hosts they sent 2.6 GB, and the last host was fenced for 11 s.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| keep the log by time | 10 minutes are 1.8 million records, and most of a record is rows that no switch reads. Not built. |
+| send only each scope's last-change epoch with a snapshot | enough for quiet scopes, but the largest tenant is never quiet. Not built alone. |
+| **keep a scope's deltas while they are smaller than its snapshot** | memory follows the policy, not the edit rate, and a switch gets the smaller form |
+| **send the last 16,384 epochs' deltas, and every scope's last change, with a snapshot** | all of a scope's deltas would double the snapshot that a starting relay waits for |
+
+**Verifying an old position.** Full snapshots had also repaired a switch whose history etcd had lost. Deltas would not. So a replica keeps 8 bytes of
+the hash of each of the last 2 million epochs, and a switch that matches none gets every snapshot. Before, such a switch kept its unchanged scopes unless its relay had restarted.
+A relay uses a snapshot's history only if its own previous head is in it.
+
+**A deleted scope.** Its history was forgotten, so if its number came back, a switch that still held it got the new deltas on top of the old content.
+`ScopeThatWasDeletedAndCreatedAgainLosesItsOldContent` covers that.
+
+## Resuming a preload
+
+Relays export a snapshot at different epochs, so byte offsets mean nothing to the next one. A resume point is an export cursor and an epoch instead. The next relay sends the
+deltas since that epoch, and its cached snapshot from the slice that has the cursor. Every change assigns or deletes by key, so repeated items do no harm. The switch offers only a point up to its own
+position: later bytes could be from epochs that the next relay lacks. A single delta cannot be resumed, nor can the one update of a switch that has no policy.
+
+## What each change gained
+
+Not measured on an idle machine.
+
+## Wrong guesses
+
+- The first version appended a switch's missing deltas one by one, about 30,000 for each of 680 hosts. The relays then used 2.2 cores, 1,200 *other* hosts were fenced, and 567 had not
+  returned after 6 s: worse than the snapshots. A scope's deltas are now also one Cord, of which a switch gets a range.
+- We took the transfer for the reason that a relay starts slowly. Its source also listed and sorted all scopes for every 64 KiB that it exported, and a young cluster's relay replayed the whole log with its rows,
+  which took 10 s for 20,000 epochs. It now makes one pass, and sends a snapshot instead of over 16 MiB of log.
+
+## A cold start
+
+The three controllers each replay the log since the policy checkpoint on one thread, and the profile is flat: the largest entries are 6% in `memmove` and 7% in the resource index. Building the relays' policy
+from the catalog then stalls that thread for 1.4 s at 90,000 ports. The sequencer's profile at 3,000 edits/s is as flat, with no function above 3%. Its one cost that grew with the number of projects, a linear walk
+through a B-tree in each checkpoint step, is now a bisection. Neither target is met. What remains is to replay projects in parallel, and to build the policy on the worker thread.

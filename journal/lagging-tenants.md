@@ -1,0 +1,34 @@
+# An applied epoch for each tenant
+
+## Problem
+
+A host's tenants share one ordered stream, and a lease is of use only with every epoch before it. One tenant's 200,000 addresses on a link of 1 Mbit/s fenced the host for all tenants for 11 s.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| remove the tenant, and preload it again | cuts its allowed connections |
+| send first only the members that overlap a port | exact for addresses, but not for rules |
+| lag the rules, and keep the ports current | the mixture is no epoch's policy |
+| lag the tenant together with its shared groups, and every tenant that names those | the set grows with each edit, and a restart must find it again |
+| **lag the tenant alone, while nothing else that it depends on changes** | otherwise one ordinary update ends the lag, which is no worse than before |
+
+## Why it is safe
+
+The tenant's scope has a `max_epoch`. It is content, so the policy cache, the update log and a handover keep it. Its ports compute verdicts, stamps and both gates at that epoch, exactly as a switch that has stopped there.
+Its connections go on with their peers' stamps, and its denials keep their deadline, because leases end.
+
+The relay checks in every update that the tenant's ports on this host, its set of shared groups and their members are unchanged since `max_epoch`. So the host's placement scope and the groups, which are current, are also those of that epoch.
+Learned routes and announcements use the lowest epoch of all tenants. A tenant lags only at cluster version 4, since a relay of 0.3.0 would take it for current.
+
+A relay that lacks the switch's epoch takes a lagging tenant to its own head. Without that, a partition right after an uncommitted edit would have fenced the tenant until it healed.
+
+## The transfer
+
+The deltas are a preload. The switch builds them on a copy of the scope on its preload thread, so neither their transfer nor their build holds up another update. Deltas that change ports are only transferred that way.
+If the next edits are large too, the installing update leaves the tenant lagging at the transfer's epoch.
+
+**Cost.** The tenant's own large edit takes one more round trip, and the preloads' window opens more slowly than that of updates. So a tenant that is alone on its host does not lag.
+
+**Open.** A large edit of a shared group still precedes later epochs.

@@ -1,0 +1,38 @@
+# Port edits in a large tenant
+
+## Problem
+
+Every port edit woke all of its tenant's hosts, and a relay worked for each host and each delta. With a tenant on all of 2,000 hosts, 100 edits/s made 152,000 updates a second instead of 22,000.
+A deletion also made every entry of the tenant stale.
+
+## Options
+
+| Option | Outcome |
+| --- | --- |
+| leaves subscribe to scopes, and wake their switches | a relay's work follows leaves, but each switch still wakes 100 times a second, at 3 to 5% of a core. Not built. |
+| coalesce a burst for longer | a SYN right after the acknowledgement is lost, and its retransmission takes 1 s. Not built. |
+| **defer the edit to the next grant, and let a switch that needs it ask** | see below |
+| **runs: a leaf keeps a scope's recent deltas** | a leaf's switches renew in ten batches, and each batch carried the same 200 ms of deltas. Now a switch's update names only scopes. |
+| **each stream checks its scopes in a dense array** | replaces telling every host of a scope about each edit, which was 10,000 lookups for each |
+
+## What may be deferred
+
+A deletion is enforced by the port's own host, which is one end of all its connections. A new port's own packets carry a stamp that their receivers adopt. That leaves a packet *to* the new port. A switch that
+knows no owner of its address holds it for up to 250 ms, as it does an ARP request or a neighbour solicitation, and asks for an update at most every 20 ms.
+
+That fails if the switch knows *another* owner. So a relay indexes the addresses of a tenant that is in a burst, and defers no port whose address has an owner, or had one in the last 400 ms. The allocator
+gave out the lowest free address, which under churn is always the one just released, so nothing would have been deferred. Past a pool's first 1,024 addresses it now starts at the port's number.
+
+The first version did not defer on a relay that had only hedges, and those woke every host.
+
+**Cost.** In a tenant of 1,024 ports, a packet to an unused address is counted 250 ms late. A host that is cut off from its relay has no deferred port either way.
+
+## Deletions
+
+An exact set of each port's peers would cost a hash insertion for every open, and a Bloom filter always matches one of an update's 100 deletions. So a deletion still makes the tenant's entries stale,
+but an entry whose other port exists is renewed without a verdict: one lookup. With shared addresses the active owner may change, and entries are reclassified as before. So they are after a port's
+creation in a tenant with a router.
+
+## Results
+
+Not measured on an idle machine.

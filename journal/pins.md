@@ -78,6 +78,10 @@ The first 12,500 had 11 failures, although the fixed seeds of `make test` passed
 | `workers` 900000129 | The oracle required a RST that waited, behind its VM's SYN-ACK, for a restarted switch's first lease. | Such a packet needs a relay, as one behind an open does. |
 | `workers` 900000889 | The oracle required a datagram that waited for the removal of a deleted sole owner's pin. My first guess, that the removal did not count as unreplicated, left the seed failing. | A removal may wait at any address. |
 
+`default` 1519 then failed in `make test`. A datagram pinned the tombstone of an entry that had just expired, and waited for the holders. Each replay found that pin expired, removed it and set it again,
+for 10 s. The first reading of the trace blamed a cut link, but the lost messages were 1% of that endless exchange. Pinning now restarts the tombstone's timeout, and only the sweeper evicts a pin in use.
+`DatagramPinsTheTombstoneOfAnEntryThatHasJustExpired` covers it.
+
 ## Room for translations and counters
 
 A row keeps its 85 bytes, because format 3 is converted in place. An external connection has no remote host, so the 10 bytes of its peer and binding can hold a translation, selected by

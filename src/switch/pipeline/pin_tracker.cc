@@ -53,6 +53,8 @@ PacketDisposition PinTracker::PinRemotePort(LocalPort& port, const HashedKey& ke
     slot = flow[EntryType::kTombstone] = table_.Insert(*port.partition, key, tombstone, {epoch});
     if (slot == kNoSlot) return {DropReason::kTableFull};
   }
+  // The tombstone may be that of an expired connection, and its pin must outlast the packet's wait for the holders.
+  if (Entry& entry = table_.GetEntry(slot); !entry.IsConnection()) entry.last_seen = context_.pages.progress().clock;
   const std::optional<Handshake> handshake = ip.IsSynAck() ? FindHandshake(table_, slot) : std::nullopt;
   // A stray SYN-ACK must not keep the entry from carrying the retransmissions of a handshake in progress.
   const bool is_in_progress = handshake && handshake->was_noted && !table_.GetEntry(slot).HasAny(Entry::kEstablished);

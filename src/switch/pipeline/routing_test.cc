@@ -397,6 +397,19 @@ TEST_P(SharedUdpAddressTest, OpenerPinsItsFlowAgainAfterAnUnpinning) {
   EXPECT_TRUE(Passes(client, preferred, reply));
 }
 
+TEST_P(SharedUdpAddressTest, DatagramPinsTheTombstoneOfAnEntryThatHasJustExpired) {
+  const Bytes request = Build(preferred, client, {kServerPort, kClientPort});
+  ASSERT_TRUE(Passes(preferred, client, request));
+  fleet.Run(40s);
+  CutTunnels({preferred.host_index});
+  ASSERT_FALSE(Passes(preferred, client, request));  // Only the owner's entry lasts longer.
+  CutTunnels({});
+  for (int count = 0; count < 400 && fleet.GetDatapath(client.host_index).GetStatus().entry_count > 0; ++count)
+    fleet.Run(100ms);
+  ASSERT_EQ(CountEntries(), 1);
+  EXPECT_TRUE(Passes(preferred, client, request));
+}
+
 TEST_P(SharedUdpAddressTest, TwoOwnersOnOneTupleBothMakeProgress) {
   constexpr size_t kDatagramCount = 20;
   for (size_t index = 0; index < kDatagramCount; ++index) {

@@ -26,6 +26,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [The Identity API](openstack-clients.md)
 - [Tenant tools: asking the switches](tenant-tools.md)
 - [Routers as policy](routers.md)
+- [Floating IPs: the policy and the API](floating-ips.md)
 - [Keystone](keystone.md)
 - [A port's status, and Nova's events](port-status.md)
 

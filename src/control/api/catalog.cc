@@ -10,6 +10,7 @@
 #include "control/api/placement/placement_upgrade.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/networks.h"
+#include "control/api/resources/quarantine.h"
 #include "control/api/store/cluster_version_row.h"
 #include "control/api/store/former_hosts.h"
 #include "control/api/store/instance_ports.h"
@@ -74,6 +75,18 @@ proto::LogRecord Catalog::RecordDeliveredEvents(const DeliveredEvents& events) {
   const Caller caller{kOperatorTenant};
   Edit edit(state_->store, caller, state_->random, {.epoch = state_->head_epoch + 1});
   WriteDeliveredEvents(edit, events);
+  proto::LogRecord record;
+  CompleteRecord(edit, 0, record);
+  state_->Keep(edit);
+  return record;
+}
+
+std::optional<proto::LogRecord> Catalog::EndQuarantines(const std::vector<Quarantine>& quarantines) {
+  const PriorityMutex::Guard guard(state_->database.mutex(), false);
+  if (state_->database.HasWrites()) return std::nullopt;
+  const Caller caller{kOperatorTenant};
+  Edit edit(state_->store, caller, state_->random, {.epoch = state_->head_epoch + 1});
+  for (const Quarantine& quarantine : quarantines) EndQuarantine(edit, quarantine);
   proto::LogRecord record;
   CompleteRecord(edit, 0, record);
   state_->Keep(edit);

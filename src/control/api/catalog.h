@@ -56,6 +56,9 @@ struct CatalogOptions {
   uint32_t max_network_mtu = kDefaultNetworkMtu;
   size_t record_part_bytes = 32 << 10;  // See Job::TakeRecordParts().
   bool uses_keystone = false;           // Keystone defines the projects, and Nova gets events about ports.
+  // Allows external networks, which routers' gateways and floating IPs need. Off because no gateway carries their
+  // packets yet; remove it once one does (journal/floating-ips.md).
+  bool serves_gateways = false;
 };
 
 struct RequestTime {
@@ -96,6 +99,7 @@ struct Execution {
 struct CatalogState;
 struct DeliveredEvents;
 struct NetworkTransition;
+struct Quarantine;
 
 class Catalog {
  public:
@@ -115,6 +119,8 @@ class Catalog {
   proto::LogRecord RaiseClusterVersion();
   // Executes an epoch without deltas. See store/instance_ports.h.
   proto::LogRecord RecordDeliveredEvents(const DeliveredEvents& events);
+  // The same, for resources/quarantine.h. Returns nothing while a background write runs, which may renew a quarantine.
+  std::optional<proto::LogRecord> EndQuarantines(const std::vector<Quarantine>& quarantines);
   // Undoes the background writes in progress, as Apply() and RollBack() also do.
   void CancelWrites();
 

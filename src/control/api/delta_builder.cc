@@ -23,6 +23,12 @@ proto::Router CompileRouter(const Resource& resource) {
   return router;
 }
 
+// Its number is 0 if switches have none for the floating IP.
+const proto::Assignment& GetAssignment(const Resource& resource) {
+  const proto::FloatingIpResource::Association& association = resource.floating_ip().association();
+  return association.is_suspended() ? proto::Assignment::default_instance() : association.assignment();
+}
+
 template <typename Message>
 bool AreEqual(const Message& left, const Message& right) {
   return left.SerializeAsString() == right.SerializeAsString();
@@ -73,6 +79,9 @@ void DeltaBuilder::Add(const proto::ResourceChange& change) {
         }
       }
       break;
+    case Resource::kFloatingIp:
+      AddFloatingIp(change);
+      break;
     case Resource::kRule:
       if (!change.has_after()) AddChange(subject, kDeletions).set_delete_rule(subject.number());
       if (is_new) *AddChange(subject, kPuts).mutable_put_rule() = subject.rule().rule();
@@ -95,6 +104,14 @@ void DeltaBuilder::AddProject(const proto::ResourceChange& change) {
   if (change.has_after() && !AreEqual(quota, CompileSwitchQuota(change.before()))) {
     *AddChange(change.after(), kPuts).mutable_put_quota() = quota;
   }
+}
+
+void DeltaBuilder::AddFloatingIp(const proto::ResourceChange& change) {
+  const uint64_t old_number = GetAssignment(change.before()).number();
+  const proto::Assignment& assignment = GetAssignment(change.after());
+  if (assignment.number() == old_number) return;
+  if (old_number != 0) AddChange(change.before(), kDeletions).set_delete_assignment(old_number);
+  if (assignment.number() != 0) *AddChange(change.after(), kPuts).mutable_put_assignment() = assignment;
 }
 
 void DeltaBuilder::AddAddressGroup(const proto::ResourceChange& change) {

@@ -27,6 +27,7 @@ class DeltaBuilder {
   };
 
   void AddProject(const proto::ResourceChange& change);
+  void AddFloatingIp(const proto::ResourceChange& change);
   void AddAddressGroup(const proto::ResourceChange& change);
   PendingScope& GetScope(const Resource& resource);
   proto::Change& AddChange(const Resource& resource, Phase phase);

@@ -116,9 +116,10 @@ Instant Sequencer::Poll(Instant now) {
   scheduler_.RunTurn(now);
   const Instant placement_deadline = placement_writer_.Poll(now);
   const Instant upgrade_deadline = upgrade_monitor_.Poll(now);
+  const Instant quarantine_deadline = quarantine_timer_.Poll(now);
   const Instant event_deadline = port_notifier_.Poll(now);
   const Instant deadline = std::min({placement_deadline, status_deadline, event_deadline, log_.Poll(now)});
-  return std::min({deadline, upgrade_deadline, resumption_deadline, scheduler_.Poll(now)});
+  return std::min({deadline, upgrade_deadline, quarantine_deadline, resumption_deadline, scheduler_.Poll(now)});
 }
 
 void Sequencer::FinishExecution(const api::RequestTime& time, const HttpRequest& request, api::Execution execution,

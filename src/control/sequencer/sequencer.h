@@ -12,6 +12,7 @@
 #include "control/sequencer/placement_writer.h"
 #include "control/sequencer/port_notifier.h"
 #include "control/sequencer/port_status_tracker.h"
+#include "control/sequencer/quarantine_timer.h"
 #include "control/sequencer/request_scheduler.h"
 #include "control/sequencer/transition_resumer.h"
 #include "control/sequencer/upgrade_monitor.h"
@@ -71,6 +72,7 @@ class Sequencer final : public replication::LinkEndpoint {
   PortNotifier port_notifier_{log_};
   PortStatusTracker port_status_tracker_{log_, std::bind_front(&PortNotifier::QueueHost, &port_notifier_)};
   UpgradeMonitor upgrade_monitor_{log_};
+  QuarantineTimer quarantine_timer_{log_};
   RequestScheduler scheduler_;
   TransitionResumer transition_resumer_;
   ClaimWriter claim_writer_{log_, [this](Instant now, auto request, Responder respond) {

@@ -13,10 +13,8 @@ MODULES = ["test_allowed_address_pair", "test_extensions", "test_networks", "tes
            "test_routers", "test_routers_negative", "test_security_groups", "test_security_groups_negative",
            "test_tags", "test_versions"]
 OPERATOR_MODULES = ["admin.test_negative_quotas", "admin.test_quotas"]
-# These need an external network.
-GATEWAY_TESTS = ["test_port_list_filter_by_router_id", "TagsExtTest",
-                 "test_router_add_gateway_invalid_network_returns_404"]
-MIN_PASSED_COUNT = 165
+EXCLUDED_TESTS = ["TagsExtTest"]  # It needs subnet pools.
+MIN_PASSED_COUNT = 169
 # Tempest sleeps 10 s at each deletion of a subnet, so the workers are mostly idle.
 WORKER_COUNT = min(16, 3 * len(os.sched_getaffinity(0)))
 
@@ -69,9 +67,9 @@ def count_passed_tests(directory: Path, package: str, modules: list[str], exclud
 def test_network_api_tests_that_need_no_gateway_pass(cluster: Cluster, tmp_path: Path) -> None:
     # Tempest knows the tags of networks by an alias that Neutron has since replaced with standard-attr-tag.
     write_config(cluster, tmp_path, "tag")
-    passed_count = count_passed_tests(tmp_path, "tempest.api.network", MODULES, GATEWAY_TESTS, "-n", WORKER_COUNT)
+    passed_count = count_passed_tests(tmp_path, "tempest.api.network", MODULES, EXCLUDED_TESTS, "-n", WORKER_COUNT)
     # A test class locks its accounts, and there is only one operator.
-    passed_count += count_passed_tests(tmp_path, "tempest.api.network", OPERATOR_MODULES, GATEWAY_TESTS)
+    passed_count += count_passed_tests(tmp_path, "tempest.api.network", OPERATOR_MODULES, EXCLUDED_TESTS)
     assert passed_count >= MIN_PASSED_COUNT
 
 

@@ -7,6 +7,7 @@
 #include "control/api/history/changes.h"
 #include "control/api/history/rollback.h"
 #include "control/api/request/api_error.h"
+#include "control/api/resources/floating_ips.h"
 #include "control/api/resources/ports.h"
 #include "control/api/resources/router_interfaces.h"
 
@@ -36,6 +37,7 @@ class RouterReverter {
     }
     for (Resource& port : restored_ports) {
       CheckAddresses(port);
+      CheckFloatingIpsOfPort(edit_, port);
       edit_.Put(port);
     }
     for (const uint64_t number : router_numbers_) RestoreRouter(changes_.at({number, ""}).change);
@@ -98,6 +100,7 @@ class RouterReverter {
     Resource router = store_.GetResource(change.after().number());
     try {
       RebuildInterfaces(edit_, router);
+      UpdateFloatingIpsOfRouter(edit_, router);
     } catch (const ApiError& error) {
       ThrowRollbackConflict(router, fmt::format("cannot get its interfaces back: {}", error.what()));
     }

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/api/request/api_error.h"
+#include "control/api/resources/router_interfaces.h"
 #include "control/api/resources/slaac.h"
 #include "control/api/resources/subnets.h"
 
@@ -36,9 +37,16 @@ bool HasFixedIp(const Resource& port, const IpAddress& address) {
                  fmt::format("No more IP addresses available on network {}.", port.port().network().id()));
 }
 
+// As in Neutron, only a router may have an IPv6 gateway_ip that is the subnet-router anycast address.
+bool MayHaveAddress(const Resource& port, const Resource& subnet, const IpAddress& address) {
+  return IsHostAddress(subnet, address) ||
+         (port.port().device_owner() == kInterfaceOwner && GetCidr(subnet).address == address &&
+          subnet.subnet().gateway_ip() == address.Encode());
+}
+
 Resource FindSubnetOfAddress(const View& view, const Resource& port, const IpAddress& address) {
   for (const uint64_t number : ListSubnets(view, port)) {
-    if (Resource subnet = view.GetStore().GetResource(number); IsHostAddress(subnet, address)) return subnet;
+    if (Resource subnet = view.GetStore().GetResource(number); MayHaveAddress(port, subnet, address)) return subnet;
   }
   throw ApiError(400, "InvalidIpForNetwork",
                  fmt::format("fixed_ips: ip_address {} is not a host address in any subnet of network {}.",
@@ -59,7 +67,7 @@ FixedIpRequest ReadRequest(const View& view, const json::value& value, const Res
   if (subnet.subnet().network().number() != port.port().network().number()) {
     ThrowInvalidInput("fixed_ips.subnet_id", *subnet_id, "is not on the port's network");
   }
-  if (address && !IsHostAddress(subnet, *address)) {
+  if (address && !MayHaveAddress(port, subnet, *address)) {
     throw ApiError(400, "InvalidIpForSubnet",
                    fmt::format("fixed_ips: ip_address {} is not a host address in subnet {}.", address->ToString(),
                                GetCidr(subnet).ToString()));

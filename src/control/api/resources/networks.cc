@@ -3,6 +3,7 @@
 #include "common/crypto.h"
 #include "control/api/parsed_request.h"
 #include "control/api/request/api_error.h"
+#include "control/api/resources/external_networks.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/store/cluster_version_row.h"
 
@@ -119,7 +120,7 @@ void UpdateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
   }
   if (const auto is_up = fields.TakeBoolean("admin_state_up")) ChangeAdminState(edit, fields, resource, !*is_up);
   fields.TakeConstant("shared", false);
-  fields.TakeConstant("router:external", false);
+  ReadExternalFlag(edit, fields, resource);
   fields.TakeConstant("is_default", false);
   UpdateMtu(edit, fields, resource);
 }
@@ -132,6 +133,7 @@ void CreateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
 
 void PrepareNetworkDelete(Edit& edit, const Resource& network) {
   RefuseIfUsed(edit, network, edit.GetIndex().FindFirst(Index::kReference, network.number(), Resource::kPort));
+  RefuseIfExternalUsed(edit, network);
   DeleteTransition(edit, network.number());
   for (const uint64_t subnet : edit.GetIndex().List(Index::kReference, network.number(), Resource::kSubnet)) {
     if (!edit.ReserveDeletion(edit.GetStore().GetResource(subnet).ByteSizeLong())) return;
@@ -147,7 +149,7 @@ void RenderNetwork(const Resource& resource, FieldWriter& fields) {
                            ? "BUILD"
                            : "ACTIVE");
   fields.Set("shared", false);
-  fields.Set("router:external", false);
+  fields.Set("router:external", resource.network().is_external());
   fields.Set("mtu", DecodeMtu(resource.network().mtu()));
   if (const RowStore* store = fields.GetStoreFor("subnets")) {
     json::array ids;

@@ -10,6 +10,7 @@
 #include "control/api/resources/address_claims.h"
 #include "control/api/resources/dhcp_options.h"
 #include "control/api/resources/fixed_ips.h"
+#include "control/api/resources/floating_ips.h"
 #include "control/api/resources/link_settings.h"
 #include "control/api/resources/port_bindings.h"
 #include "control/api/resources/rendering.h"
@@ -126,6 +127,7 @@ void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
 void UpdatePort(Edit& edit, FieldReader& fields, Resource& resource) {
   ReadPortFields(edit, fields, resource);
   UpdateRouterOfPort(edit, resource);
+  CheckFloatingIpsOfPort(edit, resource);
   EnsureDefaultSecurityGroup(edit, resource.project());  // As in Neutron, if the operator has deleted it.
 }
 
@@ -133,6 +135,7 @@ void CreatePort(Edit& edit, FieldReader& fields, Resource& resource) {
   const Resource network = edit.GetReferenced(resource.project().number(), Resource::kNetwork,
                                               ReadText("network_id", fields.TakeRequired("network_id")), "network_id");
   proto::PortResource& port = *resource.mutable_port();
+  if (network.network().is_external()) ThrowInvalidInput("network_id", network.id(), "is external, so it has no ports");
   *port.mutable_network() = MakeReference(network);
   port.set_network_mtu(network.network().mtu());
   port.set_network_admin_state_down(network.network().admin_state_down());
@@ -149,6 +152,7 @@ void CreatePort(Edit& edit, FieldReader& fields, Resource& resource) {
 
 void PreparePortDelete(Edit& edit, const Resource& port) {
   RefuseInterfaceDelete(port);
+  DisassociateFloatingIps(edit, port);
   RecordPortDeletion(edit, port);
 }
 

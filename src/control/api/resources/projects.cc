@@ -202,7 +202,8 @@ Resource GetWritableProject(const Edit& edit, std::string_view id) {
 void DeleteProject(Edit& edit, const Resource& project) {
   edit.RequireOperator("delete projects");
   const IndexReader index = edit.GetIndex();
-  for (const ResourceKind kind : {Resource::kNetwork, Resource::kRouter, Resource::kAddressGroup}) {
+  for (const ResourceKind kind :
+       {Resource::kNetwork, Resource::kRouter, Resource::kFloatingIp, Resource::kAddressGroup}) {
     RefuseIfUsed(edit, project, index.FindFirst(Index::kProject, kind, project.number()));
   }
   std::optional<Resource> default_group;

@@ -17,7 +17,7 @@ json::object RenderResource(const ResourceType& type, const RowStore* store, con
   FieldWriter fields(store, selection, std::move(storage), client);
   if (!type.names.path.empty()) {
     fields.Set("id", resource.id());
-    if (!resource.has_rule()) fields.Set("name", resource.name());
+    if (HasName(type.names.kind)) fields.Set("name", resource.name());
     fields.Set("description", resource.description());
     fields.Set("project_id", resource.project().id());
     fields.Set("tenant_id", resource.project().id());

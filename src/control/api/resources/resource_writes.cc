@@ -52,7 +52,7 @@ proto::Reference ChooseProject(Edit& edit, const ResourceType& type, FieldReader
 }
 
 void ReadStandardFields(const ResourceType& type, FieldReader& fields, Resource& resource) {
-  if (type.names.kind != Resource::kRule) {
+  if (HasName(type.names.kind)) {
     if (auto name = fields.TakeText("name")) resource.set_name(std::move(*name));
   }
   if (auto description = fields.TakeText("description")) resource.set_description(std::move(*description));
@@ -78,6 +78,7 @@ Resource GetForWrite(Edit& edit, const ResourceType& type, const Call& call) {
   edit.CountResources(1);
   Resource resource = edit.Get(type.names.kind, call.segments[2]);
   if (resource.address_group().shared()) edit.RequireOperator("change a shared address group");
+  if (resource.network().is_external()) edit.RequireOperator("change an external network");
   if (call.method != "DELETE" || call.segments.size() != 3) RefuseIfPartlyDeleted(resource);
   CheckRevision(edit.GetStore(), call, resource);
   return resource;

@@ -6,6 +6,7 @@
 #include "absl/strings/str_replace.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
+#include "control/api/resources/floating_ips.h"
 #include "control/api/resources/ports.h"
 #include "control/api/resources/resource_writes.h"
 #include "control/api/resources/subnets.h"
@@ -13,7 +14,6 @@
 namespace epochwall::api {
 namespace {
 
-constexpr char kInterfaceOwner[] = "network:router_interface";
 // Each change of a router sends all of them to the tenant's hosts.
 constexpr int kMaxInterfaceCount = 256;
 
@@ -68,6 +68,7 @@ void ReplaceInterfaces(Edit& edit, const Resource& port, Resource& router) {
         409, "RouterInterfaceInUseByRoute",
         fmt::format("A route of router {} has nexthop {}; remove it first.", router.id(), next_hop.ToString()));
   }
+  UpdateFloatingIpsOfRouter(edit, router);
   if (router.router().SerializeAsString() != old_value) edit.Put(router);
 }
 
@@ -83,7 +84,6 @@ uint64_t FindGatewayOwner(const View& view, const Resource& subnet) {
 }
 
 Resource CreateGatewayPort(Edit& edit, const Resource& subnet) {
-  // IPv6's default gateway is the subnet-router anycast address, which `fixed_ips` would refuse.
   const auto gateway = IpAddress::Decode(subnet.subnet().gateway_ip());
   if (!gateway || !GetCidr(subnet).Contains(*gateway)) {
     ThrowInvalidInput("subnet_id", subnet.id(), "has no gateway_ip within its cidr");
@@ -93,13 +93,12 @@ Resource CreateGatewayPort(Edit& edit, const Resource& subnet) {
                    fmt::format("gateway_ip {} is already allocated in subnet {}.", gateway->ToString(), subnet.id()));
   }
   const json::value request = {
-      {"network_id", subnet.subnet().network().id()}, {"fixed_ips", json::array()}, {"port_security_enabled", false}};
+      {"network_id", subnet.subnet().network().id()},
+      {"device_owner", kInterfaceOwner},
+      {"fixed_ips", json::array(1, json::object{{"subnet_id", subnet.id()}, {"ip_address", gateway->ToString()}})},
+      {"port_security_enabled", false}};
   FieldReader fields("port", request);
-  Resource port = CreateResource(edit, kPortType, fields);
-  auto& fixed_ip = *port.mutable_port()->add_fixed_ips();
-  *fixed_ip.mutable_subnet() = MakeReference(subnet);
-  fixed_ip.set_address(gateway->Encode());
-  return port;
+  return CreateResource(edit, kPortType, fields);
 }
 
 Resource GetUnusedPort(const View& view, const Resource& router, const std::string& id) {
@@ -185,6 +184,7 @@ proto::OperationResult AddRouterInterface(Edit& edit, const json::value& body, R
   *port.mutable_port()->mutable_router() = MakeReference(router);
   port.mutable_port()->set_device_id(router.id());
   port.mutable_port()->set_device_owner(kInterfaceOwner);
+  CheckFloatingIpsOfPort(edit, port);
   edit.Put(port);
   ReplaceInterfaces(edit, port, router);
   return RenderInterfaces(request, router, port);

@@ -6,6 +6,8 @@
 
 namespace epochwall::api {
 
+inline constexpr char kInterfaceOwner[] = "network:router_interface";
+
 using RouterInterface = proto::RouterResource::Interface;
 
 // The one whose subnet contains `address`, or null.

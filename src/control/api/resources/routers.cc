@@ -6,6 +6,8 @@
 
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
+#include "control/api/resources/external_networks.h"
+#include "control/api/resources/floating_ips.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/router_interfaces.h"
 #include "control/api/store/cluster_version_row.h"
@@ -58,14 +60,12 @@ void SetRoutes(const RouteSet& routes, proto::RouterResource& router) {
   }
 }
 
-void UpdateRouter(Edit& /*edit*/, FieldReader& fields, Resource& resource) {
+void UpdateRouter(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::RouterResource& router = *resource.mutable_router();
   if (const auto is_up = fields.TakeBoolean("admin_state_up")) router.set_admin_state_down(!*is_up);
   if (const json::value* routes = fields.Take("routes")) SetRoutes(ReadRoutes(*routes), router);
-  if (const json::value* gateway = fields.TakeUnlessNull("external_gateway_info");
-      gateway != nullptr && *gateway != json::object()) {
-    ThrowInvalidValue("external_gateway_info", *gateway, "is not supported");
-  }
+  ReadGatewayInfo(edit, fields, router);
+  UpdateFloatingIpsOfRouter(edit, resource);
 }
 
 void CreateRouter(Edit& edit, FieldReader& fields, Resource& resource) {
@@ -86,7 +86,7 @@ void RenderRouter(const Resource& resource, FieldWriter& fields) {
   fields.Set("admin_state_up", !resource.router().admin_state_down());
   fields.Set("status", "ACTIVE");
   fields.Set("routes", std::move(routes));
-  fields.Set("external_gateway_info", nullptr);
+  fields.Set("external_gateway_info", RenderGatewayInfo(resource.router()));
 }
 
 // Adding a route that exists, or removing one that does not, is no error, so concurrent clients need no lock.

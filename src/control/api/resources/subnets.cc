@@ -6,6 +6,7 @@
 #include <set>
 
 #include "control/api/request/api_error.h"
+#include "control/api/resources/external_networks.h"
 #include "control/api/resources/link_settings.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/router_interfaces.h"
@@ -183,6 +184,10 @@ void CreateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
     ThrowInvalidInput("ip_version", std::to_string(*version), fmt::format("does not match cidr {}", cidr.ToString()));
   }
   CheckCidr(edit, cidr, network.number());
+  if (network.network().is_external()) {
+    edit.RequireOperator("add a subnet to an external network");
+    CheckPublicPrefix(edit, network.number(), cidr);
+  }
 
   proto::SubnetResource& subnet = *resource.mutable_subnet();
   *subnet.mutable_network() = MakeReference(network);
@@ -198,7 +203,8 @@ void CreateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
 
 void PrepareSubnetDelete(Edit& edit, const Resource& resource) {
   RemoveSlaacAddressesFromPorts(edit, resource);
-  RefuseIfUsed(edit, resource, edit.GetIndex().FindFirst(Index::kReference, resource.number(), Resource::kPort));
+  for (const ResourceKind kind : {Resource::kPort, Resource::kFloatingIp})
+    RefuseIfUsed(edit, resource, edit.GetIndex().FindFirst(Index::kReference, resource.number(), kind));
   edit.Touch(resource.subnet().network().number());
 }
 

@@ -2,6 +2,7 @@
 
 #include "control/api/resources/address_groups.h"
 #include "control/api/resources/cluster.h"
+#include "control/api/resources/floating_ips.h"
 #include "control/api/resources/networks.h"
 #include "control/api/resources/ports.h"
 #include "control/api/resources/projects.h"
@@ -16,7 +17,7 @@ namespace {
 // In the order of kResourceNames.
 constexpr std::array<const ResourceType*, kResourceNames.size()> kTypes = {
     &kProjectType,       &kHostType, &kNetworkType,      &kSubnetType, &kPortType,
-    &kSecurityGroupType, &kRuleType, &kAddressGroupType, &kRouterType};
+    &kSecurityGroupType, &kRuleType, &kAddressGroupType, &kRouterType, &kFloatingIpType};
 
 }  // namespace
 

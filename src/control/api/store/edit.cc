@@ -33,10 +33,15 @@ Edit::Edit(RowStore& store, const Caller& caller, RandomSource& random, Stamp st
 
 Edit::~Edit() { mutable_store_.Undo(std::move(undo_log_)); }
 
+uint64_t Edit::AllocateNumber() {
+  const uint64_t number = mutable_store_.AllocateNumber(next_number_);
+  next_number_ = number + 1;
+  return number;
+}
+
 Resource Edit::MakeResource(const proto::Reference& project, std::string id) {
   Resource resource;
-  resource.set_number(mutable_store_.AllocateNumber(next_number_));
-  next_number_ = resource.number() + 1;
+  resource.set_number(AllocateNumber());
   resource.set_id(id.empty() ? random_.GenerateUuid() : std::move(id));
   *resource.mutable_project() = project;
   resource.set_created_at(stamp_.time);

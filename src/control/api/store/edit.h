@@ -52,6 +52,8 @@ class Edit : public View {
 
   // Returns a resource that is not stored yet. An empty `id` is generated.
   Resource MakeResource(const proto::Reference& project, std::string id = {});
+  // For something that is no resource.
+  uint64_t AllocateNumber();
   // True if this edit made `resource`.
   bool IsNew(const Resource& resource) const {
     return resource.number() >= initial_next_number_ && resource.epoch() == stamp_.epoch;

@@ -48,6 +48,22 @@ ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
         add(Index::kTokenDigest, 0, HashText(token.digest()));
       }
       break;
+    case Resource::kNetwork:
+      if (resource->network().is_external()) add(Index::kReference, kExternalNetworksOwner, kind);
+      break;
+    case Resource::kRouter:
+      if (resource->router().has_external_network())
+        add(Index::kReference, resource->router().external_network().number(), kind);
+      break;
+    case Resource::kFloatingIp: {
+      const proto::FloatingIpResource& floating_ip = resource->floating_ip();
+      add(Index::kReference, floating_ip.subnet().number(), kind);
+      add(Index::kReference, floating_ip.network().number(), kind);
+      if (!floating_ip.has_association()) break;
+      add(Index::kReference, floating_ip.association().router().number(), kind);
+      add(Index::kUniqueKey, resource->project().number(), HashText(floating_ip.association().port_id()));
+      break;
+    }
     case Resource::kSubnet:
       add(Index::kReference, resource->subnet().network().number(), kind);
       break;
@@ -129,15 +145,17 @@ absl::InlinedVector<std::pair<ResourceIndex::Counter, int64_t>, 2> ResourceIndex
 
 void ResourceIndex::UpdateUsage(const Resource& resource, int sign) {
   for (const auto& [counter, amount] : ListUsage(resource)) AddToCount(counter, sign * amount);
-  for (const auto& fixed_ip : resource.port().fixed_ips()) {
-    const uint64_t network = resource.port().network().number();
-    const IpAddress address = IpAddress::Decode(fixed_ip.address()).value();
+  const auto update_allocation = [&](const proto::Reference& network, const std::string& encoded_address) {
+    const IpAddress address = IpAddress::Decode(encoded_address).value();
     if (sign > 0) {
-      allocations_.Add(network, address, resource.number());
+      allocations_.Add(network.number(), address, resource.number());
     } else {
-      allocations_.Remove(network, address, resource.number());
+      allocations_.Remove(network.number(), address, resource.number());
     }
-  }
+  };
+  for (const auto& fixed_ip : resource.port().fixed_ips())
+    update_allocation(resource.port().network(), fixed_ip.address());
+  if (resource.has_floating_ip()) update_allocation(resource.floating_ip().network(), resource.floating_ip().address());
 }
 
 void ResourceIndex::AddToCount(const Counter& counter, int64_t amount) {

@@ -26,7 +26,8 @@ using ResourceKind = Resource::KindCase;
 enum class Index : uint8_t {
   // Almost unique, and searched only for one value, so these are hash tables.
   kId,           // (kind, hash of the ID)
-  kUniqueKey,    // (security group, rule match), (network, MAC), (0, tunnel address), hashed
+  kUniqueKey,    // (security group, rule match), (network, MAC), (0, tunnel address), (project, a floating IP's port),
+                 // hashed
   kTokenDigest,  // (0, hash of a token's digest): its project
   // These are ordered.
   kProject,    // (kind, project)
@@ -36,6 +37,9 @@ enum class Index : uint8_t {
   kPrefix,     // (network, hash of an encoded prefix): the ports that have it
   kCount,
 };
+
+// The owner under which Index::kReference has the external networks.
+inline constexpr uint64_t kExternalNetworksOwner = UINT64_MAX;
 
 uint64_t HashText(std::string_view text, int salt = 0);
 // Equal for duplicates: rules of one group that match the same packets, with the same action and priority.

@@ -19,7 +19,7 @@ struct ResourceNames {
   std::string_view path;  // Under /v2.0. Empty for the resources of /v1.
 };
 
-inline constexpr std::array<ResourceNames, 9> kResourceNames = {{
+inline constexpr std::array<ResourceNames, 10> kResourceNames = {{
     {proto::Resource::kProjectSettings, "Project", "project", "projects"},
     {proto::Resource::kHost, "Host", "host", "hosts"},
     {proto::Resource::kNetwork, "Network", "network", "networks", "networks"},
@@ -30,9 +30,14 @@ inline constexpr std::array<ResourceNames, 9> kResourceNames = {{
      "security-group-rules"},
     {proto::Resource::kAddressGroup, "AddressGroup", "address_group", "address_groups", "address-groups"},
     {proto::Resource::kRouter, "Router", "router", "routers", "routers"},
+    {proto::Resource::kFloatingIp, "FloatingIP", "floatingip", "floatingips", "floatingips"},
 }};
 // The collections under /v2.0.
 inline constexpr std::span<const ResourceNames> kNeutronNames = std::span(kResourceNames).subspan(2);
+
+constexpr bool HasName(proto::Resource::KindCase kind) {
+  return kind != proto::Resource::kRule && kind != proto::Resource::kFloatingIp;
+}
 
 constexpr const ResourceNames& GetNames(proto::Resource::KindCase kind) {
   for (const ResourceNames& names : kResourceNames) {

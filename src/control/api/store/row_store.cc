@@ -63,10 +63,11 @@ void RowStore::Publish() {
 void RowStore::Lock(LockId lock) const { Access(*this).Lock(lock, true); }
 
 // A tenant's write holds its own project from the start, and treats other projects' resources as missing.
+// The lock of an external network's project also covers the allocation of its addresses.
 void RowStore::LockForRead(const Access& access, const Resource& resource) const {
   if (resource.has_host()) {
     access.Lock(kClusterLock, false);
-  } else if (writer_ == kOperatorTenant) {
+  } else if (writer_ == kOperatorTenant || resource.network().is_external()) {
     access.Lock(resource.project().number(), true);
   }
   if (resource.address_group().shared()) access.Lock(GetIdLock(resource), false);

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "control/api/request/api_error.h"
 #include "control/api/store/resource_names.h"
 
@@ -33,7 +35,7 @@ void RefuseIfPartlyDeleted(const Resource& resource) {
 
 bool View::IsVisible(const Resource& resource) const {
   return caller_.IsOperator() || resource.project().number() == ToNumber(caller_.tenant) ||
-         resource.address_group().shared();
+         resource.address_group().shared() || resource.network().is_external();
 }
 
 std::optional<Resource> View::Find(ResourceKind kind, std::string_view id) const {
@@ -69,6 +71,11 @@ proto::Reference View::SelectProject(const std::optional<std::string>& project_i
 std::vector<uint64_t> View::List(ResourceKind kind) const {
   if (caller_.IsOperator()) return GetIndex().List(Index::kProject, kind, std::nullopt);
   std::vector<uint64_t> numbers = GetIndex().List(Index::kProject, kind, ToNumber(caller_.tenant));
+  if (kind == Resource::kNetwork) {
+    for (const uint64_t number : ListExternalNetworks()) {
+      if (std::ranges::find(numbers, number) == numbers.end()) numbers.push_back(number);
+    }
+  }
   if (kind == Resource::kAddressGroup) {
     for (const uint64_t number : GetIndex().List(Index::kProject, kind, ToNumber(kOperatorTenant))) {
       if (IsVisible(store_.GetResource(number))) numbers.push_back(number);
@@ -92,8 +99,17 @@ std::vector<uint64_t> View::ListByName(ResourceKind kind, std::string_view name,
   } else {
     add_matches(ToNumber(caller_.tenant));
     if (kind == Resource::kAddressGroup) add_matches(ToNumber(kOperatorTenant));
+    std::set<uint64_t> owners;
+    for (const uint64_t number : kind == Resource::kNetwork ? ListExternalNetworks() : std::vector<uint64_t>())
+      owners.insert(store_.GetResource(number).project().number());
+    owners.erase(ToNumber(caller_.tenant));
+    for (const uint64_t owner : owners) add_matches(owner);
   }
   return numbers;
+}
+
+std::vector<uint64_t> View::ListExternalNetworks() const {
+  return GetIndex().List(Index::kReference, kExternalNetworksOwner, Resource::kNetwork);
 }
 
 void View::RequireOperator(std::string_view action) const {

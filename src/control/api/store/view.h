@@ -36,6 +36,7 @@ class View {
   // Reads no more than `max_count` matches, and only those of `project` unless that is empty.
   std::vector<uint64_t> ListByName(ResourceKind kind, std::string_view name, std::optional<uint64_t> project = {},
                                    size_t max_count = SIZE_MAX) const;
+  std::vector<uint64_t> ListExternalNetworks() const;
 
   void RequireOperator(std::string_view action) const;
 

@@ -1,0 +1,17 @@
+// /v2.0/floatingips. An associated one compiles to an assignment from its own row, so the writes of its port and its
+// router must call the functions below.
+#pragma once
+
+#include "control/api/resources/resource_type.h"
+
+namespace epochwall::api {
+
+extern const ResourceType kFloatingIpType;
+
+// Throws a 409 if `port` has lost a fixed IP that has a floating IP.
+void CheckFloatingIpsOfPort(const View& view, const Resource& port);
+void DisassociateFloatingIps(Edit& edit, const Resource& port);
+// Throws a 409 if `router` has lost an interface or a gateway that a floating IP uses. Suspends or resumes the others.
+void UpdateFloatingIpsOfRouter(Edit& edit, const Resource& router);
+
+}  // namespace epochwall::api

@@ -152,3 +152,6 @@ By a reader (a model) who wrote none of them, from the authors' lists and from t
 | be88adcb, b6fa4ddd: two networks without a router give `kNoRouter`. The oracle and the audit know routes and the decremented TTL. | **As strict** without a router. |
 | Tempest's tests of floating IPs are excluded. | **As strict.** They had been skipped. |
 | b6fa4ddd: the audit took a connection that the server opens for allowed while its route was removed. | **Wrong both ways, and corrected** by its reader, so without a second one. It reported a right drop (seed 9101), and would have missed a delivery. A removed route now denies both directions, and a lost entry excuses no routed delivery. |
+| c725db61: after a restart, a VM's packets may wait for the first lease behind its SYN-ACK. At a sole owner's address, a datagram may wait for a pin's removal. | **Looser, with the switch.** The first lasts 2 s and follows from the fix of a handshake at a cut-off host. The second is the documented wait for holders. Both packets must still arrive if the relay or the holders answer. |
+| `limit_control_link` also limits the links' datagrams. | **As strict.** They would have bypassed the limit. |
+| 054f883d, 28b1f637: Nova's test uses an adopted device, and the tutorial's boots a VM. | **Stricter** where they run. The tests of Keystone and Nova now skip without root, and the tutorial's without QEMU. |

@@ -1,0 +1,11 @@
+# A delayed announcement takes a shared address from its master
+
+**How it showed.** Two guests ran keepalived. Only the standby's host was isolated or paused for 4 s, so the standby became a master too. Its
+switch returned and it stepped down, and the virtual IP then answered nothing for up to 1 s, in three of three such faults. The master had never failed.
+
+**Cause.** A [request](../address-claims.md#from-the-switch-to-the-log) has no time of its announcement, and the active owner's announcements cause none. So an older
+announcement that is read or requested later wins. VRRP's next advertisement repairs that; after a single gratuitous ARP or neighbor advertisement nothing does.
+
+**Open.** Repeating the master's last announcement after it loses the address would undo a real failover. A fix needs an order between two hosts' announcements.
+
+**Test.** `test_an_advertisement_from_a_paused_switch_overrides_no_later_one`, which is expected to fail.

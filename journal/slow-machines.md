@@ -78,7 +78,8 @@ that release's daemons, without zones.
 - **Leaves seemed to fail:** 11.5% in the first run, and up to 94% with eight clusters on three cores. The delay ran in a Python thread of the test, which then fell seconds behind. With a real-time process of its own,
   18 of 18 runs had no lapse. The table's other cells are from the thread, so their real round trips may have been longer, which would count against every column.
 - **Keeping the lease harmed the other hosts.** A switch without a lease answers no ping, so 0.3.0 stopped choosing the slow host as a holder. With its lease it was listed again every few seconds, and
-  failed again: 70 placement epochs in 40 s against 10, and 9 of 666 reversed tuples waited 0.27 s. A pong now echoes the ping's time, and a slow host is chosen last. Ordinary opens need two of three holders,
+  failed again: 70 placement epochs in 40 s against 10, and 9 of 666 reversed tuples waited 0.27 s. A pong now echoes the ping's time, and a slow host is chosen last. The first version
+  preferred any fast host, and the simulator's `zones` profile found ports without a holder in some zone, so the spread over zones comes first. Ordinary opens need two of three holders,
   and none of 672 took over 10 ms.
 
 ## What remains

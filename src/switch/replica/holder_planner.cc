@@ -175,12 +175,16 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
   const Instant now = context_.now;
   std::vector<HostNumber> chosen;
   std::vector<HostNumber> unproven;
-  std::vector<HostNumber> slow_hosts;
   bool has_unlisted_choice = false;
   std::vector<const policy::Host*> hosts;
   for (const HostNumber number : candidates_) {
     if (const policy::Host* host = context_.store.FindHost(number)) hosts.push_back(host);
   }
+  // The selector's spread over failure domains still comes first.
+  std::ranges::stable_partition(hosts, [&](const policy::Host* host) {
+    const auto probe = probes_.find(host->number);
+    return probe == probes_.end() || probe->second.slow_until <= now || listed.contains(host->number);
+  });
   const policy::Host* const owner = context_.store.FindHost(context_.host);
   HolderSelector selector(owner != nullptr ? *owner : policy::Host(), hosts);
   const auto choose_host = [&](HostNumber host) {
@@ -193,12 +197,8 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
     const auto found = listed.find(host);
     if (found == listed.end()) {
       const bool is_usable = is_first_choice || (probe.avoided_until <= now && now < probe.usable_until);
-      if (is_usable && now < probe.slow_until) {
-        slow_hosts.push_back(host);
-      } else if (is_usable) {
-        choose_host(host);
-        has_unlisted_choice = true;
-      }
+      if (is_usable) choose_host(host);
+      has_unlisted_choice |= is_usable;
       // It must stay usable for as long as the request waits for a controller.
       if (!is_first_choice) unproven.push_back(host);
     } else if (!found->second.has_failed && !found->second.is_overdue) {
@@ -211,9 +211,6 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
       next_ping_ = now;
     }
   }
-  slow_hosts.resize(std::min(slow_hosts.size(), kHolderCount - chosen.size()));
-  chosen.insert(chosen.end(), slow_hosts.begin(), slow_hosts.end());
-  has_unlisted_choice |= !slow_hosts.empty();
   if (unproven.empty()) {
     ping_count_ = kQuickPingCount;
     return chosen;

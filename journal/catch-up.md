@@ -29,7 +29,15 @@ position: later bytes could be from epochs that the next relay lacks. A single d
 
 ## What each change gained
 
-Not measured on an idle machine.
+Single runs of `bench/region.py --hosts 2000 --threads 2` on 4 cores of a busy machine. The changes were measured together, so the counts show the kept deltas and the
+snapshot's history, and the times also the faster export.
+
+| Event | 0.3.0 | After |
+| --- | --- | --- |
+| all relays restart at 0.5 s: to 1,320 hosts | 1,750 MB, 43,619 snapshots, fenced until 11.9 s | 27 MB, no snapshot, fenced until 2.3 s |
+| a cold start: snapshots, and the end of fencing | 66,356, 15 s | none, 12.7 s |
+| a cold start: the first acknowledgement | 6.7 s | 10.5 and 12.9 s, under more load. Whether that is a regression is open. |
+| 680 hosts return after 180,000 edits | 780 MB, 21,368 snapshots, fenced for 2.0 s | not measured since the fix below |
 
 ## Wrong guesses
 

@@ -11,6 +11,6 @@ A write and its `?wait=enforced` took 9.2 round trips. After the acknowledgement
 
 The controller that received the write makes the wait as a request of its own, so a failover in between needs no new case.
 
-Not measured on an idle machine.
+The savings in the table are counted from the protocol. They have not been measured.
 
 Sending records before the etcd write was not tried, and the time until the first switch has an edit is unchanged.

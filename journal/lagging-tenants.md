@@ -31,4 +31,7 @@ If the next edits are large too, the installing update leaves the tenant lagging
 
 **Cost.** The tenant's own large edit takes one more round trip, and the preloads' window opens more slowly than that of updates. So a tenant that is alone on its host does not lag.
 
+**Test.** The simulator's small limits make tenants lag about 50 times in a seed. Yet 60 seeds did not catch a port that uses its switch's epoch, so `TenantEpochTest` guards that.
+The end-to-end test once failed because no tenant lagged. It has passed in every run since a rebuild, and the cause was not found.
+
 **Open.** A large edit of a shared group still precedes later epochs.

@@ -35,4 +35,12 @@ creation in a tenant with a router.
 
 ## Results
 
-Not measured on an idle machine.
+Single runs of `bench/region.py --hosts 2000 --threads 2` on 4 cores of a busy machine, with all changes together. Latencies under that load mean nothing.
+
+| Port edits/s | Updates/s, 0.3.0 | After |
+| --- | --- | --- |
+| none | 23,000 | 22,000 |
+| 100 | 152,000 | 27,000 |
+| 1,000 | 211,000 | 27,000 |
+
+At 1,000 edits/s the relays used 1.13 cores before and 1.07 after, which is within the noise: every switch still receives every delta, 74 MB/s in all.

@@ -31,13 +31,9 @@ after an edit of the tenant or the group while one of them is loading it. A new 
 
 **Rejected.** Making the held tenant pending would cut its allowed connections. Loading every large shared group on every host would send all their edits everywhere.
 
-**Open.** A large edit of a scope that the switch holds still precedes later epochs. So does a whole group, once a switch's partial groups would exceed 32 KiB, or
-their tenants [a limit of ports](partial-limit-counts-tenant-per-group.md). `test_a_large_edit_delays_no_neighbour_on_a_slow_link` shows the first.
-
-The smallest design found for those, which was not built, keeps the tenant's rules at their old epoch while the edit is preloaded. Its verdicts,
-stamps and admission gate must then use that epoch, also after a restart or a change of relay. Each shared group that it names must stay at that epoch
-too, and with it every other tenant that names the group. A change of one of its ports cannot be deferred, because placements follow the applied epoch.
-So it would still fence hosts in some cases, and a mistake in it would pass denied packets.
+**Open.** A large edit of a shared group that the switch holds still precedes later epochs. So does a whole group, once a switch's partial groups would exceed 32 KiB, or
+their tenants [a limit of ports](partial-limit-counts-tenant-per-group.md). `test_a_large_shared_edit_delays_no_neighbour_on_a_slow_link` shows the first.
+A tenant's own large edit now makes [only that tenant lag](../lagging-tenants.md).
 
 **Test.** `test_a_rule_with_a_large_shared_group_delays_no_neighbour_on_a_slow_link`, `test_a_shared_group_denies_a_connection_before_all_of_it_has_arrived`,
 `PartialGroupTest`, the simulator's profile `shared-groups`, `SharedGroupOfANewRuleCrossesToTheLeafOnce`,

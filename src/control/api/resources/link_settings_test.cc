@@ -88,6 +88,13 @@ TEST_F(LinkSettingsTest, SlaacAddressesFollowTheSubnetAndTheMacAddress) {
   EXPECT_EQ(ListAddresses("$5"), ParseJson(R"(["10.0.0.2"])"));
 }
 
+TEST_F(LinkSettingsTest, APortWithAGivenMacAddressKeepsTheGatewayAddressOfASlaacSubnet) {
+  Call(FormatSlaacSubnet(R"("cidr": "fd00::/64", "gateway_ip": "fd00::1")"));
+  Create("port", R"("id": "$5", "network_id": "$1", "mac_address": "fa:16:3e:00:00:05",
+                    "fixed_ips": [{"ip_address": "fd00::1"}])");
+  EXPECT_EQ(ListAddresses("$5"), ParseJson(R"(["fd00::1"])"));
+}
+
 TEST_F(LinkSettingsTest, InvalidIpv6ModesAreRefused) {
   EXPECT_THAT(Send(FormatSlaacSubnet(R"("cidr": "fd00::/80")")), IsError(400, "is not a /64"));
   EXPECT_THAT(Send(FormatSlaacSubnet(R"("cidr": "10.1.0.0/24")")), IsError(400, "ip_version is 4"));

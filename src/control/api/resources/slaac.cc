@@ -91,7 +91,7 @@ void RenewSlaacAddresses(const View& view, Resource& port) {
   const auto fixed_ips = port.port().fixed_ips();
   for (const auto& fixed_ip : fixed_ips) {
     const Resource subnet = view.GetStore().GetResource(fixed_ip.subnet().number());
-    if (!UsesSlaac(subnet.subnet())) continue;
+    if (!UsesSlaac(subnet.subnet()) || fixed_ip.address() == subnet.subnet().gateway_ip()) continue;
     RemoveFixedIps(subnet, *port.mutable_port());
     AddSlaacAddress(view, subnet, port);
   }

@@ -82,3 +82,9 @@ the members that overlap a port. Either would break the deny deadline for a conn
 every tenant would have been simpler, but would make each edit of a block list revalidate tenants that cannot be affected. A first assignment completes a partial group in the same update.
 
 An assignment names a network and an address, not a port, so that it follows a virtual IP.
+
+## Open
+
+- The rate of routed packets is unmeasured. The target is 90% of the rate within a network. `ForwardRouted` in `pipeline_bench` and the `routed` suite of `bench/datapath` exist for it, and neither has run.
+- No mutant covers routers, so it is not shown that the simulator's router profiles would catch a missed revalidation.
+- The import from Neutron omits routers.

@@ -83,6 +83,8 @@ class MigratingVm:
         self._host_index, self._device_count = 1, 0
         self._guest = self._start_qemu(self._attach_device)
         self._guest.wait_until_booted()
+        # The device's holder would otherwise keep itself and the namespace alive.
+        testbed.stack.callback(lambda: run_ip("link", "delete", self._guest.device))
         self._client = testbed.create_guest(0) if is_bridged else testbed.attach_guest(0)
         if is_bridged:
             run_ip("link", "add", "bridge0", "up", "type", "bridge", "forward_delay", 0)

@@ -58,7 +58,7 @@ Nova activates the destination's binding only after libvirt has told it that the
 request without addresses. The controller grants it only to the host that the operator has named.
 
 `bench/ethernet_ports.py migration`, alternating, on four cores of a machine with a load average of 90: the guest was silent for 33, 34, 25, 30 and 22 ms longer than QEMU's own pause, and on a Linux
-bridge for 20, 26, 26, 29 and 25 ms. So most of that is not the switch's. Activation through the API was not measured. Packets that reach the source's device during the pause are lost on both.
+bridge for 20, 26, 26, 29 and 25 ms. So most of that is not the switch's. One later run, beside the test suites, took 149 ms against the bridge's 25. Its cause was not traced; unlike a bridge, this path waits for a commit. Activation through the API was not measured. Packets that reach the source's device during the pause are lost on both.
 
 ## Throughput
 

@@ -213,6 +213,9 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
   }
   if (unproven.empty()) {
     ping_count_ = kQuickPingCount;
+    for (const Probe& probe : probes_ | std::views::values) {
+      if (probe.slow_until > now) next_plan_ = std::min(next_plan_, probe.slow_until);
+    }
     return chosen;
   }
   if (next_ping_ <= now) {

@@ -165,8 +165,9 @@ MUTANTS = [
     Mutant("abandon_without_complete_replicas", "recovery",
            [Edit(REPLICATED_PORT, "bool ReplicatedPort::CanAbandonHolder() const {",
                  "ORIGINAL if (ACTIVE) return true;")]),
-    Mutant("lagging_tenant_at_switch_epoch", "default",
-           [Edit("switch/pipeline/ports.cc", "port.scope->max_epoch()", "(ACTIVE ? policy::kNoMaxEpoch : ORIGINAL)")]),
+    Mutant("lagging_tenant_at_switch_epoch", None,
+           [Edit("switch/pipeline/ports.cc", "port.scope->max_epoch()", "(ACTIVE ? policy::kNoMaxEpoch : ORIGINAL)")],
+           "pipeline_test", "*TenantEpochTest.*"),
     Mutant("stale_partial_group", "shared-groups",
            [Edit("control/relay/switch_stream.cc", "held->second != overlaps", ALWAYS_FALSE)]),
 

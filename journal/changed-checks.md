@@ -150,8 +150,11 @@ By a reader (a model) who wrote none of them, from the authors' lists and from t
 | 70ac9b5e: the benchmark requires refusals from switches that are isolated with a minority of the relays. | **Stricter.** |
 | `evacuate_vms` without three zones, and `slow_machine`, excuse losses. | **New** with those events. The second excuses every loss at the slow hosts, so it proves their leases and not their forwarding. |
 | be88adcb, b6fa4ddd: two networks without a router give `kNoRouter`. The oracle and the audit know routes and the decremented TTL. | **As strict** without a router. |
-| Tempest's tests of floating IPs are excluded. | **As strict.** They had been skipped. |
+| Tempest's tests of floating IPs, and `TagsExtTest`, are excluded. | **As strict.** They had been skipped. |
 | b6fa4ddd: the audit took a connection that the server opens for allowed while its route was removed. | **Wrong both ways, and corrected** by its reader, so without a second one. It reported a right drop (seed 9101), and would have missed a delivery. A removed route now denies both directions, and a lost entry excuses no routed delivery. |
 | c725db61: after a restart, a VM's packets may wait for the first lease behind its SYN-ACK. At a sole owner's address, a datagram may wait for a pin's removal. | **Looser, with the switch.** The first lasts 2 s and follows from the fix of a handshake at a cut-off host. The second is the documented wait for holders. Both packets must still arrive if the relay or the holders answer. |
 | `limit_control_link` also limits the links' datagrams. | **As strict.** They would have bypassed the limit. |
 | 054f883d, 28b1f637: Nova's test uses an adopted device, and the tutorial's boots a VM. | **Stricter** where they run. The tests of Keystone and Nova now skip without root, and the tutorial's without QEMU. |
+| c2c7e170, e5aaac2b: several mutants quote moved code. | **As strict** by reading. They break the same conditions. |
+| e5aaac2b: the test of a large edit on a slow link lost its mark, and a new expected failure has a shared group. | **Stricter.** It also checks the lagging tenant's deadline across a restart. A change of that tenant's ports on the host still fences its neighbours, and has no test. |
+| 73a22e85: a unit test, instead of the simulator, must catch the new mutant `lagging_tenant_at_switch_epoch`. | **Weaker** than first written: nothing shows that the simulator would notice a wrong gate for a lagging tenant. |

@@ -23,9 +23,10 @@ def start_until_ready(*command: str) -> subprocess.Popen[bytes]:
 
 
 class DelayedCluster(Cluster):
-    def __init__(self, root: Path) -> None:
+    def __init__(self, root: Path, topology: str = TOPOLOGY, round_trip_ms: float = 2.3) -> None:
+        """The machines of `topology` must be among ADDRESSES."""
         super().__init__(root / "operator")
-        self.root = root
+        self.root, self.topology, self.round_trip_ms = root, topology, round_trip_ms
         self.processes: dict[str, subprocess.Popen[bytes]] = {}  # One in each namespace, by its address.
 
     def start(self, *arguments: object) -> None:
@@ -33,16 +34,16 @@ class DelayedCluster(Cluster):
             self.processes[address] = (
                 start_until_ready("unshare", "--net", "sh", "-c", "echo ready; exec sleep infinity") if index else
                 start_until_ready("chrt", "--fifo", "1", f"{self.build_directory}/bin/delay-network",
-                                  f"--devices={len(ADDRESSES)}"))
+                                  f"--devices={len(ADDRESSES)}", f"--round-trip-ms={self.round_trip_ms}"))
             self._run_on_machine(ADDRESSES[0], "ip", "link", "set", f"tun{index}", "netns", self.processes[address].pid)
             for command in ("link set lo up", f"link set tun{index} txqueuelen 5000 up",
                             f"address add {address}/16 dev tun{index}"):
                 self._run_on_machine(address, "ip", *command.split())
-        (self.root / "topology.yaml").write_text(TOPOLOGY)
+        (self.root / "topology.yaml").write_text(self.topology)
         run_epochwall("deploy", self.root / "topology.yaml", "--state-dir", self.directory)
-        for address in ADDRESSES[1:]:
-            shutil.copytree(self.directory / "machines" / address, self.root / address)
-            self._run_epochwall(address, "up")
+        for machine in sorted((self.directory / "machines").iterdir()):
+            shutil.copytree(machine, self.root / machine.name)
+            self._run_epochwall(machine.name, "up")
         super().start()
 
     def stop(self) -> None:

@@ -11,6 +11,8 @@ namespace json = boost::json;
 
 // Longer than any failover, so that the gap is not one before the failover has begun.
 constexpr RunTime kFailoverWindow = workload::kSecond;
+// An idle switch probes its holders every 2 s.
+constexpr RunTime kDetectionTime = 3 * workload::kSecond;
 
 // The longest time without an acknowledgement that overlaps the beginning of `fault`.
 RunTime FindEditGap(const Fault& fault, const std::vector<RunTime>& ack_times) {
@@ -67,12 +69,12 @@ bool IsUnderFault(const RunRecord& record, uint32_t host, RunTime time) {
   });
 }
 
-// A switch notices a silent holder late, so a gap counts from the last beginning or end of a fault before it.
-RunTime FindGapStart(const RunRecord& record, RunTime first_degraded_time) {
-  RunTime start = 0;
+// A switch notices a silent holder late, so a gap counts from a fault that has just begun or ended.
+RunTime FindGapStart(const RunRecord& record, RunTime previous_time, RunTime first_degraded_time) {
+  RunTime start = previous_time;
   for (const Fault& fault : record.faults) {
     for (const RunTime time : {fault.begin, fault.end}) {
-      if (time <= first_degraded_time) start = std::max(start, time);
+      if (time >= first_degraded_time - kDetectionTime) start = std::min(start, time);
     }
   }
   return start;
@@ -90,7 +92,8 @@ void AddRedundancy(const RunRecord& record, json::object& report, std::vector<st
     const std::map<uint32_t, RunTime> previous_starts = std::exchange(gap_starts, {});
     for (const uint32_t host : sample.degraded_hosts) {
       if (IsUnderFault(record, host, sample.time)) continue;
-      gap_starts[host] = previous_starts.contains(host) ? previous_starts.at(host) : FindGapStart(record, sample.time);
+      gap_starts[host] =
+          previous_starts.contains(host) ? previous_starts.at(host) : FindGapStart(record, previous_time, sample.time);
     }
     // The last sample may follow its predecessor at once.
     const RunTime interval = std::max(sample.time - std::exchange(previous_time, sample.time), workload::kSecond / 2);

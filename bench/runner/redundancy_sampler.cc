@@ -31,7 +31,7 @@ std::vector<RedundancySample> RedundancySampler::TakeSamples() {
 void RedundancySampler::SampleNodes() {
   RedundancySample& sample = samples_.emplace_back();
   for (uint32_t host = 0; const HttpResponse& response : cluster::FetchMetrics(switches_)) {
-    if (FindMetric(response.body, "epochwall_switch_missing_backups") != 0 ||
+    if (FindMetric(response.body, "epochwall_switch_missing_holders") != 0 ||
         FindMetric(response.body, "epochwall_switch_restoring") != 0)
       sample.degraded_hosts.push_back(host);
     ++host;

@@ -10,7 +10,7 @@ namespace epochwall::bench {
 
 struct RedundancySample {
   workload::RunTime time = 0;
-  std::vector<uint32_t> degraded_hosts;  // Their switches restore, lack a replica or did not answer.
+  std::vector<uint32_t> degraded_hosts;  // Their switches restore, lack a filled holder or did not answer.
   uint64_t placement_epoch_count = 0;    // Since each controller's previous answer.
 };
 

@@ -153,8 +153,8 @@ void World::ReceivePacket(const Message& packet) {
     return;
   }
   if ((packet.kind == kSynAck || packet.kind == kRefusal) && matches_note) table.sent_isn = 0;
-  // During a restore only a SYN or a TCP sender's confirmed entry decides alone.
-  const bool decides_alone = packet.kind == kSyn ||
+  // During a restore only a SYN, its refusal or a TCP sender's confirmed entry decides alone.
+  const bool decides_alone = packet.kind == kSyn || (packet.kind == kRefusal && matches_note) ||
                              (remote.status == kConfirmed && (is_tcp_ || variant_ == kUdpInRestore)) ||
                              (is_tcp_ && variant_ == kTcpInRestore);
   if (!local.opener && !IsRestored(table) && !decides_alone) return;

@@ -44,6 +44,8 @@ void WriteDatapathMetrics(const datapath::Datapath& datapath, MetricsWriter& wri
                   status.missing_replica_count);
   writer.AddGauge("switch_stalled_shards", "Shards that a worker has locked without making progress.",
                   status.stalled_shard_count);
+  writer.AddGauge("switch_missing_holders", "Holders of this host that are not listed or not filled.",
+                  status.missing_holder_count);
   writer.AddGauge("switch_restoring", "1 while entries are restored from their holders.", status.is_restoring);
 }
 

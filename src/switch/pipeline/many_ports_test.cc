@@ -96,6 +96,23 @@ TEST_F(ManyPortsTest, RestoreRepeatsNoRequestToAHolderThatQueuesThem) {
   EXPECT_EQ(fleet.GetDatapath(0).GetStatus().missing_replica_count, 0);
 }
 
+TEST_F(ManyPortsTest, StalledHolderGetsOneWindowOfRequests) {
+  std::set<uint64_t> opened_ports;
+  fleet.filter = [&](const TunnelSend& send) {
+    replica::ForEachMessage(fleet.OpenDatagram(send).payload, [&](MessageType type, packet::Reader body) {
+      if (type == MessageType::kOpen) opened_ports.insert(body.Read<uint64_t>());
+      return true;
+    });
+    return false;
+  };
+  BindPorts();
+  fleet.Run(2s);
+  EXPECT_EQ(opened_ports.size(), 256);
+  fleet.filter = nullptr;
+  fleet.Run(2s);
+  EXPECT_EQ(fleet.GetDatapath(0).GetStatus().missing_replica_count, 0);
+}
+
 TEST_F(ManyPortsTest, FillRequestsReachEveryPortAtABoundedRate) {
   fleet.Kill(0);
   BindPorts();

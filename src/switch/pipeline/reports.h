@@ -145,6 +145,7 @@ struct Status {
   bool discarded_state_file = false;
   // Holders that are not listed or not filled, and replicas here that their hosts have not begun to fill.
   size_t missing_replica_count = 0;
+  size_t missing_holder_count = 0;  // The part of those that concerns this host's own ports.
   size_t stalled_shard_count = 0;
   bool awaits_first_holders = false;
   bool is_restoring = false;  // The switch does not know its ports yet, or one of them lacks its policy or a replica.

@@ -69,15 +69,19 @@ void Holder::UpdateRefill(Replica& replica, const policy::Placement& placement) 
 
 void Holder::RequestFill(PortId port) {
   Replica& replica = replicas_.at(port);
+  // A host that is filling other ports will get to this one. A refill, or many requests, would only compete with it.
+  const auto filled = fill_times_.find(replica.host);
+  const bool is_host_filling = filled != fill_times_.end() && context_.now < filled->second + kRefillDelay;
+  if (is_host_filling) refills_.erase(port);
   if (!replica.silence_start) {
     replica.silence_start = context_.now;
     if (replica.token != 0) return;  // The host is filling it.
+  } else if (is_host_filling && unfilled_ports_.size() > kMaxPortsPerSlice) {
+    if (context_.now < *replica.silence_start + kRefillDelay) return;
+    replica.silence_start = context_.now;
   }
   SendFillRequest(port);
-  if (context_.now < *replica.silence_start + kRefillDelay || !context_.CanAdmit(context_.now)) return;
-  // A host that is filling other ports will get to this one, and a refill would only compete with it.
-  if (const auto filled = fill_times_.find(replica.host);
-      filled != fill_times_.end() && context_.now < filled->second + kRefillDelay)
+  if (is_host_filling || context_.now < *replica.silence_start + kRefillDelay || !context_.CanAdmit(context_.now))
     return;
   if (const std::optional<policy::Placement> placement = context_.store.FindPlacement(port))
     UpdateRefill(replica, *placement);
@@ -252,6 +256,7 @@ bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t n
   const Partition& partition = *replica.partition;
   refills_.erase(port);
   if (std::exchange(replica.nonce, nonce) != nonce) {
+    if (unfilled_ports_.contains(port)) fill_times_[replica.host] = context_.now;
     replica.token = context_.GenerateNonzero();
     replica.writer = writer;
     replica.next_sequence = 0;

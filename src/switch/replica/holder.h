@@ -85,7 +85,7 @@ class Holder {
   Instant next_refill_run_ = Instant::max();
   std::optional<PortId> refill_cursor_;  // The next port of an unfinished run.
   Instant next_refill_slice_;
-  absl::flat_hash_map<HostNumber, Instant> fill_times_;  // When each host last completed an unfilled replica.
+  absl::flat_hash_map<HostNumber, Instant> fill_times_;  // When each host last opened or completed an unfilled replica.
   Instant fill_progress_deadline_ = Instant::min();
   // The bindings of opens that came before this switch could serve them. It asks for them again when it can.
   std::map<PortId, Epoch> early_opens_;

@@ -21,6 +21,9 @@ constexpr Duration kMinPlanInterval = 5ms;
 constexpr Duration kPlanIntervalPerPort = 10us;
 // From this many ports on, a plan on a busy machine may outlast its interval, which therefore starts at its end.
 constexpr size_t kLongPlanPortCount = 1024;
+// Such a plan is followed by a pause of this many times its duration, up to a limit.
+constexpr int kLongPlanPauseFactor = 10;
+constexpr Duration kMaxLongPlanPause = 150ms;
 // After this many quick rounds of pings, the candidates that have not answered count as unavailable.
 constexpr int kQuickPingCount = 3;
 constexpr Duration kQuickPingInterval = 20ms;
@@ -315,8 +318,12 @@ void HolderPlanner::PingSilentHosts() {
 void HolderPlanner::Tick() {
   const Instant now = context_.now;
   if (now < GetNextDeadline()) return;
-  earliest_plan_ = now + kMinPlanInterval + kPlanIntervalPerPort * ports_.size();
+  const Duration interval = kMinPlanInterval + kPlanIntervalPerPort * ports_.size();
+  const Instant previous_earliest_plan = std::exchange(earliest_plan_, now + interval);
   if (std::exchange(awaits_plan_end_time_, false)) {
+    const Duration plan_duration = now - (previous_earliest_plan - interval);
+    const Duration pause = std::min(kLongPlanPauseFactor * plan_duration, kMaxLongPlanPause);
+    earliest_plan_ = std::max(earliest_plan_, now + pause);
     next_plan_ = std::max(next_plan_, earliest_plan_);
     return;
   }

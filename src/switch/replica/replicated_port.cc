@@ -157,7 +157,7 @@ void ReplicatedPort::MarkAwaited(Stream& stream, Duration duration) {
   }
   stream.awaited_until = std::max(stream.awaited_until, context_.now + duration);
   scheduler_.needs_plan |= stream.IsSilent();
-  if (stream.AwaitsAdmission()) ScheduleRun(context_.now);
+  if (stream.AwaitsBackgroundAdmission()) ScheduleRun(context_.now);
 }
 
 void ReplicatedPort::MarkNeeded(Stream& stream, Duration duration) {
@@ -170,7 +170,12 @@ void ReplicatedPort::ExpediteEntry(Slot slot) {
   if (CountStreams([&](const Stream& stream) { return stream.IsLeftToScan(entry.version); }) > 0) {
     context_.table.MarkChanged(partition_, slot);
   }
-  Flush();
+  for (auto& [host, stream] : streams_) stream.expedited_until = context_.now + 4 * kAwaitInterval;
+  // Each poll of a held packet gets here, and running the port every time would take the CPU that its answers need.
+  const auto is_delayed = [&](const Stream& stream) {
+    return !stream.IsFlushRequested(entry.version) || stream.AwaitsBackgroundAdmission();
+  };
+  if (CountStreams(is_delayed) > 0) Flush();
 }
 
 void ReplicatedPort::Flush() {

@@ -353,8 +353,8 @@ Instant Replicator::GetShardDeadline(size_t shard_index) const {
                   holder.GetNextDeadline());
 }
 
-size_t Replicator::CountMissingReplicas() {
-  size_t count = planner_.CountMissingHolders();
+size_t Replicator::CountIncompleteReplicas() const {
+  size_t count = 0;
   for (const Shard& shard : shards_) count += shard.holder.CountIncompleteReplicas();
   return count;
 }

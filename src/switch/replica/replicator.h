@@ -75,7 +75,7 @@ class Replicator {
   bool HasRestoringPort();
   bool IsRefilling() const;
   bool HasBlockingHolder();
-  size_t CountMissingReplicas();
+  size_t CountIncompleteReplicas() const;
   bool HasPendingImport() const;
   HolderPlanner& planner() { return planner_; }
   void ListHotMemory(PrefetchList& list) const {

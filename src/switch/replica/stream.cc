@@ -10,6 +10,12 @@ constexpr int kFrequentAttemptCount = 25;
 constexpr Duration kMaxRoundTripEstimate = 2s;
 // Limits the attempts at a silent holder to 10,000 a second.
 constexpr Duration kSilentAttemptInterval = 100us;
+// A holder that has answered no stream for this long is silent for all of them. It is less than five attempts take.
+constexpr Duration kLinkSilenceTime = 200ms;
+// Replacing a holder that has this many streams, or is busy with others, adds to the load that has made it slow. So it
+// must be silent for this long.
+constexpr size_t kBusyLinkStreamCount = 1024;
+constexpr Duration kBusyLinkSilenceTime = 1500ms;
 // About four rounds.
 constexpr uint64_t kMaxBacklogChangeCount = 4096;
 // A round of this size needs no room in the window.
@@ -50,6 +56,9 @@ Stream::~Stream() {
 bool Stream::IsSilent() const { return AwaitsSilentLink() || (!waiter_ && attempt_count_ >= kSilentAttemptCount); }
 
 bool Stream::HasExhaustedAttempts() const {
+  const bool is_link_busy = link_.stream_count * context_.table.shard_count() >= kBusyLinkStreamCount ||
+                            (!link_.waiters.empty() && !link_.silence_start);
+  if (is_link_busy && GetSilence() < kBusyLinkSilenceTime) return false;
   return (IsSilent() && recent_attempt_count_ >= kSilentAttemptCount) || AwaitsSilentLink();
 }
 
@@ -68,19 +77,21 @@ void Stream::RestartAttempts() {
 bool Stream::Run(bool may_scan, Duration probe_interval) {
   StopWaiting();
   const bool has_room = Advance(may_scan, probe_interval);
-  SetLinkState(round_ != Round::kNone && !IsSilent(), IsSilent());
+  // Ports that the holder never answers must not keep the window from the others.
+  SetLinkState(round_ != Round::kNone && attempt_count_ <= kFrequentAttemptCount, round_ != Round::kNone && IsSilent());
   return has_room;
 }
 
 bool Stream::TryAdmit() {
   if (counts_as_active_ || !partition_.IsTable()) return true;
   const bool has_lookups = !partition_.header->is_restored && lookups_.GetEnd() > 0;
-  const HolderLink::Waiter waiter{!has_lookups && awaited_until <= context_.now, partition_.header->port};
+  const HolderLink::Waiter waiter{!has_lookups && std::max(awaited_until, expedited_until) <= context_.now,
+                                  wait_start_.value_or(context_.now), partition_.header->port};
   if (link_.active_count < window_.max_active_count && (link_.waiters.empty() || waiter < *link_.waiters.begin()))
     return true;
   link_.waiters.insert(waiter_.emplace(waiter));
   ++window_.waiter_count;
-  has_waited_ = true;
+  wait_start_ = waiter.since;
   return false;
 }
 
@@ -105,7 +116,7 @@ Duration Stream::GetTimeout() const {
 
 bool Stream::Advance(bool may_scan, Duration probe_interval) {
   if (round_ != Round::kNone) {
-    if (context_.now < deadline_ || !TryAdmit()) return true;
+    if (context_.now < deadline_) return true;
     // An absent holder's answer stays current only if each open has a new nonce.
     const bool is_answered_absence = round_ == Round::kOpen && is_round_answered_;
     if (!is_answered_absence &&
@@ -121,7 +132,7 @@ bool Stream::Advance(bool may_scan, Duration probe_interval) {
     return true;
   }
   if (AwaitsRequestedAnswer() && IsRead() && !partition_.header->is_restored) {
-    StartProbe();
+    if (TryAdmit()) StartProbe();
     return true;
   }
   needs_probe_ |= deadline_ <= context_.now || AwaitsRequestedAnswer();
@@ -134,8 +145,10 @@ bool Stream::Advance(bool may_scan, Duration probe_interval) {
   const bool can_read = !IsRead() && (window_.HasRoomForLargeRound() || replica_entry_count_ <= kSmallRoundRecordCount);
   const bool needs_scan = may_scan && IsRead() && scan_cursor_ != Table::kScanEnd;
   const bool can_scan = needs_scan && (window_.HasRoomForLargeRound() || partition_.pages.size() <= 1);
-  const bool only_probes = needs_probe_ && IsRead() && !has_changes && !can_scan;
-  if (only_probes && !TryAdmit()) return true;
+  if ((has_lookups || has_changes || can_scan || can_read || needs_probe_) && !TryAdmit()) {
+    if (AwaitsSilentLink() && IsLagging()) Close();  // As above.
+    return true;
+  }
   // The three kinds take turns, so that no traffic keeps a restore from ending.
   for (int count = 0; count < 3 && round_ == Round::kNone; ++count) {
     const int turn = std::exchange(next_turn_, (next_turn_ + 1) % 3);
@@ -238,8 +251,8 @@ void Stream::SendRequests() {
   if (attempt_count_++ == 0) first_attempt_time_ = context_.now;
   recent_attempt_count_ = std::min(recent_attempt_count_ + 1, attempt_count_);
   deadline_ = context_.now + GetTimeout();
-  if (IsSilent() && link_.answer_time < first_attempt_time_ && !link_.silence_start)
-    link_.silence_start = first_attempt_time_;
+  if (IsSilent() && link_.answer_time <= context_.now - kLinkSilenceTime && !link_.silence_start)
+    link_.silence_start = std::max(first_attempt_time_, link_.answer_time);
   // A silent holder must not delay other streams. The first request advances the round, and the last is answered.
   if (IsSilent()) ReleaseWindow();
   const Endpoint peer = context_.FindTunnel(listing.host);
@@ -254,7 +267,7 @@ void Stream::SendRequests() {
 void Stream::RecordAnswer() {
   link_.answer_time = context_.now;
   link_.silence_start.reset();
-  has_waited_ = false;
+  wait_start_.reset();
   attempt_count_ = 0;
   if (std::exchange(is_round_answered_, true)) return;
   std::shift_right(answer_delays_.begin(), answer_delays_.end(), 1);

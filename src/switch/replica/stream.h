@@ -69,6 +69,8 @@ class Stream {
   uint64_t GetSentVersion() const { return token_ != 0 ? sent_version_ : UINT64_MAX; }
   bool HasAnsweredLookup(uint64_t number) const { return IsRead() || number < answered_lookup_end_; }
   bool AwaitsAdmission() const { return waiter_.has_value(); }
+  bool AwaitsBackgroundAdmission() const { return waiter_ && waiter_->is_background; }
+  bool IsFlushRequested(uint64_t version) const { return version <= flush_version_; }
   bool IsOpen() const { return token_ != 0; }
   bool IsRead() const { return read_cursor_ == Table::kScanEnd; }
   bool HasReadCompleteReplica() const { return needs_read_ && has_read_complete_replica_ && !IsDeferredByOtherTable(); }
@@ -78,7 +80,7 @@ class Stream {
   // The partition's entries must not move meanwhile.
   bool IsScanning() const { return token_ != 0 && scan_cursor_ != 0 && scan_cursor_ != Table::kScanEnd; }
   bool IsSilent() const;
-  // Silent, also if only the attempts since RestartAttempts count.
+  // Silent, also if only the attempts since RestartAttempts count, and not merely behind other streams.
   bool HasExhaustedAttempts() const;
   // Makes Run repeat the round at once, from the shortest timeout on.
   void RestartAttempts();
@@ -95,6 +97,7 @@ class Stream {
   Epoch known_listing = policy::kInitialBinding;  // The newest listing for which the port has a stream.
   Instant awaited_until = Instant::min();         // A packet waits for this holder.
   Instant needed_until = Instant::min();          // So does something that no other holder's answer can release.
+  Instant expedited_until = Instant::min();       // A packet waits for this holder or others.
   Instant awaited_since;                          // Without interruption.
   Instant blocking_until = Instant::min();        // It has been silent throughout a long wait shortly before this.
   bool is_departing = false;                      // A placement that is not known to be committed ends this listing.
@@ -106,9 +109,9 @@ class Stream {
   enum class Round : uint8_t { kNone, kOpen, kLookup, kProbe, kRead, kPush };
 
   bool Advance(bool may_scan, Duration probe_interval);
-  // Returns true if the link has room for a stream that is idle or silent. Otherwise the stream waits.
+  // Returns true if the link has room for a stream that is idle. Otherwise the stream waits.
   bool TryAdmit();
-  bool AwaitsSilentLink() const { return has_waited_ && link_.silence_start; }
+  bool AwaitsSilentLink() const { return wait_start_ && link_.silence_start; }
   void StopWaiting();
   void SetLinkState(bool is_active, bool is_silent);
   Duration GetTimeout() const;
@@ -159,7 +162,7 @@ class Stream {
   std::vector<packet::Bytes> requests_;  // Of the round. An answered lookup's is empty.
   bool uses_window_ = false;
   std::optional<HolderLink::Waiter> waiter_;
-  bool has_waited_ = false;  // For admission, since the holder last answered.
+  std::optional<Instant> wait_start_;  // For admission, since the holder last answered.
   bool counts_as_active_ = false;
   bool counts_as_silent_ = false;
   Instant deadline_;

@@ -17,15 +17,17 @@ struct HolderLink {
     auto operator<=>(const Waiter&) const = default;
 
     bool is_background = false;  // No packet waits for it.
-    PortId port{};               // So all holders serve the same ports at about the same time.
+    Instant since;
+    PortId port{};  // So all holders serve the same ports at about the same time.
   };
 
   size_t stream_count = 0;
-  size_t active_count = 0;  // These have a round outstanding, and are not silent.
-  size_t silent_count = 0;
+  // These have a round outstanding. A silent one counts for 2 s, or the retries to a slow holder would keep it slow.
+  size_t active_count = 0;
+  size_t silent_count = 0;  // These repeat a round.
   absl::btree_set<Waiter> waiters;
   Instant answer_time = Instant::min();
-  // The first attempt of a silent stream, if no stream has had an answer since. The waiters then count as silent too.
+  // Set while a stream is silent and no stream gets answers. The waiters then count as silent too.
   std::optional<Instant> silence_start;
 };
 

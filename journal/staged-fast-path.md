@@ -24,3 +24,18 @@ the shard's lock, and by the cipher.
 | Rewrite the hop limit at the sender | A held or redirected packet would be rewritten twice. Routers change the frame that is written for the VM. |
 
 A draft recorded a burst's first and last segment in the entry, which advanced the sequence number twice. The whole burst is one segment to the tracker.
+
+## Measurements
+
+On 32 idle cores, three runs each, alternating with 0.3.0. The middle column is from [an earlier series](worker-independence.md#measured-with-sockets).
+
+| Case | 0.3.0 | Before the stages | With them |
+| --- | --- | --- | --- |
+| small packets, one worker, Mpps | 3.9, 4.0, 3.2 | 1.9, 2.9, 2.9 | 1.9, 3.1, 2.8 |
+| the same with 8 workers, before queues could move | 13.9, 13.3, 14.5 | 5.2, 5.4, 5.2 | 5.4, 5.1, 5.3 |
+| one TCP stream, one worker, Gbit/s | 6.7, 6.3, 5.8 | | 5.6, 5.7, 4.8 |
+| the same with 8 workers | 5.8, 5.9, 5.9 | 7.2, 8.0, 6.7 | 8.5, 7.6, 7.2 |
+| 16 streams between one pair, 8 workers | 10.7, 11.2, 10.3 | 21.2, 23.2, 20.2 | 23.8, 21.1, 20.6 |
+| between 8 pairs | 14.4, 13.9, 12.2 | 21.9, 21.1, 20.1 | 19.7, 20.6, 21.8 |
+
+The stages gain nothing beyond the noise, and cost nothing. The receiver still looks up and joins each segment, and is the likely limit.

@@ -93,6 +93,8 @@ had an address, so those carried 18.75% of the packets each and the others 6.25%
 | Keep addresses off the workers with a tunnel queue | Fits only that benchmark, and halves a load in one direction. Not built. |
 | Move queues by measured time | Chosen. Every 100 ms the control thread moves a queue if that lowers a busy worker's time by 15%. The old reader sends first, so order holds. |
 
+The effect of the moves on that benchmark has not been measured, so the imbalance is still only the likely cause.
+
 ## The price
 
 - One `udp_address` has one worker, and one tenant at most four on the tunnel. Lanes spread one address over all workers.

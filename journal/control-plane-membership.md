@@ -24,6 +24,9 @@ one with a certificate may take over.
 A controller writes the key, after checking that a majority of the remaining members answer. A leader hands over before it is removed, and a removed controller does as at a planned stop. Both
 then stay up and unhealthy, because systemd would restart a process that exits every 50 ms.
 
+At first a running member was simply removed. etcd 3.4 then shuts itself down, and once in CI it panicked on a read that was in progress. The member now kills its etcd first, and the others remove it once it is silent.
+If they have no majority without it, as with two members, it removes itself and kills etcd right afterwards, which leaves a short window for that harmless panic.
+
 ## The others' lists
 
 | Option | Outcome |

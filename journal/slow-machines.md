@@ -72,6 +72,8 @@ that release's daemons, without zones.
 | packets of other hosts' same-host opens that took over 200 ms, of 28,400 | 14 | 0 |
 | denied packets that passed | 0 | 0 |
 
+Those two runs were on the saturated cores. On an idle machine this release passed three more of three. Release 0.3.0 was not repeated there.
+
 ## Wrong guesses
 
 - **The first benchmark run passed without the fault.** `ip rule flush priority 0` deletes nothing, so no packet took the slow path. It showed in a count of 0 lost packets, and a test now requires losses.

@@ -27,6 +27,7 @@ namespace {
 
 constexpr Duration kCallTimeout = 1s;
 constexpr Duration kSlowCommitTimeout = 10s;
+constexpr Duration kLeaveTimeout = 15s;
 constexpr Duration kStartupInterval = 50ms;
 constexpr Duration kSteadyInterval = 1s;
 constexpr Duration kComparisonTimeout = 200ms;  // A silent member must not delay the next stamp much.
@@ -129,22 +130,44 @@ class Maintenance {
     return CallSelf(kDeleteRange, request, kSlowCommitTimeout).has_value();
   }
 
-  // Every member does this, because a removed one may be down. A leader hands over first, so that no election follows.
+  // Every member does this, because a removed one may be down. One that runs gets time to leave by itself.
   void ApplyRemovals(const rpc::StatusResponse& status) {
     const auto names = FetchRemovedNodes(client_, member_.index(), kCallTimeout);
-    if (!names || names->empty()) return;
-    const bool is_leaving = names->contains(config_.name());
-    if (is_leaving && !election_tuner_.GiveUpLeadership(status)) return;
-    const auto list = CallSelf(kMemberList, {});
+    const auto list = names && !names->empty() ? CallSelf(kMemberList, {}) : std::nullopt;
     if (!list) return;
-    for (const rpc::Member& listed : list->members()) {
-      if (!names->contains(listed.name()) || listed.id() == status.leader()) continue;
-      spdlog::info("removing {}, as the operator has requested", listed.name());
-      rpc::MemberRequest request;
-      request.set_id(listed.id());
-      CallSelf(kMemberRemove, request, kSlowCommitTimeout);
-      return;
-    }
+    if (names->contains(config_.name())) return Leave(status, *list);
+    const auto removed = std::ranges::find_if(list->members(), [&](const rpc::Member& listed) {
+      return names->contains(listed.name()) && listed.id() != status.leader();
+    });
+    if (removed == list->members().end()) return forced_removal_time_.reset();
+    if (!forced_removal_time_) forced_removal_time_ = BootClock::now() + kLeaveTimeout;
+    if (!IsVoting(*removed) || BootClock::now() >= *forced_removal_time_) RemoveMember(removed->id());
+  }
+
+  // etcd 3.4 can panic on a read while it shuts down after its removal, so it is killed first. Only if the others have
+  // no majority without it does its removal come first. A leader hands over, so that no election follows.
+  void Leave(const rpc::StatusResponse& status, const rpc::MemberListResponse& list) {
+    if (!election_tuner_.GiveUpLeadership(status)) return;
+    const uint64_t own_id = status.header().member_id();
+    const auto voter_count = std::ranges::count(list.members(), false, &rpc::Member::is_learner);
+    const auto other_count = std::ranges::count_if(
+        list.members(), [&](const rpc::Member& listed) { return listed.id() != own_id && IsVoting(listed); });
+    const bool can_restart = CanRestart(arguments_, etcd_process_id_);
+    if ((2 * other_count <= voter_count || !can_restart) && !RemoveMember(own_id)) return;
+    if (can_restart) RestartMember(arguments_, etcd_process_id_);
+  }
+
+  bool IsVoting(const rpc::Member& listed) {
+    const std::optional<int> index = member_.FindIndex(listed.peer_urls(0));
+    const auto status = index ? client_.CallAndWait(*index, kStatus, {}, kCallTimeout) : std::nullopt;
+    return status && status->leader() != 0 && !status->is_learner();
+  }
+
+  bool RemoveMember(uint64_t member_id) {
+    spdlog::info("removing member {:x}, as the operator has requested", member_id);
+    rpc::MemberRequest request;
+    request.set_id(member_id);
+    return CallSelf(kMemberRemove, request, kSlowCommitTimeout).has_value();
   }
 
   bool IsRemoved() {
@@ -284,6 +307,7 @@ class Maintenance {
   bool has_requested_promotion_ = false;
   bool is_promotion_logged_ = false;
   bool has_replay_barrier_ = false;
+  std::optional<Instant> forced_removal_time_;
   pid_t etcd_process_id_ = getppid();
   Instant next_removal_check_ = BootClock::now() + kRemovalCheckInterval;
 };

@@ -25,6 +25,7 @@ namespace {
 using Phase = MemberState::Phase;
 
 constexpr Duration kBindTimeout = 1s;
+constexpr Duration kRemovalReadTimeout = 200ms;
 constexpr Duration kRetryInterval = 100ms;
 // Lets a member that has just started replay its membership, and a leader without a quorum step down: while it leads,
 // it sends a commit index beyond the end of a shortened log, at which etcd panics.
@@ -142,6 +143,7 @@ class Startup {
   Decision CheckOwnDisk(const PeerSurvey& survey, const CounterExchange& exchange) {
     if (!survey.IsMajorityPresent()) return ReportProblem(kAwaitingMajorityProblem);
     if (!exchange.is_complete()) return std::nullopt;
+    if (exchange.is_any_member_serving() && IsLeaving(survey)) return ReportProblem(kRemovedNodeProblem);
     if (exchange.has_timed_out()) spdlog::warn("starting without the stamp counters of every member");
     // etcd exits on a damaged disk, and on one that lacks entries that its leader knows it to have acknowledged.
     // It finds no leader on a disk that began a cluster with another token than the majority's.
@@ -157,6 +159,14 @@ class Startup {
     needs_trial_start_ = stamp.is_original && stamp_.is_start_pending && !exchange.is_any_member_serving();
     SaveStamp(stamp);
     return stamp.is_original ? Decision(member_.ListAllIndexes()) : std::nullopt;
+  }
+
+  // Without a quorum the others may need this member's vote to remove it.
+  bool IsLeaving(const PeerSurvey& survey) {
+    return std::ranges::any_of(survey.ListRunningIndexes(), [this](int index) {
+      const auto names = FetchRemovedNodes(client_, index, kRemovalReadTimeout);
+      return names && names->contains(config_.name()) && membership_.HasQuorum(index);
+    });
   }
 
   // etcd would exit at every start.

@@ -61,6 +61,15 @@ def test_every_controller_is_replaced_during_edits(start_cluster: Callable[..., 
         edits.wait_for_progress()
 
 
+def test_a_member_whose_vote_is_needed_is_removed(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(0)
+    with EditStream(cluster) as edits:
+        for name in ("etcd-0", "etcd-1"):
+            cluster.run_command("node", "remove", name)
+            edits.wait_for_progress()
+    assert list_voters(cluster, "etcd-2") == ["etcd-2"]
+
+
 def test_a_removal_that_would_stop_edits_is_refused(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(0)
     cluster.kill_nodes("etcd-2", "controller-1", "controller-2")

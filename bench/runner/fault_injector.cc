@@ -73,6 +73,15 @@ NodeList SelectActiveControllers(const NodeList& controllers) {
   return active;
 }
 
+// etcd does not bind the sockets that it opens to its peers, so no filter by address cuts a member off from them. A
+// paused member, like a partitioned one, neither answers the others nor commits its own zone's writes.
+void SignalEtcdOfPartitionedZone(const Fault& fault, const NodeList& nodes, int signal) {
+  if (!fault.IsPartition() || !fault.spec->whole_zone()) return;
+  for (const Node* node : nodes) {
+    if (node->role() == kEtcdRole) cluster::SignalNode(*node, signal);
+  }
+}
+
 }  // namespace
 
 FaultInjector::FaultInjector(const cluster::ClusterDirectory& directory, LocalControls controls,
@@ -161,7 +170,8 @@ void FaultInjector::BeginFault(const Fault& fault, const NodeList& nodes, const 
   if (fault.IsPartition()) {
     NodeList others = type == Spec::CUT_OFF ? directory_.GetNodes(kRelayRole) : directory_.GetNodes();
     if (type == Spec::CUT_OFF) std::ranges::copy(directory_.GetNodes(kLeafRole), std::back_inserter(others));
-    return controls_.network->Cut(name, nodes, ExcludeNodes(others, nodes), fault.spec->one_way());
+    controls_.network->Cut(name, nodes, ExcludeNodes(others, nodes), fault.spec->one_way());
+    return SignalEtcdOfPartitionedZone(fault, nodes, SIGSTOP);
   }
   for (const Node* node : nodes) {
     if (!cluster::SignalNode(*node, type == Spec::PAUSE ? SIGSTOP : SIGKILL)) {
@@ -177,6 +187,7 @@ void FaultInjector::BeginFault(const Fault& fault, const NodeList& nodes, const 
 }
 
 void FaultInjector::EndFault(const Fault& fault, const NodeList& nodes, const std::string& name) const {
+  SignalEtcdOfPartitionedZone(fault, nodes, SIGCONT);
   if (fault.UsesPacketFilter()) return controls_.network->Heal(name);
   cluster::ParallelFor(nodes, [&](const Node* node) {
     if (fault.spec->type() == Spec::PAUSE) {

@@ -20,3 +20,20 @@ A dead holder must not cost 240 ms for each window of ports. At first, all waiti
 and the switch did not recover, even with one worker. Now they keep waiting, and merely count as silent until the holder answers any stream.
 
 **Open.** Eight workers on one core still need more than the 10 s. A plan still visits every port.
+
+## Under load
+
+`restore-many-ports` has six switches with 5,000 ports each, 300 edits/s and 122,000 connections. Single runs on four cores, which other work shared; the changes accumulate.
+
+| Change | Opening the connections | After a wipe |
+| --- | --- | --- |
+| none | stalled at 113,000, without any fault. Plans took about 40% of the CPU. | no recovery |
+| silent streams and pushes count in the window; a long plan is followed by a pause | stalled at 111,000 in one run of two | no stream opened for 14 s, with 25,000 incomplete replicas on each switch |
+| no refill, and fewer fill requests, while the host is filling; a polled packet does not run its port | finished in both runs | restored in 6 s in one run. The other did not recover in 30 s. |
+| a holder with over 1,024 streams is replaced after 1.5 s of silence, not 0.24 s | finished | did not recover in 35 s |
+
+Timers took most of each turn of the event loop, while input gets 0.5 ms of it. Late answers then made holders look silent, and each replacement added 5,000 streams.
+The last change was expected to end that, because the one run that recovered had replaced no holder. It did not, and that run was not traced.
+
+**Open.** The workload fails with a third of a core for each switch, and has not run on an idle machine. Next to try: bound the timers' share of a turn while
+input waits, and one stream for each holder instead of one for each port.

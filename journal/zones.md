@@ -17,7 +17,8 @@ Changes are pushed after 90 ms instead of 100, because a connection of 100 ms mu
 A holder that is silent for 3 to 6 s is replaced, but leaves only once three others are filled. A side of a partition therefore gives up only copies that it has replaced.
 The spread of the timeout, the [window](many-ports.md) and the controller's batches bound the rate. An idle host probes with one port every 2 s.
 
-The cost of a round trip between zones to a same-host open has not been measured.
+With 2 ms between zones, a same-host TCP handshake took 3.7 ms instead of 0.4, and a datagram with its reply 4.3 ms instead of 0.3 (medians, one run on a busy machine).
+Each end waits for two holders, of which only one is in its zone. Opens between hosts wait for none.
 
 ## Evacuation without labels
 
@@ -28,12 +29,32 @@ A port whose host and two or three holders are dead cannot read two complete rep
 | Delist them after seconds | Rejected: it gives up that copy. |
 | Open connections meanwhile, and merge later | Unsafe: after another wipe, an outdated entry is restored (`skip_restore`, `admit_on_peer` in the model). |
 | **The operator declares a reboot** | Built. The port starts as if it were new. |
-| **Deferral:** the log marks a listing, so that only the table that asked may use its TCP entries | Sound in the model. The log and `switch/replica` implement it, but the packet path does not call `AwaitRestoreForHandshake` yet, so no switch asks for it. |
+| **Deferral:** the log marks a listing, so that only the table that asked may use its TCP entries | Built. The slowest of 50 evacuated VMs opened a connection after 2.0 to 2.3 s, of which 1.8 s is the previous host's lease. |
 
 Under a deferral, handshakes do not wait for that holder, and the table's entries and tombstones override its replica when it returns. A second wipe or migration before
-then voids its TCP entries. UDP must still wait, because a first datagram cannot be told from a reply (`defer_udp`). The simulator's oracle has yet to learn which copies are void.
+then voids its TCP entries. UDP must still wait, because a first datagram cannot be told from a reply (`defer_udp`). So must a handshake with one of several owners of an address,
+because a deferred holder may store another pin. The model of pins has no deferrals, so that part is checked only by the simulator.
 
 The model passed 150,000 seeds that have deferrals and reboots, and catches six broken variants. Three of those were not caught in 15 s each until a whole evacuation became one action.
 
 The model also refuted an unconditional reboot. If the VM boots, and within one lease migrates back to a cut-off previous host, that host's old table disagrees with the new one.
 The model now assumes that no VM does so, and that the VM starts after the edit is committed and applied; `--wait` ensures the latter.
+
+## The simulator
+
+The profile `zones` kills, wipes and partitions zones, and evacuates a host whose holders are silent or wiped. Eight of its first twelve seeds defer a holder.
+Deferrals changed the other profiles' seeds too, and three of 2,000 then failed:
+
+- The switch dropped a SYN-ACK of a simultaneous open with one of several owners, because the pin had the other SYN's number. Fixed.
+- The oracle counted a port that was never bound as an owner.
+- The oracle forgot a held packet after 2 s, although it may now wait for 10 s.
+
+No mutant breaks a rule of deferral yet; the scripted `Deferral` and `DeferredReversal` runs have not been shown to fail without those rules.
+
+## Two wrong measurements
+
+Partitioned hosts seemed to admit connections 2.4 s after the cut. etcd does not bind its peer connections, so the benchmark's filter had left the zone's member in its cluster.
+The zone's controller kept writing for 0.7 s, and its relay's leases were valid. That also explained why edits stopped for 650 to 760 ms. The benchmark now pauses that member.
+
+Redundancy seemed to take 33 s after survivors were wiped. The gauge also counted their replicas of the dead hosts' ports, which stay incomplete while a dead holder of
+those ports is unread. The benchmark now reads `switch_missing_holders`. It also dated every brief gap back to the last fault.

@@ -8,7 +8,8 @@
 
 **Open.** That rule keeps a wiped switch, whose start epoch comes from a relay majority, from trusting an outdated replica. Reading the holders at once gives a wrong verdict in the model (`uncommitted_binding`): the new host records an entry, the previous host and its
 holders are wiped and restart below the uncommitted binding, and that host records the opposite one.
-Not tried: committing the new host as a holder first, so that the previous host's restore must ask it. That would add a commit to every migration.
+Not tried: committing the new host as a holder first, so that the previous host's restore must ask it. The new host would then use only committed listings
+until its binding commits, and the controller would have to hold the request between two epochs. That would add a commit to every migration, and has not been checked in the model.
 Keeping the previous binding until the commit would need two policy versions in each switch.
 
 **Test.** `test_an_uncommitted_migration_does_not_stall_its_port` is expected to fail. It passes with a rename in place of the migration.

@@ -45,7 +45,9 @@ bool HasOwnership(const policy::Port* port) { return port != nullptr && policy::
 
 void PortEditDeferrer::OwnerCounts::Count(const policy::Port& port, int difference) {
   const auto add_difference = [&](auto& counts, const auto& key) {
-    if ((counts[key] += difference) == 0) counts.erase(key);
+    auto& count = counts[key];
+    count += difference;
+    if (count == 0) counts.erase(key);
   };
   for (const IpPrefix& prefix : port.addresses) {
     IsSingleAddress(prefix) ? add_difference(addresses_, prefix.address) : add_difference(prefixes_, prefix);

@@ -137,7 +137,7 @@ TEST_F(PortEditDeferrerTest, WriteThatAsksToWaitGetsItsReportsWithoutAWatch) {
     const Epoch epoch = Append({PutRule(kTenant, kRule, asks_to_wait)});
     RunFor(7 * VirtualNetwork::kDelay);  // Three hops each way, and the leaf's batching.
     std::optional<replication::Enforcement> result;
-    replicator().hosts().CheckEnforcement(now(), epoch, true, [&](auto enforcement) { result = enforcement; });
+    replicator().hosts().CheckEnforcement(now(), epoch, true, [&](const auto& enforcement) { result = enforcement; });
     ASSERT_TRUE(result.has_value());
     EXPECT_EQ(result->host_count - result->pending_hosts.size(), kHostCount);
   }

@@ -26,9 +26,9 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [The Identity API](openstack-clients.md)
 - [Tenant tools: asking the switches](tenant-tools.md)
 - [Routers as policy](routers.md)
-- [Floating IPs: the policy and the API](floating-ips.md)
 - [Keystone](keystone.md)
 - [A port's status, and Nova's events](port-status.md)
+- [Floating IPs: the policy and the API](floating-ips.md)
 
 ## Controllers and etcd
 
@@ -50,12 +50,12 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Leaves, and failover from a silent relay](relay-tree.md)
 - [Hedging: the first of two relays](hedging.md)
 - [The slowest host of a wide edit](slowest-host.md)
-- [Keeping a slow machine's leases](slow-machines.md)
 - [Loading a large tenant beside the updates](tenant-preloading.md)
-- [Letting one tenant lag](lagging-tenants.md)
 - [Catching up by scope](catch-up.md)
-- [Port edits in the largest tenant](port-edits.md)
-- [The round trips of an enforcement wait](enforcement-waits.md)
+- [An applied epoch for each tenant](lagging-tenants.md)
+- [Keeping a slow machine's leases](slow-machines.md)
+- [Port edits in a large tenant](port-edits.md)
+- [Waiting for enforcement in fewer round trips](enforcement-waits.md)
 
 ## The packet path
 
@@ -68,16 +68,16 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Giving packets to several workers](switch-workers-io.md)
 - [Keeping one tenant's flood from its neighbours](tenant-queues.md)
 - [TUN ports](tun-ports.md)
-- [Ethernet ports](ethernet-ports.md)
 - [Wake-ups, and the order of edits and packets](wake-ups.md)
 - [AF_XDP for the tunnel](af-xdp.md)
 - [The tunnel against RFC 8926](geneve-conformance.md)
 - [The tunnel's authentication tag](tunnel-tag.md)
 - [Finding where packets are lost](peer-counters.md)
 - [Workers that do not wait for each other](worker-independence.md)
+- [Encrypting the tunnel](tunnel-encryption.md)
 - [The fast path as stages](staged-fast-path.md)
 - [Bounding the delay under overload](overload-control.md)
-- [Encrypting the tunnel](tunnel-encryption.md)
+- [Ethernet ports](ethernet-ports.md)
 
 ## Replicas and restarts
 

@@ -26,3 +26,20 @@ The switches' summed resident memory rose from 4,184 to 4,510 MiB, mostly libips
 | 16 streams between 8 pairs, 8 workers | 10.2, 13.4, 11.9 | 10.5, 9.2, 9.1 |
 
 A small packet takes about 90 ns longer with one worker, of which the cipher's own benchmark explains 66. The two changes were not timed apart.
+
+## Independent workers (86308b92), the staged path (fda0cd2a), and moving queues (147a999f)
+
+The same command. Each commit had its own three runs of 0.3.0, which follow it in brackets.
+
+| | 86308b92 | fda0cd2a | 147a999f |
+| --- | --- | --- | --- |
+| small packets, 1 worker, Mpps | 1.9, 2.9, 2.9 (4.0, 3.4, 4.0) | 1.9, 3.1, 2.8 (3.9, 4.0, 3.2) | |
+| small packets, 8 workers | 5.2, 5.4, 5.2 (15.8, 11.7, 13.3) | 5.4, 5.1, 5.3 (13.9, 13.3, 14.5) | 9.0, 9.9, 10.7 (14.5, 13.3, 12.8) |
+| one TCP stream, 1 worker, Gbit/s | 4.5, 5.2, 4.3 (4.9, 5.2, 5.3) | 5.6, 5.7, 4.8 (6.7, 6.3, 5.8) | |
+| 16 streams between 8 pairs, 8 workers | 21.9, 21.1, 20.1 (10.8, 12.2, 12.9) | 19.7, 20.6, 21.8 (14.4, 13.9, 12.2) | 22.7, 23.8, 24.0 (11.9, 10.5, 14.7) |
+| `baseline`, p99 on 100+ hosts, ms | 27.3, 19.4, 16.2 (20.2, 38.2, 22.5) | | |
+
+Sockets for each worker doubled parallel TCP, and halved small packets, because queues that are assigned in advance load the workers unevenly. Moving queues
+between workers undid that. Whole TCP bursts and in-place decryption show no gain beyond the noise here. `baseline` was not repeated after 86308b92.
+
+At 147a999f, small packets reached 10.3, 9.0 and 9.8 Mpps within a network, and 8.5, 9.8 and 9.0 across a router.

@@ -158,3 +158,20 @@ By a reader (a model) who wrote none of them, from the authors' lists and from t
 | c2c7e170, e5aaac2b: several mutants quote moved code. | **As strict** by reading. They break the same conditions. |
 | e5aaac2b: the test of a large edit on a slow link lost its mark, and a new expected failure has a shared group. | **Stricter.** It also checks the lagging tenant's deadline across a restart. A change of that tenant's ports on the host still fences its neighbours, and has no test. |
 | 73a22e85: a unit test, instead of the simulator, must catch the new mutant `lagging_tenant_at_switch_epoch`. | **Weaker** than first written: nothing shows that the simulator would notice a wrong gate for a lagging tenant. |
+
+## Zone workloads, and second readings
+
+By another reader (a model) who wrote none of them, from the code alone: no test was run.
+
+| Change | Verdict |
+| --- | --- |
+| 183768fe: a zone's partition pauses its etcd member. | **Corrected;** the judge is unchanged. The explanation fits the code: a relay without a majority gets a 1.8 s lease from each later etcd write of the active controller, so 0.7 s of writes allow admissions until 2.5 s, and 2.4 s was seen. The zone's controller, relay and switches still run while cut off. **Not covered:** a member that runs in the minority, or hears its peers one way. The audit and `test_etcd.py` cut a running member, but not with its zone. Nor does `max_edit_gap_ms` still meet a controller that keeps etcd and loses the relays' majority, where edits stopped for 650 to 760 ms. Only single 10 s runs of the new fault are recorded, and the one-way one missed its 300 ms. |
+| bd76e0c5: the redundancy check reads `switch_missing_holders`. | **Looser,** after it had failed three of three runs. A working host's holders are still judged, by that host's view. It misses replicas that stay incomplete at a holder, notably of dead hosts' ports, from which an evacuated VM restores. Those took 33 s against a limit of 30, and this check no longer bounds them. |
+| bd76e0c5: a gap counts from a fault only within 3 s of it. | **Corrected:** an unrelated brief gap had been dated back without bound. It now undercounts a gap that a switch notices over 3 s late. A gap at the run's end still fails. |
+| bd76e0c5: the model passes a refusal of a noted SYN during a restore. | **As strict.** It changes the modelled switch, and no invariant. |
+| c725db61: `needs_relay` after a SYN-ACK. | **Looser,** and wider than the wait: the SYN-ACK may have been delivered before the restart. It misses a loss of that end's packets on that connection, in the first 2 s of a switch without a relay. |
+| c725db61: `MayAwaitPin` after an unpinning. | **Looser.** `may_have_been_unpinned` is never cleared, so that tuple is judged like a virtual address's for the rest of the run. It misses a needless wait for a silent holder while the pin may be unreplicated. |
+| b73caab1: a held packet may change a pin for 10 s. | **Looser.** It misses a wrong receiver that this packet could have pinned, 2 to 10 s after it. The switch waits that long only while its holders make progress, which the oracle does not check. |
+| 9a855542, b73caab1: deferred holders. | **Looser, with the design,** as above: it misses a lost TCP entry whose only copies are at deferred holders, even if the deferral was needless. **Weaker** than first written: b73caab1 also removed the five mutants of deferral and zones, without saying so. [Nothing shows](zones.md#the-simulator) that the oracle catches a breach of those rules. |
+| 6d5fb18a: the audit denies both directions of a removed route. | **Corrected, and stricter** about deliveries, as [the manual](../docs/routers.md#what-is-routed) promises. The only packets that it no longer requires are those that must be dropped. Its test has both outcomes, but no case for the removed excuse of a lost entry. |
+| e1830d89: `test_a_member_whose_vote_is_needed_is_removed`. | **New;** no check changed. It guards the removal from two members, and is no regression test of etcd's panic. That removal still precedes the kill, so the panic can fail this test through the fixture's search for `runtime error:`. No test targets the forced removal after 15 s. |

@@ -175,3 +175,9 @@ By another reader (a model) who wrote none of them, from the code alone: no test
 | 9a855542, b73caab1: deferred holders. | **Looser, with the design,** as above: it misses a lost TCP entry whose only copies are at deferred holders, even if the deferral was needless. **Weaker** than first written: b73caab1 also removed the five mutants of deferral and zones, without saying so. [Nothing shows](zones.md#the-simulator) that the oracle catches a breach of those rules. |
 | 6d5fb18a: the audit denies both directions of a removed route. | **Corrected, and stricter** about deliveries, as [the manual](../docs/routers.md#what-is-routed) promises. The only packets that it no longer requires are those that must be dropped. Its test has both outcomes, but no case for the removed excuse of a lost entry. |
 | e1830d89: `test_a_member_whose_vote_is_needed_is_removed`. | **New;** no check changed. It guards the removal from two members, and is no regression test of etcd's panic. That removal still precedes the kill, so the panic can fail this test through the fixture's search for `runtime error:`. No test targets the forced removal after 15 s. |
+
+## The slow build of `shared-groups`
+
+The profile gives a switch's preload up to 6 s while it completes a partial group, "if no tenant can wait for it". Since tenants can lag, the simulator also gave that
+time to the build of a lagging tenant's 108 bytes, which fenced the tenant (seed 28). A build is now short while any tenant lags. So the profile no longer covers a tenant that
+lags during a slow build. The relay is meant to avoid that (`Preloader::IsWorthLagging`). This change has had no second reader.

@@ -34,8 +34,8 @@ class CatalogBuilder {
     if (IsForeign()) RecordImport();
     VisitBackupRows(&CatalogBuilder::LoadSavedRow);
     fleet_.LoadResources(result_.catalog);
-    PublishLinkSettings();
     UpdateTimestamps();
+    PublishLinkSettings();  // Afterwards, because it changes no field that the API shows.
     if (live_.catalog != nullptr) AddKeyTombstones(*live_.catalog, result_.catalog);
     for (Resource& resource : saved_hosts_and_ports_) fleet_.RenumberPort(resource);
     AddRestoreHistory(saved_hosts_and_ports_, epoch_, result_.catalog);

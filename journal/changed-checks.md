@@ -181,3 +181,8 @@ By another reader (a model) who wrote none of them, from the code alone: no test
 The profile gives a switch's preload up to 6 s while it completes a partial group, "if no tenant can wait for it". Since tenants can lag, the simulator also gave that
 time to the build of a lagging tenant's 108 bytes, which fenced the tenant (seed 28). A build is now short while any tenant lags. So the profile no longer covers a tenant that
 lags during a slow build. The relay is meant to avoid that (`Preloader::IsWorthLagging`). This change has had no second reader.
+
+## Two mutants that stopped being caught
+
+`no_admission_gate` no longer reached the check, which had moved to the port; it now mutates that too. `snapshot_not_a_change` survives 500 seeds of `leases`, probably because catch-up by scope
+sends few snapshots. `shared-groups` catches it at seed 50, but as a lost packet, and `StoreTest.SnapshotIsAChange` fails with it. Neither change has had a second reader.

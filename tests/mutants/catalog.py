@@ -73,7 +73,7 @@ MUTANTS = [
            [Edit(INGRESS, FRAME_SIZE, "ORIGINAL if (ACTIVE) lease.expiry = Instant::max();")]),
 
     # Verdicts.
-    Mutant("snapshot_not_a_change", "leases",
+    Mutant("snapshot_not_a_change", "shared-groups",
            [Edit("protocol/policy/store_commit.cc", "update.reach = EditReach::MakeUnbounded();",
                  "ORIGINAL if (ACTIVE) update.reach = EditReach();")]),
     Mutant("no_stamp_adoption", "default", NO_STAMP_ADOPTION),

@@ -30,6 +30,8 @@ struct Listing {
   // If nonzero, the listing is deferred: the table with this PartitionHeader::writer completes TCP handshakes without
   // this holder. Only that table knows which of the holder's TCP entries are outdated, so no other may use any.
   uint64_t deferred_by = 0;
+  // If nonzero, the holder keeps a replica since that epoch that is otherwise invalid, without its TCP entries.
+  Epoch non_tcp_kept_since = 0;
 };
 
 struct HostPlacement {

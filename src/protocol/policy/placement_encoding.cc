@@ -14,6 +14,7 @@ void EncodeListing(const Listing& listing, proto::Listing& message) {
   message.set_since(listing.since);
   message.set_kept_since(listing.kept_since);
   message.set_deferred_by(listing.deferred_by);
+  message.set_non_tcp_kept_since(listing.non_tcp_kept_since);
 }
 
 std::vector<Listing> DecodeListings(std::string_view field, const ListingMessages& messages, bool is_exception) {
@@ -24,8 +25,8 @@ std::vector<Listing> DecodeListings(std::string_view field, const ListingMessage
       throw InvalidDelta(fmt::format("{} has host {}, expected one above {}", field, message.host(), previous_host));
     }
     previous_host = message.host();
-    listings.push_back(
-        {HostNumber{message.host()}, message.since(), is_exception, message.kept_since(), message.deferred_by()});
+    listings.push_back({HostNumber{message.host()}, message.since(), is_exception, message.kept_since(),
+                        message.deferred_by(), message.non_tcp_kept_since()});
   }
   return listings;
 }

@@ -34,6 +34,7 @@ std::vector<Kind> ListKinds() {
         "ipv6_address_mode", "ipv6_ra_mode"},
        {"network_id"},
        {"subnetpool_id", "segment_id", "service_types"}},
+      {"router", {"name", "admin_state_up"}, {}, {"external_gateway_info"}},
       {"port",
        {"name", "admin_state_up", "port_security_enabled", "mac_address", "fixed_ips", "allowed_address_pairs",
         "device_id", "device_owner", "extra_dhcp_opts"},
@@ -45,6 +46,12 @@ std::vector<Kind> ListKinds() {
 bool IsSet(const json::value& resource, std::string_view field) {
   const json::value* const value = resource.as_object().if_contains(field);
   return value != nullptr && !value->is_null() && *value != false && *value != "" && *value != json::array();
+}
+
+// Of a centralized, a distributed or a highly available router.
+bool IsRouterInterface(const json::value& resource) {
+  const std::string owner = GetText(resource, "device_owner");
+  return owner.starts_with("network:router_interface") || owner == "network:ha_router_replicated_interface";
 }
 
 // Returns why a copy of `resource` would not behave like it, or an empty string.
@@ -66,11 +73,10 @@ class Converter {
 
   NeutronConversion Convert() && {
     for (const Kind& kind : ListKinds()) ConvertCollection(kind);
+    ConvertRoutes();
     ConvertQuotas();
-    for (const auto& [path, plural] : std::map<std::string, std::string>{{"routers", "routers"},
-                                                                         {"floatingips", "floatingips"},
-                                                                         {"trunks", "trunks"},
-                                                                         {"rbac-policies", "rbac_policies"}}) {
+    for (const auto& [path, plural] : std::map<std::string, std::string>{
+             {"floatingips", "floatingips"}, {"trunks", "trunks"}, {"rbac-policies", "rbac_policies"}}) {
       for (const json::value& resource : read_source_(path, plural))
         result_.omissions.push_back(
             fmt::format("{}/{} is skipped: no {} are imported", path, GetText(resource, "id"), path));
@@ -92,11 +98,14 @@ class Converter {
     }
     for (const json::value& resource : read_source_(path, plural)) {
       const std::string id = GetText(resource, "id");
-      // The ports of Neutron's own routers and DHCP servers have no counterpart.
-      if (projects_.contains(id) || GetText(resource, "device_owner").starts_with("network:")) continue;
+      // The ports of Neutron's gateways and DHCP servers have no counterpart.
+      const bool is_interface = IsRouterInterface(resource);
+      if (projects_.contains(id) || (!is_interface && GetText(resource, "device_owner").starts_with("network:")))
+        continue;
       const std::string subject = fmt::format("{} {}", kind.singular, id);
       std::string obstacle = FindObstacle(resource);
       if (obstacle.empty()) obstacle = FindBrokenReference(kind, resource);
+      if (obstacle.empty() && is_interface) obstacle = FindBrokenReference({.references = {"device_id"}}, resource);
       if (!obstacle.empty()) {
         result_.omissions.push_back(fmt::format("{} is skipped: {}", subject, obstacle));
         continue;
@@ -112,6 +121,28 @@ class Converter {
                             {{"method", "POST"},
                              {"path", fmt::format("/v2.0/{}?fields=id", path)},
                              {"body", json::object{{kind.singular, ConvertFields(kind, resource, subject)}}}}});
+      if (is_interface)
+        AddRouterAction(GetText(resource, "device_id"), "add_router_interface", {{"port_id", id}},
+                        subject + " as an interface");
+      if (kind.singular == "router" && IsSet(resource, "routes")) routes_[id] = resource.at("routes").as_array();
+    }
+  }
+
+  void AddRouterAction(const std::string& router_id, std::string_view action, json::object body, std::string subject) {
+    result_.operations[projects_.at(router_id)].push_back(
+        {std::move(subject),
+         {{"method", "PUT"},
+          {"path", fmt::format("/v2.0/routers/{}/{}?fields=id", router_id, action)},
+          {"body", std::move(body)}}});
+  }
+
+  // One at a time, because a next hop may be in an external network.
+  void ConvertRoutes() {
+    for (const auto& [router_id, routes] : routes_) {
+      for (const json::value& route : routes) {
+        AddRouterAction(router_id, "add_extraroutes", {{"router", json::object{{"routes", json::array(1, route)}}}},
+                        fmt::format("the route of router {} to {}", router_id, GetText(route, "destination")));
+      }
     }
   }
 
@@ -147,7 +178,10 @@ class Converter {
     }
     if (kind.singular == "security_group") fields["default_rules"] = false;
     if (IsSet(resource, "mtu")) fields["mtu"] = resource.at("mtu");
-    if (const std::string host_id = GetText(resource, "binding:host_id"); host_ids_.contains(host_id)) {
+    if (IsRouterInterface(resource)) {
+      fields.erase("device_id");
+      fields["device_owner"] = "network:router_interface";
+    } else if (const std::string host_id = GetText(resource, "binding:host_id"); host_ids_.contains(host_id)) {
       fields["binding:host_id"] = host_id;
     } else if (!host_id.empty()) {
       note_dropped_field("binding:host_id", "that host is not registered");
@@ -159,7 +193,7 @@ class Converter {
   void ConvertQuotas() {
     for (const json::value& quota : read_source_("quotas", "quotas")) {
       json::object limits;
-      for (const char* name : {"network", "subnet", "port", "security_group", "security_group_rule"}) {
+      for (const char* name : {"network", "subnet", "router", "port", "security_group", "security_group_rule"}) {
         if (const json::value* limit = quota.as_object().if_contains(name)) limits[name] = *limit;
       }
       const std::string project = GetText(quota, "project_id");
@@ -174,6 +208,7 @@ class Converter {
   const CollectionReader& read_destination_;
   const std::set<std::string>& host_ids_;
   absl::flat_hash_map<std::string, std::string> projects_;  // Of each resource that the destination has or gets, by ID.
+  std::map<std::string, json::array> routes_;               // Of the new routers, by ID.
   NeutronConversion result_;
 };
 

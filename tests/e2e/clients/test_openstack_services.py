@@ -311,7 +311,11 @@ def test_import_copies_from_neutron(cloud: Cloud, cluster: Cluster, member: User
 
     network_id = create("network", name="net")
     create("subnet", network_id=network_id, cidr="10.0.0.0/24", ip_version=4, gateway_ip=None)
-    create("subnet", network_id=network_id, cidr="fd00::/64", ip_version=6, ipv6_address_mode="slaac")
+    subnet_id = create("subnet", network_id=network_id, cidr="fd00::/64", ip_version=6, ipv6_address_mode="slaac",
+                       ipv6_ra_mode="slaac")
+    router_path = get_path("router", create("router", name="main"))
+    neutron.call("PUT", router_path + "/add_router_interface", {"subnet_id": subnet_id})
+    neutron.call("PUT", router_path, {"router": {"routes": [{"destination": "fd01::/64", "nexthop": "fd00::9"}]}})
     group_id = create("security_group", name="web")
     create("security_group_rule", security_group_id=group_id, direction="ingress", protocol="tcp", port_range_min=22,
            port_range_max=22, remote_address_group_id=create("address_group", addresses=["10.8.0.0/16"]))
@@ -320,7 +324,6 @@ def test_import_copies_from_neutron(cloud: Cloud, cluster: Cluster, member: User
            allowed_address_pairs=[{"ip_address": "10.0.0.250"}])
     stateless_id = create("security_group", stateful=False)
     skipped_ids = [stateless_id, create("port", network_id=network_id, security_groups=[stateless_id]),
-                   create("router"),
                    create("security_group_rule", security_group_id=group_id, direction="ingress", ethertype="IPv6",
                           protocol="ipv6-frag")]
     neutron.call("PUT", f"/v2.0/quotas/{member.project_id}", {"quota": {"port": 1}})
@@ -336,9 +339,9 @@ def test_import_copies_from_neutron(cloud: Cloud, cluster: Cluster, member: User
     api = connect(cluster, member.token)
     for kind, fields in {
         "address_group": "addresses", "security_group": "name", "network": "name",
-        "subnet": "cidr gateway_ip allocation_pools ipv6_address_mode",
+        "subnet": "cidr gateway_ip allocation_pools ipv6_address_mode", "router": "name routes",
         "security_group_rule": "direction ethertype protocol port_range_max remote_group_id remote_address_group_id",
-        "port": "mac_address fixed_ips security_groups allowed_address_pairs binding:host_id extra_dhcp_opts",
+        "port": "mac_address fixed_ips security_groups allowed_address_pairs binding:host_id extra_dhcp_opts device_id",
     }.items():
         path = f"{get_path(kind)}?project_id={member.project_id}"
         source, copy = ({item["id"]: [item[field] for field in fields.split()] for item in body[kind + "s"]}

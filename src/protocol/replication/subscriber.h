@@ -127,16 +127,24 @@ class Subscriber final : public LinkEndpoint {
     int renewal_count = 0;
   };
 
-  void SetRelays(std::vector<proto::Relay> relays);
-  size_t GetRank(const std::string& relay_name) const;
-  bool IsFresh(Instant now) const;
-  bool IsSlow() const;
-  Duration GetFailoverTimeout() const;
   // The policy cache does not show whether the previous process was preloading.
   bool MayLackTenant() const { return !has_received_update_ || IsLoading(); }
   bool IsLoading() const {
     return !updates_.received().pending_scopes.empty() || !updates_.received().lagging_tenants.empty();
   }
+  void AddSubscription(LinkId link, proto::ControlMessage& message);
+  bool HandleUpdate(Instant now, proto::PolicyUpdate update);
+  void ReportCommittedEpoch(Instant now);
+  void ApplyQueuedUpdate(Instant now);
+  void AddReport(proto::ControlMessage& message);
+  void SendReport();
+
+  // In subscriber_failover.cc.
+  void SetRelays(std::vector<proto::Relay> relays);
+  size_t GetRank(const std::string& relay_name) const;
+  bool IsFresh(Instant now) const;
+  bool IsSlow() const;
+  Duration GetFailoverTimeout() const;
   bool IsPreloadStalled() const;
   void TryNextRelay(Instant now);
   void ScheduleRebalance(Instant now);
@@ -147,16 +155,16 @@ class Subscriber final : public LinkEndpoint {
   void LeaveSilentRelay(Instant now);
   void CloseLink(Instant now, LinkId link);
   void CloseOtherLinks();
-  void AddSubscription(LinkId link, proto::ControlMessage& message);
-  void AddRenewal(Instant now, LinkId link, proto::ControlMessage& message);
-  void AddReport(proto::ControlMessage& message);
-  void HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& grant);
   void ConfirmSubscription(Instant now, bool is_rebalancing);
   void MoveSubscription(Instant now, LinkId link);
-  bool HandleUpdate(Instant now, proto::PolicyUpdate update);
-  void ReportCommittedEpoch(Instant now);
-  void ApplyQueuedUpdate(Instant now);
-  void SendReport();
+
+  // In subscriber_leases.cc.
+  void CountLapse(Instant now);
+  void SendRenewals(Instant now);
+  void AddRenewal(Instant now, LinkId link, proto::ControlMessage& message);
+  void HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& grant);
+
+  // In subscriber_preloads.cc.
   bool HandlePreloadPiece(Instant now, proto::PreloadPiece& piece);
   void FinishPreload(Instant now);
   // Keeps an unfinished preload's bytes for the next relay.

@@ -47,7 +47,9 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const Bytes payload = BuildPayload(kind, input.ReadUpTo(9000));
   const EtherType type = kind == kArpKind ? EtherType::kArp : EtherType::kIpv4;
   const Response response = RespondToFrame(link, {kBroadcastMacAddress, link.port.mac_address, type}, payload);
-  if (response.announced_address && !link.port.OwnsAddress(*response.announced_address)) std::abort();
+  for (const IpAddress& address : response.announcement.addresses) {
+    if (!link.port.OwnsAddress(address)) std::abort();
+  }
   if (const std::optional<Frame>& reply = response.reply) {
     if (response.status != Response::Status::kHandled || reply->payload.size() > link.port.mtu) std::abort();
     if (reply->header.HasIpPayload() && !packet::ParseIpPacket(reply->payload)) std::abort();

@@ -13,6 +13,8 @@ struct ArpEnd {
   IpAddress address;
 };
 
+MacAddress MakeProbeMacAddress(uint32_t nonce) { return MacAddress{packet::kProbeSourcePrefix | nonce}; }
+
 Frame BuildArp(uint16_t operation, MacAddress destination, const ArpEnd& sender, const ArpEnd& target) {
   MessageWriter writer;
   writer.Write<uint64_t>(kAddressTypes << 16 | operation);
@@ -32,13 +34,20 @@ Response RespondToArp(const Link& link, MacAddress client, ByteSpan message) {
   const bool is_gratuitous = sender.address == target.address;
   if (is_gratuitous || static_cast<uint16_t>(first_word) != ARPOP_REQUEST) {
     if (!link.port.OwnsAddress(sender.address)) return {Response::Status::kForged};
-    return is_gratuitous ? Response{.announced_address = sender.address} : Response{};
+    if (const auto nonce = static_cast<uint32_t>(target.mac_address); target.mac_address == MakeProbeMacAddress(nonce))
+      return {.announcement = {.addresses = {sender.address}, .probe_nonce = nonce}};
+    return is_gratuitous ? Response{.announcement = {{sender.address}}} : Response{};
   }
   // A probe for an address that the guest may use must find no conflict, although another port owns it too.
   if (IsUnspecified(sender.address) && link.port.OwnsAddress(target.address)) return {};
   const std::optional<Neighbor> neighbor = link.FindNeighbor(target.address);
   if (!neighbor) return {.is_neighbor_unknown = true};
   return {.reply = BuildArp(ARPOP_REPLY, client, {neighbor->mac_address, target.address}, sender)};
+}
+
+Frame BuildArpProbe(const IpAddress& address, uint32_t nonce) {
+  return BuildArp(ARPOP_REQUEST, kBroadcastMacAddress, {MakeProbeMacAddress(nonce), IpAddress::FromV4(0)},
+                  {MacAddress{}, address});
 }
 
 Frame BuildGratuitousArp(const IpAddress& address, MacAddress mac_address) {

@@ -102,6 +102,14 @@ Response RespondToNeighborSolicitation(const Link& link, MacAddress client, cons
                             : BuildNeighborAdvertisement(client, ip.tuple.source, target, *neighbor)};
 }
 
+Frame BuildNeighborProbe(const IpAddress& address, uint32_t nonce, bool is_multicast) {
+  const IpAddress group{IpFamily::kV6, kAllNodesAddress.high, 0x1'ff00'0000 | (address.low & 0xff'ffff)};
+  MessageWriter body;
+  StartOption(body.WriteAddress(address), ND_OPT_SOURCE_LINKADDR, 8).WriteMacAddress(kSwitchMacAddress);
+  return BuildMessage({GetGroupMacAddress(group), kSwitchMacAddress, EtherType::kIpv6},
+                      {packet::MakeProbeSource(nonce), is_multicast ? group : address}, ND_NEIGHBOR_SOLICIT, 0, body);
+}
+
 Frame BuildUnsolicitedAdvertisement(const IpAddress& address, const Neighbor& neighbor) {
   return BuildNeighborAdvertisement(GetGroupMacAddress(kAllNodesAddress), kAllNodesAddress, address, neighbor);
 }

@@ -7,7 +7,6 @@
 #include "switch/ethernet/dhcp4.h"
 #include "switch/ethernet/dhcp6.h"
 #include "switch/ethernet/neighbor_discovery.h"
-#include "switch/packet/announcement.h"
 
 namespace epochwall::ethernet {
 namespace {
@@ -50,10 +49,10 @@ Response RespondToNeighborDiscovery(const Link& link, MacAddress client, const I
   if (type == ND_ROUTER_SOLICIT) return {.reply = BuildRouterAdvertisement(link)};
   if (type == ND_NEIGHBOR_SOLICIT) return RespondToNeighborSolicitation(link, client, ip);
   if (type != ND_NEIGHBOR_ADVERT) return {Status::kForged};
-  const std::vector<IpAddress> addresses = packet::ParseAddressAnnouncement(ip).addresses;
+  const packet::AddressAnnouncement announcement = packet::ParseAddressAnnouncement(ip);
+  const std::vector<IpAddress>& addresses = announcement.addresses;
   if (addresses.empty() || IsLinkLocal(addresses.front())) return {};
-  return link.port.OwnsAddress(addresses.front()) ? Response{.announced_address = addresses.front()}
-                                                  : Response{Status::kForged};
+  return link.port.OwnsAddress(addresses.front()) ? Response{.announcement = announcement} : Response{Status::kForged};
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "switch/ethernet/link.h"
+#include "switch/packet/announcement.h"
 
 namespace epochwall::ethernet {
 
@@ -10,8 +11,8 @@ struct Response {
 
   Status status = Status::kHandled;
   std::optional<Frame> reply;
-  std::optional<IpAddress> announced_address;  // The guest has announced that it now serves this address.
-  bool is_neighbor_unknown = false;            // No port owns the address that the guest asks for.
+  packet::AddressAnnouncement announcement;
+  bool is_neighbor_unknown = false;  // No port owns the address that the guest asks for.
 };
 
 // Whether `ip` could change a guest's neighbours, routes or addresses. Only the switch sends such packets to one.

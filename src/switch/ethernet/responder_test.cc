@@ -77,8 +77,8 @@ TEST_F(ResponderTest, ProbesFindConflictsOnlyForOtherPortsAddresses) {
 
 TEST_F(ResponderTest, OnlyAnOwnerAnnouncesAnAddress) {
   EXPECT_EQ(Respond(EtherType::kArp, BuildArpRequest("10.0.0.200", "10.0.0.200", kSecondRouter), kSecondRouter)
-                .announced_address,
-            ParseAddress("10.0.0.200"));
+                .announcement.addresses,
+            std::vector{ParseAddress("10.0.0.200")});
   EXPECT_EQ(Respond(EtherType::kArp, BuildArpRequest("10.0.0.200", "10.0.0.200")).status, Status::kForged);
   EXPECT_EQ(Respond(EtherType::kArp, BuildArpRequest("10.0.0.11", "10.0.0.12", kNeighbor)).status, Status::kForged);
 }

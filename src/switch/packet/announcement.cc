@@ -29,14 +29,19 @@ AddressAnnouncement ParseVrrp(Reader reader, IpFamily family) {
   reader.Read<uint8_t>();  // The virtual router's ID.
   const auto priority = reader.Read<uint8_t>();
   const auto address_count = reader.Read<uint8_t>();
-  reader.Read<uint32_t>();  // The interval and the checksum.
+  const auto interval_field = reader.Read<uint16_t>();
+  reader.Read<uint16_t>();  // The checksum.
   if (version_and_type != kVrrp2Advertisement && version_and_type != kVrrp3Advertisement) return {};
-  return {ReadAddresses(reader, family, address_count), priority == 0};
+  const Duration interval =
+      version_and_type == kVrrp2Advertisement ? (interval_field & 0xff) * 1000ms : (interval_field & 0xfff) * 10ms;
+  return {ReadAddresses(reader, family, address_count), priority == 0, interval};
 }
 
-AddressAnnouncement ParseNeighborAdvertisement(Reader reader) {
+AddressAnnouncement ParseNeighborAdvertisement(Reader reader, const IpAddress& destination) {
   reader.Read<uint32_t>();  // The type, the code and the checksum.
   const uint32_t flags = reader.Read<uint32_t>() >> 24;
+  if (const auto nonce = static_cast<uint32_t>(destination.low); destination == MakeProbeSource(nonce))
+    return {.addresses = ReadAddresses(reader, IpFamily::kV6, 1), .probe_nonce = nonce};
   if ((flags & (kSolicitedFlag | kOverrideFlag)) != kOverrideFlag) return {};
   return {ReadAddresses(reader, IpFamily::kV6, 1)};
 }
@@ -56,7 +61,8 @@ AddressAnnouncement ParseAddressAnnouncement(const IpPacket& packet) {
   }
   if (tuple.protocol == kVrrpProtocol) return ParseVrrp(Reader(packet.bytes.subspan(packet.payload_offset)), family);
   if (family != IpFamily::kV6) return {};
-  return ParseNeighborAdvertisement(Reader(packet.bytes.subspan(packet.payload_offset - kIcmpHeaderSize)));
+  return ParseNeighborAdvertisement(Reader(packet.bytes.subspan(packet.payload_offset - kIcmpHeaderSize)),
+                                    tuple.destination);
 }
 
 }  // namespace epochwall::packet

@@ -25,6 +25,7 @@ TEST(AnnouncementTest, VrrpAdvertisementListsItsAddresses) {
       const AddressAnnouncement announcement = ParseAnnouncement(BuildVrrpAdvertisement(addresses, priority, version));
       EXPECT_EQ(announcement.addresses, addresses);
       EXPECT_EQ(announcement.is_withdrawal, priority == 0);
+      EXPECT_EQ(announcement.vrrp_interval, version == 2 ? 1000ms : 10ms);
     }
   }
 }

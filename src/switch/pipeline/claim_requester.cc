@@ -9,31 +9,84 @@ namespace {
 // These messages share the relay's rate limit with placement requests.
 constexpr Duration kMessageInterval = 50ms;
 constexpr Duration kRetryInterval = 200ms;
-// Outlasts a controller's failover and the minimum time between two claims. A VM may have given up the address since an
-// older announcement.
-constexpr Duration kAnnouncementLifetime = 3s;
+constexpr Duration kMaxAdvertisementLifetime = 3s;
+// For the master's advertisement to arrive, and for the switch to read the standby's queued ones.
+constexpr Duration kVrrpRecoveryMargin = 500ms;
+// As many as a standby misses before it takes over.
+constexpr int kVrrpExpiryIntervalCount = 3;
+// It only ends the probing: a later answer still counts.
+constexpr int kMaxUnansweredProbeCount = 15;
+constexpr Duration kCleanupInterval = 10s;
 constexpr size_t kMaxArrivalsPerMessage = 64;
 
-bool NeedsClaim(const policy::Scope& tenant, const policy::Port& port, const IpAddress& address) {
-  return policy::IsActive(port) && tenant.HasLongestPrefix(port, address) && !tenant.IsSoleOwner(port, address) &&
-         tenant.FindLatestClaim(port.network, address).port != port.id;
+bool CanClaim(const policy::Scope& tenant, const policy::Port& port, const IpAddress& address) {
+  return policy::IsActive(port) && tenant.HasLongestPrefix(port, address) && !tenant.IsSoleOwner(port, address);
 }
+
+bool HasClaimAfter(const policy::Port& port, const IpAddress& address, Epoch epoch) {
+  return std::ranges::any_of(
+      port.claims, [&](const policy::AddressClaim& claim) { return claim.address == address && claim.epoch > epoch; });
+}
+
+uint32_t GetProbeNonce(Epoch claim_epoch) { return static_cast<uint32_t>(claim_epoch); }
 
 }  // namespace
 
 void ClaimRequester::HandleAnnouncement(Instant now, const policy::Scope& tenant, const policy::Port& port,
                                         const packet::AddressAnnouncement& announcement) {
   for (const IpAddress& address : announcement.addresses) {
-    if (!NeedsClaim(tenant, port, address)) continue;
+    if (!CanClaim(tenant, port, address)) continue;
+    const auto latest = tenant.FindLatestClaim(port.network, address);
     const std::lock_guard lock(mutex_);
-    auto& claims = ports_[port.id].claims;
-    claims.erase(address);
-    if (!announcement.is_withdrawal && claims.size() < policy::kMaxClaimsPerPort) {
-      claims[address] = {port.binding, tenant.FindLatestClaim(port.network, address).epoch,
-                         now + kAnnouncementLifetime};
+    if (announcement.vrrp_interval) {
+      const bool needs_claim = latest.port != port.id && !announcement.is_withdrawal;
+      HandleVrrp(now, port, address, latest.epoch, needs_claim, *announcement.vrrp_interval);
+    } else {
+      HandleNeighborMessage(now, port, address, latest.epoch, announcement.probe_nonce);
     }
-    if (GetNextDeadline() == Instant::max()) deadline_ = now;
+    if (!ports_.empty() && GetNextDeadline() == Instant::max()) deadline_ = now;
   }
+}
+
+void ClaimRequester::HandleVrrp(Instant now, const policy::Port& port, const IpAddress& address, Epoch claim_epoch,
+                                bool needs_claim, Duration interval) {
+  auto& expiries = vrrp_expiries_[port.id];
+  if (expiries.size() < policy::kMaxClaimsPerPort || expiries.contains(address))
+    expiries[address] = now + kVrrpExpiryIntervalCount * interval;
+  if (!needs_claim) {
+    if (const auto state = ports_.find(port.id); state != ports_.end()) state->second.claims.erase(address);
+  } else if (PendingClaim* const claim = AddClaim(port, address, claim_epoch)) {
+    claim->replaced_epoch = claim_epoch;
+    claim->advertisement = {now + std::clamp(interval, kRetryInterval, kMaxAdvertisementLifetime),
+                            now - interval - kVrrpRecoveryMargin};
+  }
+}
+
+void ClaimRequester::HandleNeighborMessage(Instant now, const policy::Port& port, const IpAddress& address,
+                                           Epoch claim_epoch, std::optional<uint32_t> probe_nonce) {
+  if (const auto expiries = vrrp_expiries_.find(port.id); expiries != vrrp_expiries_.end()) {
+    const auto expiry = expiries->second.find(address);
+    if (expiry != expiries->second.end() && expiry->second > now) return;
+  }
+  if (probe_nonce && *probe_nonce != GetProbeNonce(claim_epoch)) return;
+  PendingClaim* const claim = AddClaim(port, address, claim_epoch);
+  if (claim == nullptr) return;
+  claim->advertisement.reset();
+  claim->unanswered_probe_count = 0;
+  if (probe_nonce) {
+    claim->has_answer = claim->replaced_epoch == claim_epoch;
+  } else {
+    claim->needs_renewal = claim->is_requested;
+  }
+}
+
+ClaimRequester::PendingClaim* ClaimRequester::AddClaim(const policy::Port& port, const IpAddress& address,
+                                                       Epoch claim_epoch) {
+  auto& claims = ports_[port.id].claims;
+  if (claims.size() >= policy::kMaxClaimsPerPort && !claims.contains(address)) return nullptr;
+  PendingClaim& claim = claims[address];
+  if (claim.binding != port.binding) claim = {port.binding, claim_epoch};
+  return &claim;
 }
 
 void ClaimRequester::HandleArrival(Instant now, const policy::Port& port) {
@@ -54,38 +107,75 @@ std::vector<policy::ClaimRequest> ClaimRequester::TakeArrivalRequests(Instant no
   return requests;
 }
 
-std::vector<policy::ClaimRequest> ClaimRequester::TakeRequests(Instant now, const policy::Store& store) {
+bool ClaimRequester::RefreshClaim(Instant now, const policy::Port& port, const IpAddress& address,
+                                  PendingClaim& claim) const {
+  if (port.binding != claim.binding || !CanClaim(*port.tenant, port, address)) return false;
+  const Epoch claim_epoch = port.tenant->FindLatestClaim(port.network, address).epoch;
+  if (claim.advertisement) {
+    return claim_epoch == claim.replaced_epoch && now < claim.advertisement->expiry &&
+           lease_start_time_ <= claim.advertisement->max_lease_start_time;
+  }
+  if (claim_epoch == claim.replaced_epoch) return claim.unanswered_probe_count < kMaxUnansweredProbeCount;
+  if (claim.is_requested && !claim.needs_renewal && HasClaimAfter(port, address, claim.replaced_epoch)) return false;
+  claim = {port.binding, claim_epoch};
+  return true;
+}
+
+size_t ClaimRequester::AddDueMessages(Instant now, const policy::Port& port, PortState& state, Messages& messages) {
+  const size_t old_probe_count = messages.probes.size();
+  policy::ClaimRequest request{port.id, port.binding};
+  for (auto& [address, claim] : state.claims) {
+    const bool is_due = claim.next_send_time <= now;
+    if (is_due) claim.next_send_time = now + kRetryInterval;
+    if (claim.advertisement ? is_due : std::exchange(claim.has_answer, false)) {
+      claim.is_requested = true;
+      request.replaced_claims.push_back({address, claim.replaced_epoch});
+    } else if (is_due) {
+      ++claim.unanswered_probe_count;
+      messages.probes.push_back({port.id, address, GetProbeNonce(claim.replaced_epoch)});
+    }
+  }
+  const size_t address_count = request.replaced_claims.size() + messages.probes.size() - old_probe_count;
+  if (address_count != 0) state.last_send_time = now;
+  if (!request.replaced_claims.empty()) messages.requests.push_back(std::move(request));
+  return address_count;
+}
+
+void ClaimRequester::EraseExpiredVrrpAddresses(Instant now) {
+  next_cleanup_time_ = now + kCleanupInterval;
+  const std::lock_guard lock(mutex_);
+  for (auto& [id, expiries] : vrrp_expiries_)
+    std::erase_if(expiries, [&](const auto& entry) { return entry.second <= now; });
+  std::erase_if(vrrp_expiries_, [](const auto& entry) { return entry.second.empty(); });
+}
+
+ClaimRequester::Messages ClaimRequester::Poll(Instant now, const policy::Store& store, bool has_relay_lease) {
+  lease_start_time_ = has_relay_lease ? std::min(lease_start_time_, now) : Instant::max();
+  if (now >= next_cleanup_time_) EraseExpiredVrrpAddresses(now);
   if (now < GetNextDeadline()) return {};
   const std::lock_guard lock(mutex_);
-  std::vector<std::pair<Instant, PortId>> due_ports;
-  for (const auto& [id, state] : ports_) {
-    if (state.next_request_time <= now) due_ports.emplace_back(state.next_request_time, id);
-  }
-  std::ranges::sort(due_ports);
-  std::vector<policy::ClaimRequest> requests = TakeArrivalRequests(now);
-  size_t claim_count = requests.size();
-  for (const auto& [due_time, id] : due_ports) {
-    PortState& state = ports_.at(id);
+  if (store.GetClusterVersion() < policy::kClusterVersion) ports_.clear();
+  std::vector<std::pair<Instant, PortId>> port_order;
+  for (const auto& [id, state] : ports_) port_order.emplace_back(state.last_send_time, id);
+  std::ranges::sort(port_order);
+  Messages messages{TakeArrivalRequests(now)};
+  size_t address_count = messages.requests.size();
+  for (const auto& [last_send_time, id] : port_order) {
+    auto& claims = ports_.at(id).claims;
+    if (address_count + claims.size() > policy::kMaxClaimsPerMessage) break;
     const policy::Port* const port = store.FindPort(id);
-    std::erase_if(state.claims, [&](const auto& entry) {
-      const auto& [address, claim] = entry;
-      return claim.expiry <= now || port == nullptr || port->binding != claim.binding ||
-             !NeedsClaim(*port->tenant, *port, address) ||
-             port->tenant->FindLatestClaim(port->network, address).epoch != claim.replaced_epoch;
-    });
-    if (state.claims.empty() || store.GetClusterVersion() < policy::kClusterVersion) {
-      ports_.erase(id);
-      continue;
+    for (auto entry = claims.begin(); entry != claims.end();) {
+      const bool is_pending = port != nullptr && RefreshClaim(now, *port, entry->first, entry->second);
+      entry = is_pending ? std::next(entry) : claims.erase(entry);
     }
-    claim_count += state.claims.size();
-    if (claim_count > policy::kMaxClaimsPerMessage) break;
-    state.next_request_time = now + kRetryInterval;
-    policy::ClaimRequest& request = requests.emplace_back(policy::ClaimRequest{id, port->binding});
-    for (const auto& [address, claim] : state.claims)
-      request.replaced_claims.push_back({address, claim.replaced_epoch});
+    if (claims.empty()) {
+      ports_.erase(id);
+    } else {
+      address_count += AddDueMessages(now, *port, ports_.at(id), messages);
+    }
   }
   deadline_ = ports_.empty() && arrivals_.empty() ? Instant::max() : now + kMessageInterval;
-  return requests;
+  return messages;
 }
 
 }  // namespace epochwall::datapath

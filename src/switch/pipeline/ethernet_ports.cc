@@ -1,7 +1,8 @@
 #include "switch/pipeline/ethernet_ports.h"
 
 #include "protocol/policy/cluster_version.h"
-#include "switch/ethernet/responder.h"
+#include "switch/ethernet/arp.h"
+#include "switch/ethernet/neighbor_discovery.h"
 #include "switch/ethernet/vrrp.h"
 #include "switch/packet/builder.h"
 #include "switch/pipeline/outbound_plan.h"
@@ -24,13 +25,14 @@ DropReason GetDropReason(Status status) {
   return status == Status::kForged ? DropReason::kForgedFrame : DropReason::kUnsupportedFrame;
 }
 
-// The reply holds nothing from another VM, so it needs no verdict and no lease.
-void WriteReply(Core& core, const LocalPort& port, const ethernet::Frame& reply) {
-  const size_t size = packet::kVmLinkHeaderSize + kEthernetHeaderSize + reply.payload.size();
-  packet::Writer writer(core.context.worker->output.ReserveVm(port.tenant->id, {}, size, 0, {0, Instant::max()}));
-  writer.Write<uint64_t>(ToNumber(port.id) | kEthernetFrameFlag);
-  writer.WriteBytes(reply.header.bytes());
-  writer.WriteBytes(reply.payload);
+// The frame holds nothing from another VM, so it needs no verdict and no lease.
+void WriteLinkFrame(Output& output, const LocalPort& port, const ethernet::Frame& frame, bool is_ethernet) {
+  const size_t size = packet::kVmLinkHeaderSize + (is_ethernet ? kEthernetHeaderSize : 0) + frame.payload.size();
+  const Endpoint udp_address = is_ethernet ? Endpoint{} : port.udp_address;
+  packet::Writer writer(output.ReserveVm(port.tenant->id, udp_address, size, 0, {0, Instant::max()}));
+  writer.Write<uint64_t>(ToNumber(port.id) | (is_ethernet ? kEthernetFrameFlag : 0));
+  if (is_ethernet) writer.WriteBytes(frame.header.bytes());
+  writer.WriteBytes(frame.payload);
 }
 
 // A guest repeats its request only after a second. Its other frames pass this one, which has a flow hash of its own.
@@ -46,10 +48,10 @@ void HoldNeighborRequest(Core& core, const LocalPort& port, packet::ByteSpan fra
   if (!TryTakeTokens(port.responder_limiter, core.context.now, 1)) return DropReason::kLinkRateLimit;
   const ethernet::Response response =
       ethernet::RespondToFrame(GetLink(port), EthernetHeader(frame), frame.subspan(kEthernetHeaderSize));
-  if (response.reply) WriteReply(core, port, *response.reply);
+  if (response.reply) WriteLinkFrame(core.context.worker->output, port, *response.reply, /*is_ethernet=*/true);
   if (response.is_neighbor_unknown && port.scope->ports().size() >= core.context.min_deferring_port_count)
     HoldNeighborRequest(core, port, frame);
-  if (response.announced_address) core.HandleAnnouncement(port, {{*response.announced_address}});
+  core.HandleAnnouncement(port, response.announcement);
   return response.status == Status::kHandled ? std::nullopt : std::optional(GetDropReason(response.status));
 }
 
@@ -95,6 +97,15 @@ EthernetHeader MakeEthernetHeader(const Core& core, const LocalPort& port, packe
   const IpAddress source = ethernet::ReadAddress(addresses, family);
   return GetLink(port).MakeDeliveryHeader(core.context.store.FindPort(sender), source,
                                           ethernet::ReadAddress(addresses, family));
+}
+
+void SendProbe(Output& output, const LocalPort& port, const ClaimRequester::Probe& probe) {
+  const bool is_ethernet = port.udp_address == Endpoint{} && port.has_ethernet_device;
+  if (probe.address.family == IpFamily::kV6) {
+    WriteLinkFrame(output, port, ethernet::BuildNeighborProbe(probe.address, probe.nonce, is_ethernet), is_ethernet);
+  } else if (is_ethernet) {
+    WriteLinkFrame(output, port, ethernet::BuildArpProbe(probe.address, probe.nonce), is_ethernet);
+  }
 }
 
 std::vector<packet::Bytes> ReplicateVrrp(Core& core, LocalPort& port, const IpPacket& advertisement) {

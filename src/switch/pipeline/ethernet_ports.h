@@ -16,6 +16,8 @@ bool CheckArrival(Core& core, PortId id, packet::ByteSpan frame);
 // `sender` is 0 for a packet that the switch has built.
 packet::EthernetHeader MakeEthernetHeader(const Core& core, const LocalPort& port, packet::ByteSpan ip_packet,
                                           PortId sender);
+// Asks the VM of any kind of port whether it has an address. For the control thread.
+void SendProbe(Output& output, const LocalPort& port, const ClaimRequester::Probe& probe);
 // The unicast packets that stand for a multicast VRRP advertisement, from any kind of port. Counts it if there are
 // none.
 std::vector<packet::Bytes> ReplicateVrrp(Core& core, LocalPort& port, const IpPacket& advertisement);

@@ -58,7 +58,11 @@ void Outbound::ExtendTimeouts(PortId id, const Datagram& frame) {
 }
 
 void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
-  if (packet::MayAnnounceAddresses(ip.tuple)) core_.HandleAnnouncement(port, packet::ParseAddressAnnouncement(ip));
+  if (packet::MayAnnounceAddresses(ip.tuple)) {
+    const packet::AddressAnnouncement announcement = packet::ParseAddressAnnouncement(ip);
+    core_.HandleAnnouncement(port, announcement);
+    if (announcement.probe_nonce) return;
+  }
   if (ethernet::IsMulticastVrrp(ip)) {
     for (const packet::Bytes& bytes : ReplicateVrrp(core_, port, ip)) {
       if (const std::optional<IpPacket> copy = packet::ParseIpPacket(bytes)) ProcessIrregular(port, *copy);

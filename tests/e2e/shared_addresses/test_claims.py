@@ -1,24 +1,14 @@
 """Claims, which select the active owner of a shared address."""
 
-import ipaddress
-import time
-from collections.abc import Callable
 from typing import Any
 
 import pytest
 
 from support.cli import Cli
-from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, known_issue
-from support.packets import build_icmp
 from support.vm import Tenant, Vm, assert_delivered
-from support.waiting import wait_until
 
 VIRTUAL_ADDRESS = "10.0.200.1"
-NEIGHBOR_ADVERTISEMENT = 136
-OVERRIDE_FLAG = 1 << 29
-HOP_LIMIT_OFFSET = 7
 
 
 def create_client_and_owners(tenant: Tenant, pair: str) -> list[Vm]:
@@ -94,43 +84,6 @@ def test_a_dry_run_moves_the_udp_flows_of_an_owner_that_cannot_receive(tenant: T
     for flow in flows:
         flow.server = standby
         flow.open()
-
-
-def build_advertisement(address: str) -> bytes:
-    packet = bytearray(build_icmp("fe80::1", "ff02::1", NEIGHBOR_ADVERTISEMENT, rest_of_header=OVERRIDE_FLAG,
-                                  payload=ipaddress.ip_address(address).packed))
-    packet[HOP_LIMIT_OFFSET] = 255
-    return bytes(packet)
-
-
-@known_issue
-def test_an_advertisement_from_a_paused_switch_overrides_no_later_one(start_cluster: Callable[..., Cluster]) -> None:
-    cluster, address = start_cluster(3), "fd00::201"
-    tenant = Tenant(cluster)
-    client, primary, standby = create_client_and_owners(tenant, address)
-    cluster.run_command("port", "claim", primary.id, address, "--wait")
-    with cluster.keep_paused("switch-2"):
-        standby.send(build_advertisement(address))
-        time.sleep(0.2)
-        primary.send(build_advertisement(address))
-        time.sleep(0.2)
-    deadline = time.monotonic() + 10
-    while time.monotonic() < deadline and not tenant.api.get_resource("port", standby.id)["address_claims"]:
-        time.sleep(0.05)
-    time.sleep(1.5)  # An address moves at most once a second.
-    trace = tenant.api.call("GET", f"/v1/trace?port={client.id}&destination={address}&protocol=tcp&dst_port=80")
-    check_promise(trace["destination"]["port_id"] != standby.id, "the earlier advertisement has the address")
-
-
-def test_one_unsolicited_neighbor_advertisement_claims_an_address_of_a_prefix(tenant: Tenant) -> None:
-    client, primary, standby = create_client_and_owners(tenant, "fd00::200/120")
-    standby.send(build_advertisement("fd00::201"))
-    wait_until(lambda: tenant.api.get_resource("port", standby.id)["address_claims"], "the claim is granted")
-    tenant.api.wait_until_enforced(tenant.api.get_resource("port", standby.id)["epoch"])
-    for owner, address in ((standby, "fd00::201"), (primary, "fd00::202")):
-        connection = Connection(client, owner)
-        connection.addresses = client.address6, address
-        connection.open()
 
 
 def test_a_port_that_reserves_an_address_does_not_hide_its_owner(tenant: Tenant) -> None:

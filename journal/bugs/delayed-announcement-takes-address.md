@@ -6,6 +6,7 @@ switch returned and it stepped down, and the virtual IP then answered nothing fo
 **Cause.** A [request](../address-claims.md#from-the-switch-to-the-log) has no time of its announcement, and the active owner's announcements cause none. So an older
 announcement that is read or requested later wins. VRRP's next advertisement repairs that; after a single gratuitous ARP or neighbor advertisement nothing does.
 
-**Open.** Repeating the master's last announcement after it loses the address would undo a real failover. A fix needs an order between two hosts' announcements.
+**Fix.** The switch [probes the VM](../address-claims.md#announcements-that-have-waited), and an answer replaces only the claim that its probe named. The active owner renews its claim.
+VRRP counts only an interval after the switch has regained a relay's lease.
 
-**Test.** `test_an_advertisement_from_a_paused_switch_overrides_no_later_one`, which is expected to fail.
+**Tests.** `tests/e2e/shared_addresses/test_announcements.py` and `ClaimRequesterTest`.

@@ -17,6 +17,9 @@ struct Assignment {
   NetworkId network{};
   IpAddress private_address;
   IpAddress public_address;
+  // A block of SNAT ports. With a count of 0, the assignment has the whole public address.
+  uint16_t first_l4_port = 0;
+  uint16_t l4_port_count = 0;
 };
 
 class AssignmentTable {

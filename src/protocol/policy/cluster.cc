@@ -42,12 +42,20 @@ bool Cluster::Apply(ClusterEdit& edit) {
     numbers_by_id_.clear();
     for (auto& [number, host] : records_) host = {.number = number};
     relay_set_.reset();
+    gateways_.clear();
+    public_prefixes_.clear();
   }
   for (auto& [number, definition] : edit.hosts) {
     Host& host = GetRecord(number);
     numbers_by_id_.erase({host.host_id, number});
     host = definition ? std::move(*definition) : Host{.number = number};
     if (definition) numbers_by_id_.emplace(host.host_id, number);
+    std::erase(gateways_, &host);
+    if (host.is_gateway) gateways_.insert(std::ranges::lower_bound(gateways_, number, {}, &Host::number), &host);
+  }
+  for (const auto& [number, prefix] : edit.public_prefixes) {
+    public_prefixes_.erase(number);
+    if (prefix) public_prefixes_.emplace(number, *prefix);
   }
   if (edit.relay_set) relay_set_ = edit.relay_set;
   version_ = std::max(version_, edit.version);
@@ -56,6 +64,11 @@ bool Cluster::Apply(ClusterEdit& edit) {
 
 void Cluster::Export(proto::ScopeDelta& snapshot) const {
   for (const Host* const host : ListHosts()) EncodeHost(*host, *snapshot.add_changes()->mutable_put_host());
+  for (const auto& [number, prefix] : public_prefixes_) {
+    proto::PublicPrefix& message = *snapshot.add_changes()->mutable_put_public_prefix();
+    message.set_number(number);
+    message.set_prefix(prefix.Encode());
+  }
   if (relay_set_) *snapshot.add_changes()->mutable_put_relay_set() = *relay_set_;
   if (version_ > kPreviousClusterVersion) snapshot.add_changes()->set_put_cluster_version(version_);
 }

@@ -1,4 +1,4 @@
-// The cluster scope: hosts and relays.
+// The cluster scope: hosts, gateways, relays and public prefixes.
 #pragma once
 
 #include <optional>
@@ -21,6 +21,8 @@ class Cluster {
   const Host* FindHost(HostNumber number) const;
   const Host* FindHostById(std::string_view host_id) const;
   std::vector<const Host*> ListHosts() const;
+  const std::vector<const Host*>& gateways() const { return gateways_; }
+  const absl::btree_map<uint64_t, IpPrefix>& public_prefixes() const { return public_prefixes_; }
   const std::optional<proto::RelaySet>& relay_set() const { return relay_set_; }
   uint32_t version() const { return version_; }
 
@@ -31,6 +33,8 @@ class Cluster {
  private:
   absl::node_hash_map<HostNumber, Host> records_;  // Undefined ones have an empty host_id.
   absl::btree_set<std::pair<std::string_view, HostNumber>> numbers_by_id_;
+  std::vector<const Host*> gateways_;  // Sorted by number.
+  absl::btree_map<uint64_t, IpPrefix> public_prefixes_;
   std::optional<proto::RelaySet> relay_set_;
   uint32_t version_ = kPreviousClusterVersion;
 };

@@ -168,7 +168,9 @@ Assignment DecodeAssignment(const proto::Assignment& message) {
   return {DecodeId<uint64_t>("assignment.number", message.number()),
           DecodeId<NetworkId>("assignment.network", message.network()),
           DecodeAddress("assignment.private_address", message.private_address()),
-          DecodeAddress("assignment.public_address", message.public_address())};
+          DecodeAddress("assignment.public_address", message.public_address()),
+          DecodeBounded<uint16_t>("assignment.first_l4_port", message.first_l4_port()),
+          DecodeBounded<uint16_t>("assignment.l4_port_count", message.l4_port_count())};
 }
 
 std::unique_ptr<Host> DecodeHost(const proto::Host& message) {
@@ -181,6 +183,7 @@ std::unique_ptr<Host> DecodeHost(const proto::Host& message) {
       .machine = message.machine(),
       .zone = message.zone(),
       .rack = message.rack(),
+      .is_gateway = message.is_gateway(),
   });
 }
 
@@ -314,6 +317,11 @@ void DecodeChange(const proto::Change& change, ClusterEdit& edit) {
       return AssignEntry(edit.hosts, HostNumber{change.put_host().number()}, DecodeHost(change.put_host()));
     case proto::Change::kDeleteHost:
       return AssignEntry(edit.hosts, HostNumber{change.delete_host()}, nullptr);
+    case proto::Change::kPutPublicPrefix:
+      return AssignEntry(edit.public_prefixes, change.put_public_prefix().number(),
+                         DecodePrefix("public_prefix.prefix", change.put_public_prefix().prefix()));
+    case proto::Change::kDeletePublicPrefix:
+      return AssignEntry(edit.public_prefixes, change.delete_public_prefix(), std::nullopt);
     case proto::Change::kPutRelaySet:
       for (const proto::Relay& relay : change.put_relay_set().relays())
         DecodeEndpoint("relay.address", relay.address());
@@ -397,6 +405,8 @@ void EncodeAssignment(const Assignment& assignment, proto::Assignment& message) 
   message.set_network(ToNumber(assignment.network));
   message.set_private_address(assignment.private_address.Encode());
   message.set_public_address(assignment.public_address.Encode());
+  message.set_first_l4_port(assignment.first_l4_port);
+  message.set_l4_port_count(assignment.l4_port_count);
 }
 
 void EncodeHost(const Host& host, proto::Host& message) {
@@ -407,6 +417,7 @@ void EncodeHost(const Host& host, proto::Host& message) {
   message.set_zone(host.zone);
   message.set_rack(host.rack);
   message.set_draining(host.draining);
+  message.set_is_gateway(host.is_gateway);
 }
 
 }  // namespace epochwall::policy

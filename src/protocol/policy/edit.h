@@ -29,7 +29,8 @@ struct ScopeEdit {
 
 struct ClusterEdit {
   bool replaces = false;
-  absl::btree_map<HostNumber, std::unique_ptr<Host>> hosts;  // Null deletes.
+  absl::btree_map<HostNumber, std::unique_ptr<Host>> hosts;            // Null deletes.
+  absl::btree_map<uint64_t, std::optional<IpPrefix>> public_prefixes;  // No value deletes.
   std::optional<proto::RelaySet> relay_set;
   uint32_t version = 0;
 };

@@ -33,6 +33,7 @@ struct Host {
   std::string machine;
   std::string zone;
   std::string rack;
+  bool is_gateway = false;  // It has no ports and no replicas, and holds every tenant that has an assignment.
 };
 
 // Spreads consecutive numbers evenly over the high bits.

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/policy/port_index.h"
+#include "protocol/policy/public_addresses.h"
 #include "protocol/policy/scope.h"
 #include "protocol/policy/verdict.h"
 
@@ -29,6 +30,8 @@ class PolicyView {
   }
   // Port::tenant is the Store's scope, so the reader of a snapshot must use this instead.
   const Scope* FindScope(ScopeId id) const;
+  // Of the held tenants. Empty with Role::kDistribute.
+  const PublicAddresses& public_addresses() const { return public_addresses_; }
 
   // A snapshot shares the rest with its Store; see Store::ChangesHostsOrPlacements. A Host is always valid.
   const Host* FindHost(HostNumber number) const;
@@ -39,6 +42,10 @@ class PolicyView {
   // Both lists are sorted by number. The second has the ports of all held placement scopes.
   std::vector<const Host*> ListHosts() const;
   std::vector<PortId> ListPlacedPorts() const;
+  // Sorted by number. ListHosts includes them.
+  const std::vector<const Host*>& ListGateways() const;
+  // Those that gateways announce.
+  std::vector<IpPrefix> ListPublicPrefixes() const;
 
  private:
   friend class Store;
@@ -53,6 +60,7 @@ class PolicyView {
   Epoch min_max_epoch_ = kNoMaxEpoch;
   std::shared_ptr<const ScopeMap> scopes_;
   std::shared_ptr<State> state_;
+  PublicAddresses public_addresses_;
 };
 
 }  // namespace epochwall::policy

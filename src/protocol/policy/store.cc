@@ -27,6 +27,11 @@ bool Store::ChangesHostsOrPlacements(const DecodedUpdate& update) {
   return update.cluster || !update.placements.empty() || !update.unlinked_ports.empty();
 }
 
+bool Store::AddsOrRemovesScopes(const DecodedUpdate& update) {
+  return std::ranges::any_of(update.scopes,
+                             [](const auto& scope) { return scope.second.kind != ScopeUpdate::Kind::kEdit; });
+}
+
 const std::vector<PortChange>& Store::GetPortChanges(const DecodedUpdate& update) { return update.port_changes; }
 
 const Scope* PolicyView::FindScope(ScopeId id) const {
@@ -57,6 +62,14 @@ const std::optional<proto::RelaySet>& Store::GetRelaySet() const { return state_
 uint32_t PolicyView::GetClusterVersion() const { return state_->cluster.version(); }
 
 std::vector<const Host*> PolicyView::ListHosts() const { return state_->cluster.ListHosts(); }
+
+const std::vector<const Host*>& PolicyView::ListGateways() const { return state_->cluster.gateways(); }
+
+std::vector<IpPrefix> PolicyView::ListPublicPrefixes() const {
+  std::vector<IpPrefix> prefixes;
+  for (const auto& [number, prefix] : state_->cluster.public_prefixes()) prefixes.push_back(prefix);
+  return prefixes;
+}
 
 std::vector<const Port*> Store::ListPortsOnHost(HostNumber host) const {
   std::vector<const Port*> ports;

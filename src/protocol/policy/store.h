@@ -130,6 +130,7 @@ class Store : public PolicyView {
   PolicyView TakeSnapshot() const;
   // If so, no snapshot may be read during the update's Commit.
   static bool ChangesHostsOrPlacements(const DecodedUpdate& update);
+  static bool AddsOrRemovesScopes(const DecodedUpdate& update);
   static const std::vector<PortChange>& GetPortChanges(const DecodedUpdate& update);
 
   // Unlike FindScope, also true for the cluster scope and placement scopes.

@@ -36,11 +36,20 @@ class Store::Committer {
     result_.hosts_changed = edit.replaces || !edit.hosts.empty();
     result_.relay_set_changed = edit.relay_set || (edit.replaces && state_.cluster.relay_set());
     if (state_.role == Role::kDistribute) ListHostChanges(edit);
+    const std::vector<HostNumber> old_gateways = ListGatewayNumbers();
     const bool has_moved_host = state_.cluster.Apply(edit);
+    if (state_.role == Role::kDistribute) state_.subscriptions.SetGateways(ListGatewayNumbers());
+    const bool changes_edge = !edit.public_prefixes.empty() || ListGatewayNumbers() != old_gateways;
     // No packet depends on a new host before it has a port, whose update brings all earlier epochs along.
-    if (!has_moved_host && !edit.replaces && !result_.relay_set_changed && edit.version == 0)
+    if (!has_moved_host && !edit.replaces && !result_.relay_set_changed && edit.version == 0 && !changes_edge)
       ReportReach(ScopeId::kCluster, {});
     return has_moved_host;
+  }
+
+  std::vector<HostNumber> ListGatewayNumbers() const {
+    std::vector<HostNumber> numbers;
+    for (const Host* const gateway : state_.cluster.gateways()) numbers.push_back(gateway->number);
+    return numbers;
   }
 
   // Call before the edit is applied.
@@ -76,6 +85,11 @@ class Store::Committer {
     } else {
       scope.swap(update.version);
       update.reach = EditReach::MakeUnbounded();
+    }
+    if (state_.role == Role::kDistribute) {
+      state_.subscriptions.SetHasAssignments(id, scope && scope->HasAssignments());
+    } else {
+      store_.public_addresses_.UpdateTenant(id, update.version.get(), scope.get());
     }
     if (scope) {
       RecordChange(*scope, update.reach);

@@ -49,6 +49,21 @@ void Subscriptions::CountSharedGroup(TenantId tenant, ScopeId group, int differe
   for (const HostNumber host : ListSeconds(port_counts_, tenant)) CountSubscription(host, group, difference);
 }
 
+void Subscriptions::SetHasAssignments(TenantId tenant, bool has_assignments) {
+  if (has_assignments ? !tenants_with_assignments_.insert(tenant).second : tenants_with_assignments_.erase(tenant) == 0)
+    return;
+  for (const HostNumber gateway : gateways_) CountPort(tenant, gateway, has_assignments ? 1 : -1);
+}
+
+void Subscriptions::SetGateways(std::vector<HostNumber> gateways) {
+  if (gateways == gateways_) return;
+  for (const TenantId tenant : tenants_with_assignments_) {
+    for (const HostNumber gateway : gateways) CountPort(tenant, gateway, 1);
+    for (const HostNumber gateway : gateways_) CountPort(tenant, gateway, -1);
+  }
+  gateways_ = std::move(gateways);
+}
+
 void Subscriptions::TakeChanges(std::vector<Subscription>& added, std::vector<Subscription>& removed) {
   for (const auto& [subscription, difference] : changes_) (difference > 0 ? added : removed).push_back(subscription);
   changes_.clear();

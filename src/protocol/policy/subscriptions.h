@@ -1,5 +1,6 @@
 // Which host must hold which scope: the tenants that have a port on it, and the shared groups that those reference.
-// A migrated port also counts for the host that it left last, which must learn where to forward its packets.
+// A migrated port also counts for the host that it left last, which must learn where to forward its packets. A gateway
+// holds the tenants that have an assignment.
 #pragma once
 
 #include <utility>
@@ -24,6 +25,9 @@ class Subscriptions {
   void CountPort(TenantId tenant, HostNumber host, int difference);
   void CountSharedGroup(TenantId tenant, ScopeId group, int difference);
   void CountSubscription(HostNumber host, ScopeId scope, int difference);
+  // Both may repeat the current state.
+  void SetHasAssignments(TenantId tenant, bool has_assignments);
+  void SetGateways(std::vector<HostNumber> gateways);
   // The net changes since the last call, sorted.
   void TakeChanges(std::vector<Subscription>& added, std::vector<Subscription>& removed);
 
@@ -36,6 +40,8 @@ class Subscriptions {
   absl::btree_map<std::pair<ScopeId, HostNumber>, int> by_scope_;  // The number of references.
   absl::btree_set<std::pair<HostNumber, ScopeId>> by_host_;
   absl::btree_map<Subscription, int> changes_;
+  absl::btree_set<TenantId> tenants_with_assignments_;
+  std::vector<HostNumber> gateways_;
 };
 
 }  // namespace epochwall::policy

@@ -39,6 +39,7 @@ struct Config {
   size_t min_deferring_port_count = 0;                 // As in proto::Subscription.
   size_t worker_count = 1;                             // At most kMaxWorkerCount.
   packet::TunnelProtection tunnel_protection = packet::TunnelProtection::kEncrypt;
+  bool is_gateway = false;  // See edge.h.
 };
 
 }  // namespace epochwall::datapath

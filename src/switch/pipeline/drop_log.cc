@@ -7,13 +7,14 @@ namespace epochwall::datapath {
 
 std::string_view GetDropReasonName(DropReason reason) {
   static constexpr auto kNames = std::to_array<std::string_view>({
-      "malformed_packet", "unknown_port",          "wrong_vm_address", "spoofed_source",     "no_route",
-      "too_big",          "hop_limit_exceeded",    "policy_denied",    "connection_blocked", "no_connection",
-      "admission_closed", "lease_expired",         "quota_exceeded",   "table_full",         "restore_timeout",
-      "holder_timeout",   "fragment_overlap",      "fragment_timeout", "queue_full",         "classification_limit",
-      "malformed_tunnel", "authentication_failed", "replayed",         "network_mismatch",   "former_host",
-      "overtaken",        "congestion_mark",       "forged_frame",     "unsupported_frame",  "link_rate_limit",
-      "receive_overflow", "send_failed",           "no_device",        "tunnel_loss",
+      "malformed_packet", "unknown_port",          "wrong_vm_address",   "spoofed_source",     "no_route",
+      "too_big",          "hop_limit_exceeded",    "policy_denied",      "connection_blocked", "no_connection",
+      "admission_closed", "lease_expired",         "quota_exceeded",     "table_full",         "restore_timeout",
+      "holder_timeout",   "fragment_overlap",      "fragment_timeout",   "queue_full",         "classification_limit",
+      "malformed_tunnel", "authentication_failed", "replayed",           "network_mismatch",   "former_host",
+      "overtaken",        "congestion_mark",       "forged_frame",       "unsupported_frame",  "link_rate_limit",
+      "receive_overflow", "send_failed",           "no_device",          "no_assignment",      "no_gateway",
+      "stale_packet",     "snat_ports_exhausted",  "outside_open_limit", "tuple_in_use",       "tunnel_loss",
   });
   static_assert(kNames.size() == kDropReasonCount);
   return kNames.at(static_cast<size_t>(reason));

@@ -17,6 +17,9 @@ namespace epochwall::datapath {
 // For a packet that belongs to no port on this host, such as one that is redirected.
 inline constexpr TenantId kUnknownTenant{UINT64_MAX};
 
+// The port number in the frames between a gateway and its external device. No port has it.
+inline constexpr PortId kExternalPort{(uint64_t{1} << 62) - 1};
+
 // `wall` only dates drop samples.
 struct Time {
   Instant now;
@@ -36,6 +39,9 @@ inline size_t GetFrameHeaderSize(Endpoint source) {
   return packet::kVmLinkHeaderSize + (source == kEthernetSource ? packet::kEthernetHeaderSize : 0);
 }
 
+// Small enough for the padding of a Datagram.
+using CoarseInstant = std::chrono::time_point<BootClock, std::chrono::duration<uint32_t, std::deci>>;
+
 // One UDP payload, which may end in padding, and which the datapath may overwrite.
 // A frame from a TUN port has a zero `source`.
 struct Datagram {
@@ -43,6 +49,7 @@ struct Datagram {
   std::span<uint8_t> bytes;
   packet::Ecn outer_ecn = packet::Ecn::kNotEct;  // Of a tunnel datagram.
   uint16_t gso_size = 0;                         // If nonzero, the frame has a plain burst (packet/tcp_burst.h).
+  CoarseInstant min_arrival_time = CoarseInstant::max();  // Of a frame from the external device.
 };
 
 // Of a port's TUN device, or of the socket at its UDP address.

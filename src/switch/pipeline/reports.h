@@ -49,6 +49,12 @@ enum class DropReason : uint8_t {
   kReceiveOverflow,
   kSendFailed,
   kNoDevice,
+  kNoAssignment,
+  kNoGateway,
+  kStalePacket,
+  kSnatPortsExhausted,
+  kOutsideOpenLimit,
+  kTupleInUse,
   kTunnelLoss,
 };
 inline constexpr size_t kDropReasonCount = static_cast<size_t>(DropReason::kTunnelLoss) + 1;
@@ -153,6 +159,9 @@ struct Status {
   bool has_blocking_holder = false;  // Packets have recently waited for a silent holder that is still listed.
   bool has_pending_import = false;
 };
+
+// How a gateway's routes to the public prefixes are announced to the outside.
+enum class RoutePreference : uint8_t { kWithdrawn, kLow, kNormal };
 
 struct VerdictRecord {
   bool allowed = false;

@@ -46,8 +46,9 @@ void HolderSelector::AcceptHost() {
 }
 
 std::vector<HostNumber> RankHolders(const policy::Host& owner, std::vector<const policy::Host*> hosts) {
-  std::erase_if(
-      hosts, [&](const policy::Host* host) { return host == &owner || host->tunnel == Endpoint{} || host->draining; });
+  std::erase_if(hosts, [&](const policy::Host* host) {
+    return host == &owner || host->tunnel == Endpoint{} || host->draining || host->is_gateway;
+  });
   const conntrack::Hasher hasher(ToNumber(owner.number));
   std::ranges::stable_sort(hosts, {}, [&](const policy::Host* host) {
     return hasher.HashPair(hasher.HashPair(ToNumber(host->number), 0), 0);

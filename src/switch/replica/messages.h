@@ -23,6 +23,8 @@ enum class MessageType : uint8_t {
   kPong = 9,
   kCountRequest = 12,
   kCountAnswer = 13,
+  kGatewayPing = 14,
+  kGatewayPong = 15,
   // From a port's host to a holder.
   kOpen = 16,
   kPush = 17,
@@ -47,6 +49,9 @@ enum class MessageType : uint8_t {
   kRetentionQuery,
   kRetentionAnswer,
 };
+
+// In the flags of a kGatewayPong: the gateway has a relay's lease, and all of its tenants.
+inline constexpr uint8_t kGatewayHasRelay = 0x01;
 
 // A base class, so that it exists before the Writer that points into it.
 struct MessageBuffer {

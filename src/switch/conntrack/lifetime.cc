@@ -98,6 +98,10 @@ uint32_t GetTimeoutSeconds(const Entry& entry) {
   if (protocol == IPPROTO_ICMP || protocol == IPPROTO_ICMPV6) return kIcmpTimeoutSeconds;
   if (protocol != IPPROTO_TCP) return is_established ? kRepliedTimeoutSeconds : kUnrepliedTimeoutSeconds;
   if (IsClosed(entry)) return kTcpClosedTimeoutSeconds;
+  // A restored close, which would hold a SNAT port for hours. It is current, because every external handshake is
+  // replicated before it completes.
+  if (entry.IsExternal() && HasTcpState(entry) && entry.tcp.HasAll(TcpState::kLocalReset | TcpState::kRemoteReset))
+    return kTcpClosedTimeoutSeconds;
   if (!is_established) return kTcpHandshakeTimeoutSeconds;
   const bool may_be_closed = entry.tcp.HasAny(kResetFlags) || entry.tcp.HasAll(kBothFins);
   return may_be_closed ? kTcpUnconfirmedCloseTimeoutSeconds : kTcpEstablishedTimeoutSeconds;

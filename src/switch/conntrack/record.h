@@ -41,6 +41,7 @@ struct Record {
   uint8_t flags = 0;
   uint32_t remote_sequence = 0;  // TcpState's.
   std::optional<Handshake> handshake;
+  uint16_t public_l4_port = 0;  // Only IPv4 has one, so it adds nothing to kMaxSize.
 };
 
 // Writes the record of the connection or tombstone in `slot`. If another entry has the key's pin, its record comes

@@ -17,15 +17,17 @@ Readmission Readmit(Core& core, Instant now, const Admission& admission) {
   // The frame's stamp may be newer than this switch's policy.
   if (admission.epoch < port->GetAppliedEpoch(context)) {
     if (port->tenant_shard->classifier.IsThrottled(now)) return {};
-    const policy::Port* const remote = context.store.FindPort(admission.remote_port);
     for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
       if ((admission.orientations & orientation) != 0 &&
-          !Classify(context, *port, admission.key.ToTuple(), remote, orientation == kDestinationOpened).IsAllowed()) {
+          !Classify(context, *port, admission.key.ToTuple(), admission.remote_port, orientation == kDestinationOpened)
+               .IsAllowed()) {
         return {.refusal = DropReason::kConnectionBlocked};
       }
     }
   }
-  const Instant expiry = context.leases.GetDeliveryExpiry(std::max(admission.epoch, port->GetAppliedEpoch(context)));
+  Epoch epoch = std::max(admission.epoch, port->GetAppliedEpoch(context));
+  if (admission.hairpin_epoch != 0) epoch = std::min(epoch, admission.hairpin_epoch);
+  const Instant expiry = context.leases.GetDeliveryExpiry(epoch);
   if (expiry <= now) return {.refusal = DropReason::kLeaseExpired};
   return {.expiry = std::min(expiry, deadline)};
 }

@@ -26,6 +26,7 @@ struct Admission {
   Epoch epoch = 0;           // Of the verdict.
   Instant time;
   uint64_t deletion_sequence = 0;  // Of the shard's DeletionLog.
+  Epoch hairpin_epoch = 0;         // As in PacketHeader.
 };
 
 // Without `expiry` and `refusal`, there is no verdict yet, and the caller should try again.

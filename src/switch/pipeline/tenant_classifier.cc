@@ -16,15 +16,13 @@ constexpr size_t kMaxCachedVerdictCount = 7168;  // Fills a table of 8,192 slots
 
 }  // namespace
 
-policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Scope& tenant,
-                                                 const policy::Port* initiator, const policy::Port* responder,
-                                                 const policy::Flow& flow, CostlyTenants& costly_tenants,
-                                                 VerdictUse use) {
-  if (initiator == nullptr || responder == nullptr) return {policy::VerdictReason::kPortMissing};
-  if (initiator->tenant != responder->tenant) return {policy::VerdictReason::kNetworkMismatch};
+template <typename Function>
+policy::Verdict TenantClassifier::FindOrComputeVerdict(Instant now, const policy::Scope& tenant, PortId initiator,
+                                                       PortId responder, const policy::Flow& flow,
+                                                       CostlyTenants& costly_tenants, VerdictUse use,
+                                                       Function compute) {
   const auto make_key = [&] {
-    return Key(initiator->id, responder->id, flow.initiator_address, flow.responder_address, flow.protocol,
-               flow.service);
+    return Key(initiator, responder, flow.initiator_address, flow.responder_address, flow.protocol, flow.service);
   };
   if (!costly_verdicts_.empty()) {
     const auto found = costly_verdicts_.find(make_key());
@@ -32,7 +30,7 @@ policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Scop
       return found->second.verdict;
     }
   }
-  const policy::Verdict verdict = policy::ComputeVerdictInScope(tenant, initiator, responder, flow);
+  const policy::Verdict verdict = compute();
   if (verdict.visit_count < kMinCostlyVisitCount) return verdict;
   if (costly_verdicts_.size() >= kMaxCachedVerdictCount) costly_verdicts_.clear();
   costly_verdicts_[make_key()] = {verdict, tenant.last_change()};
@@ -49,6 +47,28 @@ policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Scop
   ready_time_ =
       std::max(ready_time_, now - kBurstCredit) + cost * kInverseTimeShare * std::ssize(costly_tenants.last_times);
   return verdict;
+}
+
+policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Scope& tenant,
+                                                 const policy::Port* initiator, const policy::Port* responder,
+                                                 const policy::Flow& flow, CostlyTenants& costly_tenants,
+                                                 VerdictUse use) {
+  if (initiator == nullptr || responder == nullptr) return {policy::VerdictReason::kPortMissing};
+  if (initiator->tenant != responder->tenant) return {policy::VerdictReason::kNetworkMismatch};
+  return FindOrComputeVerdict(now, tenant, initiator->id, responder->id, flow, costly_tenants, use,
+                              [&] { return policy::ComputeVerdictInScope(tenant, initiator, responder, flow); });
+}
+
+policy::Verdict TenantClassifier::ComputeExternalVerdict(Instant now, const policy::Scope& tenant,
+                                                         const policy::Port& port, const policy::Assignment* assignment,
+                                                         policy::Direction direction, const policy::Flow& flow,
+                                                         CostlyTenants& costly_tenants, VerdictUse use) {
+  if (assignment == nullptr) return {policy::VerdictReason::kPortMissing};
+  const bool is_egress = direction == policy::Direction::kEgress;
+  const PortId outside{assignment->number};
+  return FindOrComputeVerdict(
+      now, tenant, is_egress ? port.id : outside, is_egress ? outside : port.id, flow, costly_tenants, use,
+      [&] { return policy::ComputeExternalVerdict(tenant, &port, assignment, direction, flow); });
 }
 
 }  // namespace epochwall::datapath

@@ -34,6 +34,10 @@ class TenantClassifier {
   policy::Verdict ComputeVerdict(Instant now, const policy::Scope& tenant, const policy::Port* initiator,
                                  const policy::Port* responder, const policy::Flow& flow, CostlyTenants& costly_tenants,
                                  VerdictUse use);
+  // As policy::ComputeExternalVerdict.
+  policy::Verdict ComputeExternalVerdict(Instant now, const policy::Scope& tenant, const policy::Port& port,
+                                         const policy::Assignment* assignment, policy::Direction direction,
+                                         const policy::Flow& flow, CostlyTenants& costly_tenants, VerdictUse use);
   bool IsThrottled(Instant now) const { return now < ready_time_; }
   bool IsRevalidationThrottled(Instant now) const { return now == slice_time_ && slice_cost_ >= kMaxSliceCost; }
   // Gives held packets a slice of their own, once for each `now`, so that arriving packets cannot starve them.
@@ -49,6 +53,12 @@ class TenantClassifier {
   };
 
   static constexpr Duration kMaxSliceCost = 500us;
+
+  // Returns the cached verdict, or else calls `compute` and charges its cost.
+  template <typename Function>
+  policy::Verdict FindOrComputeVerdict(Instant now, const policy::Scope& tenant, PortId initiator, PortId responder,
+                                       const policy::Flow& flow, CostlyTenants& costly_tenants, VerdictUse use,
+                                       Function compute);
 
   Instant ready_time_ = Instant::min();
   Instant slice_time_ = Instant::min();  // A worker reads the clock for each batch, so a later time starts a new slice.

@@ -21,4 +21,13 @@ PacketDisposition VersionedVerdict::GetDenial() const {
   }
 }
 
+VersionedVerdict ClassifyExternal(const Context& context, const LocalPort& port, const packet::Tuple& tuple,
+                                  const policy::Assignment* assignment, bool is_initiator, VerdictUse use) {
+  return {port.tenant_shard->classifier.ComputeExternalVerdict(
+              context.now, *port.scope, *port.policy, assignment,
+              is_initiator ? policy::Direction::kEgress : policy::Direction::kIngress,
+              MakeFlow(is_initiator ? tuple : tuple.Reverse()), context.costly_tenants, use),
+          port.GetAppliedEpoch(context)};
+}
+
 }  // namespace epochwall::datapath

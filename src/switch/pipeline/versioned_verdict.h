@@ -37,4 +37,21 @@ inline VersionedVerdict Classify(const Context& context, const LocalPort& port, 
   return result;
 }
 
+// Null unless `remote_port` is the number of an assignment that exists at the applied epoch.
+inline const policy::Assignment* FindAssignment(const LocalPort& port, PortId remote_port) {
+  return policy::IsAssignment(remote_port) ? port.scope->assignment_table().Find(ToNumber(remote_port)) : nullptr;
+}
+
+// As Classify, for a connection with the outside. `assignment` is null if it does not exist.
+VersionedVerdict ClassifyExternal(const Context& context, const LocalPort& port, const packet::Tuple& tuple,
+                                  const policy::Assignment* assignment, bool is_initiator, VerdictUse use);
+
+// For the number of a port or of an assignment.
+inline VersionedVerdict Classify(const Context& context, const LocalPort& port, const packet::Tuple& tuple,
+                                 PortId remote_port, bool is_initiator, VerdictUse use = VerdictUse::kPacket) {
+  if (policy::IsAssignment(remote_port)) [[unlikely]]
+    return ClassifyExternal(context, port, tuple, FindAssignment(port, remote_port), is_initiator, use);
+  return Classify(context, port, tuple, context.store.FindPort(remote_port), is_initiator, use);
+}
+
 }  // namespace epochwall::datapath

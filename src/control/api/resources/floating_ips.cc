@@ -8,6 +8,7 @@
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/router_interfaces.h"
 #include "control/api/resources/subnets.h"
+#include "protocol/policy/assignment_number.h"
 
 namespace epochwall::api {
 namespace {
@@ -141,7 +142,7 @@ void AssociatePort(Edit& edit, const std::string& port_id, const std::optional<I
   Association association;
   association.set_port_id(port_id);
   proto::Assignment& assignment = *association.mutable_assignment();
-  assignment.set_number(edit.AllocateNumber());
+  assignment.set_number(policy::MakeAssignmentNumber(edit.AllocateNumber()));
   assignment.set_network(port.port().network().number());
   assignment.set_private_address(address);
   assignment.set_public_address(resource.floating_ip().address());
@@ -217,7 +218,8 @@ void UpdateFloatingIpsOfRouter(Edit& edit, const Resource& router) {
     if (association.is_suspended() == IsDown(router, *interface)) continue;
     association.set_is_suspended(!association.is_suspended());
     // Switches have ended the connections of the deleted assignment, and must never see its number again.
-    if (!association.is_suspended()) association.mutable_assignment()->set_number(edit.AllocateNumber());
+    if (!association.is_suspended())
+      association.mutable_assignment()->set_number(policy::MakeAssignmentNumber(edit.AllocateNumber()));
     edit.Put(resource);
   }
 }

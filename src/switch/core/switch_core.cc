@@ -218,6 +218,8 @@ void SwitchCore::CommitUpdate(Instant now, const std::shared_ptr<PendingUpdate>&
       stalled_update_ = update;
       return;
     }
+    if (const proto::PolicyUpdate& message = pending.queued.update; message.has_scope_list())
+      datapath_.SetHasPendingTenants(!message.scope_list().pending_scopes().empty());
     const Epoch previous_epoch = store_.applied_epoch();
     result = store_.Commit(epoch, std::move(pending.prepared));
     unsent_epochs_.push_back({previous_epoch, epoch, ListEditedTenants(result)});

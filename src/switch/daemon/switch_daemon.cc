@@ -59,7 +59,8 @@ SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
                    .min_deferring_port_count = replication::kMinDeferringPortCount,
                    .worker_count = ChooseWorkerCount(config),
                    .tunnel_protection =
-                       packet::ParseTunnelProtection("switch.tunnel_protection", config.tunnel_protection())},
+                       packet::ParseTunnelProtection("switch.tunnel_protection", config.tunnel_protection()),
+                   .is_gateway = config.is_gateway()},
       .relays = {node.relays().begin(), node.relays().end()},
       .leaves = {config.leaves().begin(), config.leaves().end()},
       .near_relays = {node.near_relays().begin(), node.near_relays().end()}};
@@ -129,7 +130,9 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
   daemon.AddMetricsSource([this](MetricsWriter& writer) {
     writer.AddGauge("tunnel_keys_fingerprint", "Identifies the loaded tunnel keys.", keys_fingerprint_);
     links_.WriteMetrics(writer);
+    if (heartbeat_) heartbeat_->WriteMetrics(writer);
   });
+  if (options_.datapath.is_gateway) heartbeat_.emplace(daemon.loop(), *core_, *attach_server_, io_->tun_ports());
   RegisterMonitoring();
   links_.EnableDatagrams(/*is_switch_or_leaf=*/true);
   links_.Start(*this);
@@ -324,7 +327,10 @@ void SwitchDaemon::RegisterMonitoring() {
   });
   core_->SetStatusSource([this](proto::StatusAnswer& status) {
     status.set_certificate_expiry_unix_seconds(WallClock::to_time_t(daemon_.tls().GetCertificateExpiry()));
-    for (std::string& problem : ListOwnProblems()) status.add_problems(std::move(problem));
+    std::vector<std::string> problems = ListOwnProblems();
+    // Not in the health check, for which `epochwall up` waits before a device can be attached.
+    if (heartbeat_) heartbeat_->AppendProblems(problems);
+    for (std::string& problem : problems) status.add_problems(std::move(problem));
   });
 }
 

@@ -9,6 +9,7 @@
 #include "switch/core/switch_core.h"
 #include "switch/daemon/background_logging.h"
 #include "switch/daemon/disk_cache_file.h"
+#include "switch/daemon/gateway_heartbeat.h"
 #include "switch/daemon/handover.h"
 #include "switch/daemon/keeper_link.h"
 #include "switch/daemon/shared_segment.h"
@@ -94,6 +95,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   replication::LinkDriver links_;
   std::optional<SwitchCore> core_;
   std::optional<AttachServer> attach_server_;
+  std::optional<GatewayHeartbeat> heartbeat_;  // Only on a gateway.
   std::optional<HandoverServer> handover_server_;
   std::optional<HandoverClient> handover_client_;  // Until the predecessor has exited.
   std::vector<packet::TunnelKey> reloaded_keys_;

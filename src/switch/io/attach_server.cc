@@ -180,6 +180,13 @@ void AttachServer::ReceiveOverflow(HolderList::iterator holder) {
   const ReceiveResult result = ReceiveAttachMessage(holder->socket, overflow);
   if (result == ReceiveResult::kClosed) return Close(holder, nullptr);
   if (overflow.message_count() > 0) ports_.ReportOverflow(holder->port, overflow.message_count());
+  if (result == ReceiveResult::kReceived && holder->port == datapath::kExternalPort)
+    has_lost_uplink_ = overflow.has_lost_uplink();
+}
+
+void AttachServer::SendStatus(PortId port, const proto::TunStatus& status) {
+  const auto holder = std::ranges::find(holders_, port, &Holder::port);
+  if (holder != holders_.end()) SendAttachMessage(holder->socket, status);
 }
 
 std::string AttachServer::CheckOffer(const proto::TunOffer& offer, std::span<const FileDescriptor> queues) const {

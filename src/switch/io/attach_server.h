@@ -35,6 +35,11 @@ class AttachServer {
   // Must follow a change of the ports before any packet is processed.
   void RefuseReplacedPorts();
 
+  // Does nothing if the port has no device.
+  void SendStatus(PortId port, const proto::TunStatus& status);
+  // As the holder of the external device last reported.
+  bool has_lost_uplink() const { return has_lost_uplink_; }
+
   void ExportState(proto::AttachmentState& state, DescriptorList& descriptors) const;
   void ImportHolders(const proto::AttachmentState& state, LocalMessage& message);
   const FileDescriptor& listener() const { return acceptor_.socket(); }
@@ -78,6 +83,7 @@ class AttachServer {
   Acceptor acceptor_;
   HolderList holders_;
   Timer notice_timer_{loop_};
+  bool has_lost_uplink_ = false;
   bool are_notices_scheduled_ = false;
   PortId last_notified_port_{};  // Of an unfinished round.
 };

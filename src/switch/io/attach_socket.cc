@@ -74,7 +74,7 @@ bool SendAttachMessage(const FileDescriptor& socket, const google::protobuf::Mes
 
 ReceiveResult ReceiveAttachMessage(const FileDescriptor& socket, google::protobuf::MessageLite& message,
                                    std::vector<FileDescriptor>* descriptors) {
-  std::array<char, 1024> bytes{};
+  std::array<char, 128 << 10> bytes;  // A heartbeat may have 6,000 prefixes.
   iovec buffer{bytes.data(), bytes.size()};
   DescriptorControl control;
   msghdr header{.msg_iov = &buffer, .msg_iovlen = 1};

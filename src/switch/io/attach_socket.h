@@ -8,6 +8,7 @@
 #include <span>
 #include <vector>
 
+#include "common/clock.h"
 #include "common/files.h"
 #include "common/ids.h"
 #include "common/ip_address.h"
@@ -17,6 +18,7 @@ namespace epochwall::vswitch {
 
 inline constexpr uint32_t kAttachFormatVersion = 1;
 inline constexpr size_t kMaxTunQueueCount = 8;
+inline constexpr Duration kGatewayHeartbeatInterval = 40ms;
 
 // Non-blocking. Throws if the name is taken.
 FileDescriptor ListenForAttachments(Endpoint tunnel_address);

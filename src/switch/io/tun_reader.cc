@@ -1,5 +1,7 @@
 #include "switch/io/tun_reader.h"
 
+#include <poll.h>
+
 #include "common/logging.h"
 #include "switch/io/tun_offload.h"
 #include "switch/packet/ip_packet.h"
@@ -16,9 +18,15 @@ constexpr size_t kFramesPerReceive = 32;
 constexpr size_t kMaxFramesPerReceive = 256;
 constexpr size_t kMinBacklogFrameCount = 16;
 constexpr Duration kBacklogTimeout = 50ms;
+constexpr Duration kProbeInterval = 100ms;
 
 // A larger burst is worth a turn of its own, and so needs no copy.
 constexpr size_t kMaxCopiedBurstSize = 16 << 10;
+
+void SetArrivalTimes(const ArrivalBound& bound, std::vector<datapath::Datagram>& frames) {
+  const auto time = std::chrono::floor<datapath::CoarseInstant::duration>(bound.min_arrival_time());
+  for (datapath::Datagram& frame : frames) frame.min_arrival_time = time;
+}
 
 }  // namespace
 
@@ -32,7 +40,18 @@ void TunReader::AddQueue(Assignment assignment) {
       queue.watcher->Suspend();
       handlers_.on_readable(queue.device->tenant, id);
     });
+    if (queue.device->port == datapath::kExternalPort) ProbeExternalQueues();
   });
+}
+
+void TunReader::ProbeExternalQueues() {
+  const Instant now = BootClock::now();
+  for (auto& [id, queue] : queues_) {
+    if (queue.device->port != datapath::kExternalPort) continue;
+    pollfd request{queue.device->queues[queue.index].get(), POLLIN};
+    if (queue.pending_packets.empty() && poll(&request, 1, 0) == 0) queue.arrivals.RecordEmptyQueue(now);
+    probe_timer_.StartAt(now + kProbeInterval, [this] { ProbeExternalQueues(); });
+  }
 }
 
 void TunReader::RemoveDetachedQueues() {
@@ -46,9 +65,11 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
   Queue& queue = found->second;
   const AttachedDevice& device = *queue.device;
   TakePendingPackets(queue, frames);
+  const bool is_external = device.port == datapath::kExternalPort;
+  const Instant start_time = is_external ? BootClock::now() : Instant();
   bool is_empty = false;
-  for (size_t read_count = 0;
-       !is_empty && read_count < kFramesPerReceive && packet_count_ < kFramesPerReceive && !is_read_buffer_in_use_;
+  size_t read_count = 0;
+  for (; !is_empty && read_count < kFramesPerReceive && packet_count_ < kFramesPerReceive && !is_read_buffer_in_use_;
        ++read_count) {
     const ssize_t size = ReadMessage(queue_id, queue);
     if (size < 0 && errno == EBADFD) {
@@ -64,6 +85,11 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
       ++malformed_message_count_;
       handlers_.on_malformed_message(device);
     }
+  }
+  if (is_external) {
+    SetArrivalTimes(queue.arrivals, frames);
+    if (queue.pending_packets.empty())
+      is_empty ? queue.arrivals.RecordEmptyQueue(start_time) : queue.arrivals.RecordReads(BootClock::now(), read_count);
   }
   has_read_home_queue_ |= this == queue.home_reader;
   const bool is_moving = SelectReader(queue, packet_count_) != this && queue.pending_packets.empty();
@@ -143,6 +169,7 @@ bool TunReader::ReceivePending(std::vector<datapath::Datagram>& frames) {
   for (auto& [id, queue] : queues_) {
     if (queue.pending_packets.empty()) continue;
     TakePendingPackets(queue, frames);
+    if (queue.device->port == datapath::kExternalPort) SetArrivalTimes(queue.arrivals, frames);
     return true;
   }
   return false;

@@ -9,6 +9,7 @@
 #include <list>
 
 #include "common/event_loop.h"
+#include "switch/io/arrival_bound.h"
 #include "switch/io/tun_ports.h"
 #include "switch/packet/packet_arena.h"
 
@@ -21,6 +22,7 @@ class TunReader {
     size_t index = 0;  // In the device's queues.
     TunReader* home_reader = nullptr;
     TunReader* backlog_reader = nullptr;
+    ArrivalBound arrivals;  // Only of the external device.
   };
   struct Handlers {
     // The owner then calls Receive until it returns false, and then MoveQueues and ResumeWatchers.
@@ -57,6 +59,8 @@ class TunReader {
 
   // Records a Receive of `packet_count` packets, and returns the reader for the next one.
   const TunReader* SelectReader(Queue& queue, size_t packet_count) const;
+  // Keeps the ArrivalBounds of idle queues recent, while there is an external device.
+  void ProbeExternalQueues();
   // Reads into `read_buffer_`, and returns as `read` does.
   ssize_t ReadMessage(uint64_t queue_id, const Queue& queue);
   void TakePendingPackets(Queue& queue, std::vector<datapath::Datagram>& frames);
@@ -71,6 +75,7 @@ class TunReader {
   std::vector<uint64_t> moving_queue_ids_;
   EventLoop& loop_;
   Handlers handlers_;
+  Timer probe_timer_{loop_};
   std::map<uint64_t, Queue> queues_;  // IDs are never reused, so a turn may outlive its queue.
   uint64_t next_queue_id_ = 0;
   std::vector<uint8_t> read_buffer_;

@@ -112,6 +112,10 @@ class Datapath {
   void SetCommittedEpoch(Time time, Epoch epoch);
   // The frames for a port with an Ethernet device have kEthernetFrameFlag and a header.
   void SetEthernetDevice(PortId port, bool is_attached);
+  // The last two of these three are only for a gateway. See gateway_services.h.
+  void SetHasPendingTenants(bool has_pending_tenants);
+  void SetHasUplink(bool has_uplink);
+  RoutePreference UpdateRoutePreference(Instant now);
   // What Tick has decided to ask the controller. It decides so again until the policy shows the result.
   std::optional<policy::PlacementRequest> TakePlacementRequest();
   // The same for the VMs' address announcements. Call it when Tick is due.

@@ -84,6 +84,7 @@ void Dispatcher::PublishLeases() {
 }
 
 void Dispatcher::PublishPolicy(const policy::CommitResult& result) {
+  if (shared.edge) shared.edge->policy_time = host.context.now;
   if (workers.size() == 1) return;
   const auto snapshot = std::make_shared<const policy::PolicyView>(shared.store.TakeSnapshot());
   for (Shard& shard : shards) {

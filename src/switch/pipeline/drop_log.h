@@ -16,6 +16,13 @@ struct DroppedPacket {
   const packet::Tuple* tuple = nullptr;
 };
 
+// For a datagram that is not authentic, or whose packet cannot be parsed.
+inline DropReason GetTunnelDropReason(packet::TunnelDatagram::Kind kind) {
+  using Kind = packet::TunnelDatagram::Kind;
+  if (kind == Kind::kReplayed) return DropReason::kReplayed;
+  return kind == Kind::kForged ? DropReason::kAuthenticationFailed : DropReason::kMalformedTunnel;
+}
+
 class DropLog {
  public:
   static constexpr size_t kSamplesPerTenant = 64;

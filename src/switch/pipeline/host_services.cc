@@ -53,6 +53,8 @@ bool HostServices::HandleMessage(OwnedMessage& message) {
     case MessageType::kCountRequest:
     case MessageType::kCountAnswer:
       return paths.HandleMessage(peer, type, body);
+    case MessageType::kGatewayPing:
+      return gateway && gateway->HandlePing(peer, body);
     case MessageType::kPing:
       // A switch without its relays would not learn that it has been listed.
       if (shared_.replicator.is_active() && context.CanAdmit(context.now)) {
@@ -120,7 +122,7 @@ void HostServices::RankHoldersIfDue() {
   std::vector<Endpoint> peers(candidates.size());
   std::ranges::transform(candidates, peers.begin(), [&](HostNumber number) { return context.FindTunnel(number); });
   peer_leases_.SetFallbackPeers(std::move(peers));
-  shared_.replicator.planner().SetCandidates(std::move(candidates));
+  if (!gateway) shared_.replicator.planner().SetCandidates(std::move(candidates));
 }
 
 void HostServices::Tick() {

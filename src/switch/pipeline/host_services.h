@@ -3,6 +3,7 @@
 #pragma once
 
 #include "common/prefetch_list.h"
+#include "switch/pipeline/gateway_services.h"
 #include "switch/pipeline/path_monitor.h"
 #include "switch/pipeline/peer_leases.h"
 #include "switch/pipeline/shared_state.h"
@@ -15,6 +16,7 @@ class alignas(64) HostServices {
       : context(shared.contexts.back()),
         ports(shared.ports),
         drops(context, ports, shared.former_ports),
+        gateway(shared.edge ? std::make_unique<GatewayServices>(shared) : nullptr),
         shared_(shared),
         host_id_(std::move(host_id)) {}
 
@@ -42,6 +44,7 @@ class alignas(64) HostServices {
   PortTable& ports;
   DropLog drops;
   PathMonitor paths{context, drops};
+  const std::unique_ptr<GatewayServices> gateway;  // Null except on a gateway.
   void ListHotMemory(PrefetchList& list) const {
     list.AddBytes(this, 1);
     list.AddObjects(paths);

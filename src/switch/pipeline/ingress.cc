@@ -22,11 +22,6 @@ bool IsForLaterBinding(const PacketHeader& header, const LocalPort& port, Epoch 
   return header.destination_binding > applied_epoch && header.destination_binding > port.binding_confirmed_epoch;
 }
 
-DropReason GetDropReason(Kind kind) {
-  if (kind == Kind::kReplayed) return DropReason::kReplayed;
-  return kind == Kind::kForged ? DropReason::kAuthenticationFailed : DropReason::kMalformedTunnel;
-}
-
 }  // namespace
 
 [[gnu::flatten]] void Ingress::ProcessBatch(std::span<const packet::TunnelDatagram* const> datagrams) {
@@ -49,7 +44,7 @@ void Ingress::ParsePackets(std::span<const packet::TunnelDatagram* const> datagr
   batch.FillPackets(datagrams, [&](const packet::TunnelDatagram* datagram, InboundPacket& packet) {
     const bool is_authentic = datagram->kind == Kind::kPacket || datagram->kind == Kind::kUnmarkable;
     if (!is_authentic || !ParseWithHeader(datagram->payload, datagram->header, packet.ip)) [[unlikely]] {
-      core_.drops.Record({GetDropReason(datagram->kind)});
+      core_.drops.Record({GetTunnelDropReason(datagram->kind)});
       return false;
     }
     packet.header = datagram->header;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "common/prefetch_list.h"
+#include "switch/pipeline/edge.h"
 #include "switch/pipeline/egress.h"
 #include "switch/pipeline/shard_backlog.h"
 #include "switch/pipeline/shard_lock.h"
@@ -61,6 +62,7 @@ class alignas(64) Shard {
   std::atomic<Instant> deadline_{};
   alignas(64) const size_t index_;
   SharedState& shared_;
+  const std::unique_ptr<Edge> edge_ = shared_.edge ? std::make_unique<Edge>(core, *shared_.edge) : nullptr;
   Ingress ingress_{core};
   Egress egress_{core, ingress_};
 };

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "switch/pipeline/claim_requester.h"
+#include "switch/pipeline/edge_state.h"
 #include "switch/pipeline/former_ports.h"
 #include "switch/pipeline/peer_outages.h"
 #include "switch/pipeline/port_state_store.h"
@@ -31,7 +32,8 @@ struct SharedState {
         routes(contexts.back(), ports),
         replicator(
             contexts.back(), [this](size_t index) -> replica::Context& { return contexts[index]; },
-            dependencies.listener, config.imported_entries) {}
+            dependencies.listener, config.imported_entries),
+        edge(config.is_gateway ? std::make_unique<EdgeState>() : nullptr) {}
   ~SharedState() { port_states.RetainPages(); }
 
   const policy::Store& store;  // For the control thread.
@@ -48,6 +50,7 @@ struct SharedState {
   PeerOutages outages{contexts.back()};
   replica::Replicator replicator;
   ClaimRequester claims;
+  const std::unique_ptr<EdgeState> edge;  // Null except on a gateway.
 
  private:
   std::deque<Context> MakeContexts(const Config& config, const Dependencies& dependencies, Time time) {

@@ -21,7 +21,8 @@ class alignas(64) Worker {
         codec({config.cluster_id, config.tunnel_address, config.tunnel_protection, config.seed, index}, config.keys,
               std::move(tunnel_state)),
         inboxes(config.GetShardCount()),
-        flow_hash_mask_(config.flow_hash_mask) {
+        flow_hash_mask_(config.flow_hash_mask),
+        is_gateway_(config.is_gateway) {
     static_assert(kMaxWorkerCount < packet::TunnelCodec::kMaxWorkerCount);
   }
 
@@ -87,15 +88,17 @@ class alignas(64) Worker {
   };
 
   Inbox& GetInbox(PortId port) {
-    const size_t index = conntrack::GetShardIndex(port, inboxes.size());
-    pending_shards |= uint64_t{1} << index;
-    return inboxes[index];
+    // A gateway's shards have no port's state, so each worker keeps to one.
+    const size_t shard_index = is_gateway_ ? index : conntrack::GetShardIndex(port, inboxes.size());
+    pending_shards |= uint64_t{1} << shard_index;
+    return inboxes[shard_index];
   }
   void SortDatagram(packet::TunnelDatagram& datagram, const Datagram& outer);
   void SortMessage(const PeerMessage& message);
   void EncryptBurst(const TunnelPacket& burst);
 
   const uint8_t flow_hash_mask_;
+  const bool is_gateway_;
   std::vector<packet::TunnelDatagram> decoded_;
   std::deque<packet::TunnelDatagram> local_packets_;
   packet::PacketArena local_bytes_;

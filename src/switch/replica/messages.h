@@ -48,6 +48,8 @@ enum class MessageType : uint8_t {
   kRefusedOpen,
   kRetentionQuery,
   kRetentionAnswer,
+  // Between gateways.
+  kFirstFragment = 96,
 };
 
 // In the flags of a kGatewayPong: the gateway has a relay's lease, and all of its tenants.

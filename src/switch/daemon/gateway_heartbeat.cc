@@ -1,0 +1,39 @@
+#include "switch/daemon/gateway_heartbeat.h"
+
+namespace epochwall::vswitch {
+
+using datapath::RoutePreference;
+
+GatewayHeartbeat::GatewayHeartbeat(EventLoop& loop, SwitchCore& core, AttachServer& attach_server,
+                                   const TunPorts& devices)
+    : core_(core), attach_server_(attach_server), devices_(devices), timer_(loop) {
+  timer_.StartPeriodic(kGatewayHeartbeatInterval, [this] { SendHeartbeat(); });
+}
+
+void GatewayHeartbeat::SendHeartbeat() {
+  core_.datapath().SetHasUplink(!attach_server_.has_lost_uplink());
+  preference_ = core_.datapath().UpdateRoutePreference(BootClock::now());
+  if (!devices_.IsUp(datapath::kExternalPort)) preference_ = RoutePreference::kWithdrawn;
+  proto::TunStatus status;
+  status.mutable_heartbeat()->set_has_low_preference(preference_ == RoutePreference::kLow);
+  if (preference_ != RoutePreference::kWithdrawn) {
+    for (const IpPrefix& prefix : core_.store().ListPublicPrefixes())
+      status.mutable_heartbeat()->add_public_prefixes(prefix.Encode());
+  }
+  attach_server_.SendStatus(datapath::kExternalPort, status);
+}
+
+void GatewayHeartbeat::WriteMetrics(MetricsWriter& writer) const {
+  writer.AddGauge("gateway_route_preference", "0 if the routes are withdrawn, 1 if their preference is low, or 2.",
+                  static_cast<int>(preference_));
+  writer.AddGauge("gateway_has_device", "1 while the external device is attached and up.",
+                  devices_.IsUp(datapath::kExternalPort));
+}
+
+void GatewayHeartbeat::AppendProblems(std::vector<std::string>& problems) const {
+  if (!devices_.IsUp(datapath::kExternalPort) && !core_.store().ListPublicPrefixes().empty())
+    problems.emplace_back("the external device is not attached or is down; see `epochwall gateway attach`");
+  if (attach_server_.has_lost_uplink()) problems.emplace_back("the external namespace has lost its default route");
+}
+
+}  // namespace epochwall::vswitch

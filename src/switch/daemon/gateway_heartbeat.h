@@ -1,0 +1,27 @@
+// Tells the holder of a gateway's external device that the gateway runs, and which routes it asks for.
+#pragma once
+
+#include "common/metrics.h"
+#include "switch/core/switch_core.h"
+#include "switch/io/attach_server.h"
+
+namespace epochwall::vswitch {
+
+class GatewayHeartbeat {
+ public:
+  GatewayHeartbeat(EventLoop& loop, SwitchCore& core, AttachServer& attach_server, const TunPorts& devices);
+
+  void WriteMetrics(MetricsWriter& writer) const;
+  void AppendProblems(std::vector<std::string>& problems) const;
+
+ private:
+  void SendHeartbeat();
+
+  SwitchCore& core_;
+  AttachServer& attach_server_;
+  const TunPorts& devices_;
+  datapath::RoutePreference preference_ = datapath::RoutePreference::kWithdrawn;
+  Timer timer_;
+};
+
+}  // namespace epochwall::vswitch

@@ -1,0 +1,246 @@
+#include "switch/pipeline/edge.h"
+
+#include "switch/pipeline/flow_message.h"
+#include "switch/pipeline/send_time.h"
+
+namespace epochwall::datapath {
+namespace {
+
+using packet::FragmentKind;
+using Kind = packet::TunnelDatagram::Kind;
+
+// The first fragment may come later, or to another gateway.
+constexpr PacketDisposition kFirstFragmentWait{
+    .reason = DropReason::kFragmentTimeout, .timeout = kAnswerTimeout, .retry_interval = 2ms};
+
+// An IPv6 assignment translates nothing.
+IpAddress GetPrivateAddress(const policy::Assignment& assignment, const IpAddress& address) {
+  return address.family == IpFamily::kV4 ? assignment.private_address : address;
+}
+
+}  // namespace
+
+void Edge::ProcessInbox(Inbox& inbox) {
+  for (const PeerMessage& message : inbox.messages) {
+    if (!HandleMessage(message)) RecordDrop({DropReason::kMalformedTunnel});
+  }
+  for (const packet::TunnelDatagram* const datagram : inbox.datagrams) ProcessDatagram(*datagram);
+  for (const Datagram& frame : inbox.frames) ProcessFrame(frame);
+  inbox.Clear();
+}
+
+void Edge::ReplayPacket(const HeldPacket& held, packet::ByteSpan bytes) {
+  if (held.stage == HeldPacket::Stage::kFrame) {
+    return ProcessFrame({.bytes = context_.worker->CopyBytes(bytes),
+                         .min_arrival_time = CoarseInstant(CoarseInstant::duration(held.header.stamp))});
+  }
+  if (IpPacket ip; ParseWithHeader(bytes, held.header, ip)) ProcessPacket(held.header, ip, /*is_replay=*/true);
+}
+
+void Edge::ProcessFrame(const Datagram& frame) {
+  if (frame.source != Endpoint{} || ReadLeadingPort(frame.bytes) != kExternalPort)
+    return RecordDrop({DropReason::kUnknownPort});
+  IpPacket ip;
+  if (!packet::ParseIpPacket(frame.bytes.subspan(packet::kVmLinkHeaderSize), ip))
+    return RecordDrop({DropReason::kMalformedPacket});
+  // A pause may follow the reading of `now`, but not that of `policy_time`.
+  const Instant now = std::max(context_.now, state_.policy_time.load(std::memory_order_relaxed));
+  if (now - kMaxExternalPacketAge > Instant(frame.min_arrival_time) + CoarseInstant::duration(1))
+    return RecordDrop({DropReason::kStalePacket});
+  if (ip.fragment != FragmentKind::kNone && !ResolveFragment(frame, ip)) [[unlikely]]
+    return;
+  const policy::PublicAddresses& addresses = context_.store.public_addresses();
+  const auto* const entry = addresses.Find(ip.tuple.destination, ip.tuple.ports.dst_port);
+  if (entry == nullptr) return RecordDrop({DropReason::kNoAssignment}, {}, &ip);
+  // Such a packet would evade the rules of the tenant whose address it has.
+  if (addresses.Contains(ip.tuple.source) || (ip.is_icmp_error && addresses.Contains(packet::GetSourceAddress(ip))))
+    return RecordDrop({DropReason::kSpoofedSource}, {.tenant = entry->tenant}, &ip);
+  SendToHost(*entry, ip, frame.gso_size, /*hairpin_epoch=*/0);
+}
+
+bool Edge::ResolveFragment(const Datagram& frame, IpPacket& ip) {
+  const policy::PublicAddresses& addresses = context_.store.public_addresses();
+  const auto* const whole_address = addresses.Find(ip.tuple.destination, 0);
+  if ((whole_address != nullptr && whole_address->l4_port_count == 0) || !addresses.Contains(ip.tuple.destination))
+    return true;
+  const auto key = FragmentPorts::Key::FromPacket(ip);
+  uint16_t& l4_port = ip.tuple.ports.dst_port;
+  if (ip.fragment == FragmentKind::kFirst) {
+    if (!state_.fragment_ports.AddPort(context_.now, key, l4_port)) return true;
+    core_.held.RequestReplay(kExternalPort);
+    const MessageWriter message(MessageType::kFirstFragment, {key.addresses, key.protocol_and_id, l4_port});
+    for (const policy::Host* const gateway : context_.store.ListGateways()) {
+      if (gateway->number != context_.host) context_.outbox.Add(gateway->tunnel, message);
+    }
+    return true;
+  }
+  const std::optional<uint16_t> found = state_.fragment_ports.FindPort(context_.now, key);
+  l4_port = found.value_or(0);
+  if (found) return true;
+  PacketDisposition wait = kFirstFragmentWait;
+  const auto arrival_time = std::min(frame.min_arrival_time, std::chrono::floor<CoarseInstant::duration>(context_.now));
+  const HeldPacket held{HeldPacket::Stage::kFrame, {.stamp = arrival_time.time_since_epoch().count()}};
+  if (!core_.held.TryHold(kExternalPort, {}, held, frame.bytes, wait)) RecordDrop(wait, {}, &ip);
+  return false;
+}
+
+void Edge::SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacket& ip, uint16_t gso_size,
+                      Epoch hairpin_epoch) {
+  Subject subject{context_.store.FindScope(entry.tenant)};
+  subject.assignment = subject.tenant->assignment_table().Find(entry.assignment);
+  const IpAddress address = GetPrivateAddress(*subject.assignment, ip.tuple.destination);
+  const policy::Port* const port = subject.port =
+      subject.tenant->FindPortByAddress(subject.assignment->network, address);
+  PacketHeader header{.stamp = GetTenantEpoch(*subject.tenant),
+                      .source_port = PortId{entry.assignment},
+                      .hairpin_epoch = hairpin_epoch,
+                      .tenant = entry.tenant,
+                      .sender = context_.address,
+                      .send_time = EncodeSendTime(context_.now),
+                      .flags = PacketHeader::kExternal};
+  const Endpoint host =
+      port != nullptr ? core_.routes.Resolve(port->id, {port->binding, port->host->tunnel}).peer : Endpoint{};
+  if (host == Endpoint{}) {
+    context_.worker->host_inbox.needs_update = true;  // The relay may have deferred the port's creation.
+    return RecordDrop({DropReason::kNoRoute}, header, &ip);
+  }
+  header.destination_port = port->id;
+  header.destination_binding = port->binding;
+  if (core_.routes.HasUnsavedRoute(port->id, port->binding)) header.flags |= PacketHeader::kUnsavedRoute;
+  if (state_.cut_off_hosts.Contains(context_.now, host) && !ip.HasInferredPorts() &&
+      !GetClassifier(entry.tenant).IsThrottled(context_.now)) [[unlikely]] {
+    for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
+      if ((GetPossibleOrientations(ip) & orientation) != 0 &&
+          ComputeVerdict(subject, ip.tuple, orientation == kSourceOpened).IsAllowed())
+        header.flags |= orientation;
+    }
+  }
+  // The fragments of one packet stay in order.
+  header.flow_hash = packet::ComputeFlowHash(
+      ip.fragment == FragmentKind::kNone ? ip.tuple : packet::Tuple{ip.tuple.source, ip.tuple.destination});
+  context_.worker->QueueTunnelPacket(entry.tenant, host, header, ip.bytes, header.flow_hash, gso_size);
+}
+
+void Edge::ProcessDatagram(const packet::TunnelDatagram& datagram) {
+  const PacketHeader& header = datagram.header;
+  if (datagram.kind == Kind::kUnmarkable) return RecordDrop({DropReason::kCongestionMark}, header);
+  IpPacket ip;
+  if (datagram.kind != Kind::kPacket || !ParseWithHeader(datagram.payload, header, ip)) [[unlikely]]
+    return RecordDrop({GetTunnelDropReason(datagram.kind)});
+  if (!header.Has(PacketHeader::kExternal)) return RecordDrop({DropReason::kUnknownPort}, header, &ip);
+  ProcessPacket(header, ip, /*is_replay=*/false);
+}
+
+void Edge::ProcessPacket(const PacketHeader& header, const IpPacket& ip, bool is_replay) {
+  lease::Lease lease;
+  PacketDisposition disposition = RevalidatePacket(header, ip, lease.epoch);
+  lease.expiry = context_.leases.GetDeliveryExpiry(lease.epoch);
+  if (disposition.is_forward && lease.expiry <= context_.now) [[unlikely]] {  // The delivery gate.
+    context_.worker->host_inbox.lease_senders.push_back(header.sender);
+    disposition = {.reason = DropReason::kLeaseExpired, .timeout = kAnswerTimeout};
+  }
+  if (disposition.is_forward && !core_.held.empty()) [[unlikely]]
+    disposition = core_.held.AwaitEarlierInbound(header.source_port, header.flow_hash).value_or(kForward);
+  if (disposition.is_forward) [[likely]]
+    return SendToOutside(header, ip, lease, is_replay);
+  const HeldPacket held{HeldPacket::Stage::kInbound, header, header.flow_hash};
+  if (!core_.held.TryHold(header.source_port, header.tenant, held, ip.bytes, disposition))
+    RecordDrop(disposition, header, &ip);
+}
+
+PacketDisposition Edge::RevalidatePacket(const PacketHeader& header, const IpPacket& ip, Epoch& epoch) {
+  const Orientations orientations = header.flags & (kSourceOpened | kDestinationOpened);
+  if (orientations == 0) return {DropReason::kNoConnection};
+  epoch = header.stamp;
+  if (header.stamp >= context_.GetAppliedEpoch()) return kForward;
+  Subject subject{context_.store.FindScope(header.tenant)};
+  if (subject.tenant == nullptr) return {DropReason::kNoAssignment};
+  const Epoch tenant_epoch = GetTenantEpoch(*subject.tenant);
+  if (header.stamp >= tenant_epoch) return kForward;
+  if (context_.leases.GetDeliveryExpiry(header.stamp) < context_.now + lease::kPeerRequestRemaining)
+    state_.cut_off_hosts.AddHost(context_.now, header.sender);
+  epoch = tenant_epoch;
+  if (header.stamp >= subject.tenant->last_change()) return kForward;
+
+  subject.assignment = subject.tenant->assignment_table().Find(ToNumber(header.destination_port));
+  if (subject.assignment == nullptr) return {DropReason::kNoAssignment};
+  subject.port = subject.tenant->FindPort(header.source_port);
+  if (subject.port == nullptr) return {DropReason::kUnknownPort};
+  if (header.stamp >= subject.tenant->GetLastChange(*subject.port)) return kForward;
+  if (GetClassifier(header.tenant).IsThrottled(context_.now)) return kClassifierWait;
+  for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
+    if ((orientations & orientation) == 0) continue;
+    const policy::Verdict verdict = ComputeVerdict(subject, ip.tuple.Reverse(), orientation == kDestinationOpened);
+    if (verdict.IsAllowed()) continue;
+    return ip.IsSyn() ? VersionedVerdict{verdict}.GetDenial() : PacketDisposition{DropReason::kConnectionBlocked};
+  }
+  if (subject.port->binding <= header.stamp) return kForward;
+  // The entry of a host that the port has left may have the wrong orientation.
+  epoch = header.stamp;
+  return context_.HasLease(epoch) || !context_.HasLease(tenant_epoch) ? kForward
+                                                                      : PacketDisposition{DropReason::kFormerHost};
+}
+
+void Edge::SendToOutside(const PacketHeader& header, const IpPacket& ip, lease::Lease lease, bool is_replay) {
+  const policy::PublicAddresses& addresses = context_.store.public_addresses();
+  if (addresses.Contains(ip.tuple.destination)) [[unlikely]] {
+    const auto* const entry = addresses.Find(ip.tuple.destination, ip.tuple.ports.dst_port);
+    if (entry == nullptr) return RecordDrop({DropReason::kNoAssignment}, header, &ip);
+    IpPacket copy = ip;
+    if (is_replay) copy.bytes = context_.worker->CopyBytes(ip.bytes);
+    return SendToHost(*entry, copy, /*gso_size=*/0, lease.epoch);
+  }
+  packet::Writer writer(context_.worker->output.ReserveVm(
+      header.tenant, {}, packet::kVmLinkHeaderSize + ip.bytes.size(), header.flow_hash, lease));
+  writer.Write<uint64_t>(ToNumber(kExternalPort));
+  writer.WriteBytes(ip.bytes);
+}
+
+bool Edge::HandleMessage(const PeerMessage& message) {
+  packet::Reader body(message.body);
+  if (message.type == MessageType::kFirstFragment) {
+    const auto [addresses, protocol_and_id, l4_port] = ReadFields<3>(body);
+    if (body.is_valid()) state_.fragment_ports.AddPort(context_.now, {addresses, protocol_and_id}, l4_port);
+  } else if (message.type == MessageType::kVerdictRequest) {
+    const std::optional<FlowMessage> request = ReadFlowMessage(message.type, body);
+    if (request && body.is_valid()) {
+      AnswerVerdictRequest(message.peer, *request,
+                           std::get<FlowMessage::VerdictRequest>(request->body).is_receiver_initiator);
+    }
+  }
+  return body.is_valid();
+}
+
+void Edge::AnswerVerdictRequest(Endpoint peer, const FlowMessage& request, bool is_outside_initiator) {
+  state_.cut_off_hosts.AddHost(context_.now, peer);
+  Subject subject{.port = context_.store.FindPort(request.sending_port)};
+  if (subject.port == nullptr) return;
+  subject.tenant = context_.store.FindScope(subject.port->tenant->id());
+  subject.assignment = subject.tenant->assignment_table().Find(ToNumber(request.receiving_port));
+  if (subject.assignment == nullptr || GetClassifier(subject.tenant->id()).IsThrottled(context_.now) ||
+      !ComputeVerdict(subject, request.key.ToTuple(), is_outside_initiator).IsAllowed())
+    return;
+  SendFlowMessage(context_, peer,
+                  request.MakeAnswer(FlowMessage::VerdictAnswer{!is_outside_initiator, GetTenantEpoch(*subject.tenant),
+                                                                subject.port->binding}));
+}
+
+policy::Verdict Edge::ComputeVerdict(const Subject& subject, packet::Tuple tuple, bool is_outside_initiator) {
+  tuple.destination = GetPrivateAddress(*subject.assignment, tuple.destination);
+  return GetClassifier(subject.tenant->id())
+      .ComputeExternalVerdict(context_.now, *subject.tenant, *subject.port, subject.assignment,
+                              is_outside_initiator ? policy::Direction::kIngress : policy::Direction::kEgress,
+                              MakeFlow(is_outside_initiator ? tuple : tuple.Reverse()), context_.costly_tenants,
+                              VerdictUse::kPacket);
+}
+
+void Edge::RecordDrop(const PacketDisposition& drop, const PacketHeader& header, const IpPacket* ip) {
+  core_.drops.RecordSample({.reason = drop.reason,
+                            .tenant = header.tenant,
+                            .source_port = header.source_port,
+                            .destination_port = header.destination_port,
+                            .tuple = ip != nullptr ? std::optional(ip->tuple) : std::nullopt,
+                            .rule = drop.rule});
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,71 @@
+// A gateway's packet path, which takes the place of a shard's Ingress and Egress. It keeps no entries and rewrites no
+// packet, so any gateway can carry any packet.
+//
+// Inbound, it only maps the public address to its assignment and port. The port's host decides, and the header's epoch
+// is no stamp. Only a host that may be cut off gets stamps, as it would from a peer switch.
+//
+// Outbound, it is the delivery gate of the outside. The newer of the packet's stamp and its own verdict wins, and the
+// packet leaves only under a lease for that epoch.
+//
+// A packet between two public addresses takes both steps, and its receiver needs a lease for the sender's epoch too.
+// See journal/gateways.md.
+#pragma once
+
+#include "switch/pipeline/core.h"
+#include "switch/pipeline/edge_state.h"
+
+namespace epochwall::datapath {
+
+// Well below the quarantine of a released address, so that its next tenant gets no packet from before the release.
+inline constexpr Duration kMaxExternalPacketAge = 1s;
+
+class Edge {
+ public:
+  Edge(Core& core, EdgeState& state) : core_(core), context_(core.context), state_(state) {}
+
+  // Empties `inbox`.
+  void ProcessInbox(Inbox& inbox);
+  void ReplayPacket(const HeldPacket& held, packet::ByteSpan bytes);
+
+ private:
+  // A tenant as the gateway has it, and one of its assignments and ports. ComputeVerdict needs all three.
+  struct Subject {
+    const policy::Scope* tenant = nullptr;
+    const policy::Assignment* assignment = nullptr;
+    const policy::Port* port = nullptr;
+  };
+
+  // From the outside.
+  void ProcessFrame(const Datagram& frame);
+  // Returns false, after disposing of the packet, if it is a later fragment whose L4 port is needed and unknown.
+  bool ResolveFragment(const Datagram& frame, IpPacket& ip);
+  void SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacket& ip, uint16_t gso_size,
+                  Epoch hairpin_epoch);
+
+  // To the outside.
+  void ProcessDatagram(const packet::TunnelDatagram& datagram);
+  void ProcessPacket(const PacketHeader& header, const IpPacket& ip, bool is_replay);
+  // On kForward, `epoch` is the newest at which the packet is known to be allowed.
+  PacketDisposition RevalidatePacket(const PacketHeader& header, const IpPacket& ip, Epoch& epoch);
+  void SendToOutside(const PacketHeader& header, const IpPacket& ip, lease::Lease lease, bool is_replay);
+
+  // Returns false if `message` is malformed.
+  bool HandleMessage(const PeerMessage& message);
+  void AnswerVerdictRequest(Endpoint peer, const FlowMessage& request, bool is_outside_initiator);
+
+  Epoch GetTenantEpoch(const policy::Scope& tenant) const {
+    return std::min(context_.GetAppliedEpoch(), tenant.max_epoch());
+  }
+  TenantClassifier& GetClassifier(TenantId tenant) const {
+    return core_.ports.GetTenant(tenant).shards[context_.shard_index].classifier;
+  }
+  // `tuple` is as the outside sends it, to the public or the private address.
+  policy::Verdict ComputeVerdict(const Subject& subject, packet::Tuple tuple, bool is_outside_initiator);
+  void RecordDrop(const PacketDisposition& drop, const PacketHeader& header = {}, const IpPacket* ip = nullptr);
+
+  Core& core_;
+  Context& context_;
+  EdgeState& state_;
+};
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,42 @@
+#include "switch/pipeline/edge_state.h"
+
+namespace epochwall::datapath {
+namespace {
+
+// A record lasts for one to two periods.
+constexpr Duration kFragmentPeriod = 1s;
+constexpr size_t kMaxFragmentCount = 1 << 18;
+// An address takes at most this fraction of the free records, so that floods at a few leave room for the others.
+constexpr size_t kFreeCountDivisor = 8;
+
+}  // namespace
+
+void FragmentPorts::AdvanceTime(Instant now) {
+  if (now < period_end_) return;
+  previous_ports_ = std::exchange(ports_, {});
+  if (now >= period_end_ + kFragmentPeriod) previous_ports_ = {};
+  counts_ = {};
+  period_end_ = now + kFragmentPeriod;
+}
+
+bool FragmentPorts::AddPort(Instant now, Key key, uint16_t l4_port) {
+  const std::lock_guard lock(mutex_);
+  AdvanceTime(now);
+  size_t& count = counts_[static_cast<uint32_t>(key.addresses)];
+  if (ports_.size() + kFreeCountDivisor * count >= kMaxFragmentCount) return false;
+  ++count;
+  ports_[{key.addresses, key.protocol_and_id}] = l4_port;
+  return true;
+}
+
+std::optional<uint16_t> FragmentPorts::FindPort(Instant now, Key key) {
+  const std::lock_guard lock(mutex_);
+  AdvanceTime(now);
+  for (const PortMap* const ports : {&ports_, &previous_ports_}) {
+    if (const auto found = ports->find({key.addresses, key.protocol_and_id}); found != ports->end())
+      return found->second;
+  }
+  return std::nullopt;
+}
+
+}  // namespace epochwall::datapath

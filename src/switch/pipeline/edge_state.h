@@ -1,0 +1,70 @@
+// What the shards of a gateway share. All of it is thread-safe.
+#pragma once
+
+#include <array>
+#include <mutex>
+#include <optional>
+
+#include "absl/container/flat_hash_map.h"
+#include "common/clock.h"
+#include "common/relaxed.h"
+#include "switch/packet/ip_packet.h"
+
+namespace epochwall::datapath {
+
+// The hosts whose own verdicts may be too old for any lease, and which therefore get stamps. A collision only makes
+// another host get them too.
+class CutOffHosts {
+ public:
+  void AddHost(Instant now, Endpoint host) {
+    Relaxed<Instant>& expiry = expiries_[GetIndex(host)];
+    if (Instant(expiry) < now + kTimeout / 2) expiry = now + kTimeout;
+  }
+  bool Contains(Instant now, Endpoint host) const { return now < Instant(expiries_[GetIndex(host)]); }
+
+ private:
+  static constexpr Duration kTimeout = 10s;
+  static constexpr int kIndexBitCount = 12;
+
+  static size_t GetIndex(Endpoint host) { return (host.address + host.port) * 0x9e3779b1U >> (32 - kIndexBitCount); }
+
+  std::array<Relaxed<Instant>, 1 << kIndexBitCount> expiries_{};
+};
+
+// The destination L4 ports of recent first fragments to SNAT addresses, which their later fragments lack.
+class FragmentPorts {
+ public:
+  // IPv4 only, as SNAT is.
+  struct Key {
+    static Key FromPacket(const packet::IpPacket& ip) {
+      return {ip.tuple.source.low << 32 | ip.tuple.destination.low, uint64_t{ip.tuple.protocol} << 32 | ip.fragment_id};
+    }
+
+    uint64_t addresses = 0;
+    uint64_t protocol_and_id = 0;
+  };
+
+  // Returns false, and records nothing, if the destination address has had too many in the current period.
+  bool AddPort(Instant now, Key key, uint16_t l4_port);
+  std::optional<uint16_t> FindPort(Instant now, Key key);
+
+ private:
+  using PortMap = absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint16_t>;
+
+  void AdvanceTime(Instant now);
+
+  std::mutex mutex_;
+  Instant period_end_{};
+  PortMap ports_;
+  PortMap previous_ports_;
+  absl::flat_hash_map<uint32_t, size_t> counts_;  // Of `ports_`, by destination address.
+};
+
+struct EdgeState {
+  // No shard has a policy that was applied after this time.
+  std::atomic<Instant> policy_time{};
+  CutOffHosts cut_off_hosts;
+  FragmentPorts fragment_ports;
+};
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,57 @@
+#include "switch/pipeline/gateway_services.h"
+
+namespace epochwall::datapath {
+namespace {
+
+// Each host that has an assignment's tenant pings every 100 ms.
+constexpr Duration kPingTimeout = 250ms;
+// Keeps an intermittent fault from making the outside's routes flap.
+constexpr Duration kRecoveryDelay = 1s;
+
+}  // namespace
+
+GatewayServices::GatewayServices(SharedState& shared) : shared_(shared), context_(shared.contexts.back()) {
+  context_.worker->output.PutPort(kExternalPort, {.tenant = kUnknownTenant});
+  for (const ScopeId id : shared.store.ListScopes()) RefreshTenant(id);
+}
+
+void GatewayServices::RefreshTenants(const TenantChanges& changes) {
+  for (const TenantId id : changes.edited) RefreshTenant(id);
+  for (const TenantId id : changes.with_removed_port) RefreshTenant(id);
+}
+
+bool GatewayServices::CanForward() {
+  has_loaded_tenants_ |= !has_pending_tenants_ && shared_.replicator.is_active();
+  return has_loaded_tenants_;
+}
+
+// The Output queues by port, and no port has a tenant's number.
+void GatewayServices::RefreshTenant(TenantId id) {
+  const policy::Scope* const scope = context_.store.FindScope(id);
+  if (scope == nullptr || !scope->HasAssignments()) {
+    if (tenants_.erase(id) != 0) context_.worker->output.RemovePort(PortId{ToNumber(id)});
+  } else if (tenants_.insert(id).second) {
+    context_.worker->output.PutPort(PortId{ToNumber(id)}, {.tenant = id});
+    shared_.ports.AddTenantWithoutPorts(*scope);
+  }
+}
+
+bool GatewayServices::HandlePing(Endpoint peer, packet::Reader body) {
+  const auto nonce = body.Read<uint64_t>();
+  if (!body.is_valid()) return false;
+  ping_time_ = context_.now;
+  if (!CanForward() || context_.worker->output.GetDeviceState(kExternalPort, {}) != DeviceState::kPresent) return true;
+  MessageWriter pong(MessageType::kGatewayPong, {nonce, ToNumber(context_.host)});
+  pong.Write<uint8_t>(has_uplink_ && context_.CanAdmit(context_.now) ? replica::kGatewayHasRelay : 0);
+  context_.outbox.Add(peer, pong);
+  return true;
+}
+
+RoutePreference GatewayServices::UpdateRoutePreference(Instant now) {
+  const policy::Host* const host = context_.store.FindHost(context_.host);
+  if (host == nullptr || !CanForward()) return RoutePreference::kWithdrawn;
+  if (host->draining || !context_.CanAdmit(now) || now >= ping_time_ + kPingTimeout) fault_time_ = now;
+  return fault_time_ && now < *fault_time_ + kRecoveryDelay ? RoutePreference::kLow : RoutePreference::kNormal;
+}
+
+}  // namespace epochwall::datapath

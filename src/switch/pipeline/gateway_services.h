@@ -1,0 +1,40 @@
+// What only a gateway's control thread does: it answers the hosts' pings, and decides how to announce its routes.
+//
+// A gateway that is cut off from the relays or from the hosts only lowers its preference, because all may be cut off.
+#pragma once
+
+#include "absl/container/btree_set.h"
+#include "switch/pipeline/shared_state.h"
+
+namespace epochwall::datapath {
+
+class GatewayServices {
+ public:
+  explicit GatewayServices(SharedState& shared);
+
+  // A new gateway attracts no packet until it has preloaded its tenants.
+  void SetHasPendingTenants(bool has_pending_tenants) { has_pending_tenants_ = has_pending_tenants; }
+  // Without one, hosts prefer the other gateways.
+  void SetHasUplink(bool has_uplink) { has_uplink_ = has_uplink; }
+  // Gives each held tenant its queues and counters. It needs exclusive access.
+  void RefreshTenants(const TenantChanges& changes);
+  // Returns false if `body` is malformed.
+  bool HandlePing(Endpoint peer, packet::Reader body);
+  // Call it about every 50 ms.
+  RoutePreference UpdateRoutePreference(Instant now);
+
+ private:
+  bool CanForward();
+  void RefreshTenant(TenantId id);
+
+  SharedState& shared_;
+  Context& context_;
+  absl::btree_set<TenantId> tenants_;
+  bool has_pending_tenants_ = false;
+  bool has_loaded_tenants_ = false;  // At any time since the start.
+  bool has_uplink_ = true;
+  Instant ping_time_{};
+  std::optional<Instant> fault_time_;  // The last at which it had a reason for a low preference.
+};
+
+}  // namespace epochwall::datapath

@@ -11,6 +11,7 @@ inline constexpr char kControllerRole[] = "controller";
 inline constexpr char kRelayRole[] = "relay";
 inline constexpr char kLeafRole[] = "leaf";
 inline constexpr char kSwitchRole[] = "switch";
+inline constexpr char kGatewayRole[] = "gateway";  // Its certificate has the role of a switch.
 inline constexpr char kHostRole[] = "host";
 inline constexpr char kOperatorRole[] = "operator";  // In certificates only.
 

@@ -8,6 +8,7 @@
 #include "cli/attach/adoption.h"
 #include "cli/attach/background_process.h"
 #include "cli/attach/device_holder.h"
+#include "cli/attach/gateway_command.h"
 #include "cli/attach/shared_namespace.h"
 #include "cli/attach/tun_device.h"
 #include "cli/client/api_client.h"
@@ -188,6 +189,7 @@ void RegisterCommands(CLI::App& app) {
   options->connection.AddTo(*attach);
   attach->callback([options, device] { device->empty() ? AttachPort(*options) : AttachEthernetDevice(*options); });
   RegisterAdoptCommand(*port);
+  RegisterGatewayCommand(*app.get_subcommand("gateway"));
 }
 
 }  // namespace epochwall::attach

@@ -11,6 +11,7 @@
 #include "common/local_socket.h"
 #include "switch/io/attach_socket.h"
 #include "switch/keeper/keeper_process.h"
+#include "switch/pipeline/io.h"
 
 namespace epochwall::attach {
 namespace {
@@ -22,6 +23,8 @@ constexpr Duration kReconnectInterval = 5ms;
 constexpr Duration kExistenceCheckInterval = 250ms;
 // From a notice's connection to its message. Senders repeat their notices.
 constexpr Duration kNoticeTimeout = 100ms;
+
+bool IsExternal(const proto::TunOffer& offer) { return PortId{offer.port()} == datapath::kExternalPort; }
 
 }  // namespace
 
@@ -58,7 +61,7 @@ void DeviceHolder::LendToSwitch() {
   ClaimNoticeSocket();
 }
 
-void DeviceHolder::KeepLending() {
+void DeviceHolder::KeepLending(ExternalRoutes* routes) {
   while (device_.Exists() && ReceiveNotices()) {
     ClaimNoticeSocket();
     if (!socket_.is_open() && !outage_start_time_) outage_start_time_ = BootClock::now();
@@ -68,7 +71,9 @@ void DeviceHolder::KeepLending() {
       continue;
     }
     if (!outage_start_time_) ReportOverflow();
-    const std::optional<proto::TunStatus> status = WaitForStatus(kExistenceCheckInterval);
+    const std::optional<proto::TunStatus> status =
+        WaitForStatus(routes != nullptr ? ExternalRoutes::kHeartbeatTimeout : kExistenceCheckInterval);
+    if (routes != nullptr) UpdateRoutes(status, *routes);
     if (!socket_.is_open() && outage_start_time_) {  // The switch closed the connection without accepting the offer.
       DiscardStalePackets();
       std::this_thread::sleep_for(kReconnectInterval);
@@ -79,8 +84,14 @@ void DeviceHolder::KeepLending() {
   }
 }
 
+void DeviceHolder::UpdateRoutes(const std::optional<proto::TunStatus>& status, ExternalRoutes& routes) {
+  if (!status || !status->has_heartbeat()) return routes.WithdrawRoutes();
+  routes.HandleHeartbeat(status->heartbeat());
+  has_lost_uplink_ = routes.CheckForLostUplink();
+}
+
 void DeviceHolder::ClaimNoticeSocket() {
-  if (notice_listener_.is_open() || !device_.FollowsPort()) return;
+  if (notice_listener_.is_open() || !device_.FollowsPort() || IsExternal(offer_)) return;
   notice_listener_ = vswitch::ListenForNotices(offer_.cluster_id(), PortId{offer_.port()});
   if (notice_listener_.is_open()) return;
   proto::TunNotice notice;
@@ -128,10 +139,11 @@ void DeviceHolder::DiscardStalePackets() {
 
 void DeviceHolder::ReportOverflow() {
   const uint64_t count = device_.ReadOverflowCount() + discarded_count_;
-  if (count <= reported_overflow_count_) return;
+  if (count <= reported_overflow_count_ && !IsExternal(offer_)) return;
   proto::TunOverflow overflow;
-  overflow.set_message_count(count - reported_overflow_count_);
-  if (vswitch::SendAttachMessage(socket_, overflow)) reported_overflow_count_ = count;
+  overflow.set_message_count(count - std::min(count, reported_overflow_count_));
+  if (IsExternal(offer_)) overflow.set_has_lost_uplink(has_lost_uplink_);
+  if (vswitch::SendAttachMessage(socket_, overflow)) reported_overflow_count_ += overflow.message_count();
 }
 
 DeviceHolder::ConnectResult DeviceHolder::Connect() {

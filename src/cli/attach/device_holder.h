@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "cli/attach/device.h"
+#include "cli/attach/external_routes.h"
 #include "cli/attach/trusted_users.h"
 #include "common/clock.h"
 #include "common/ids.h"
@@ -25,7 +26,8 @@ class DeviceHolder {
   // Returns once the switch has accepted the device. Throws CommandError.
   void LendToSwitch();
   // Returns when the device or its namespace is deleted, a switch refuses it, or the port is attached again.
-  void KeepLending();
+  // `routes` is null except for a gateway.
+  void KeepLending(ExternalRoutes* routes = nullptr);
 
  private:
   enum class ConnectResult : uint8_t { kConnected, kAbsent, kUntrusted };
@@ -38,6 +40,7 @@ class DeviceHolder {
   void FollowPort(const proto::TunStatus::Move& move);
   void DiscardStalePackets();
   void ReportOverflow();
+  void UpdateRoutes(const std::optional<proto::TunStatus>& status, ExternalRoutes& routes);
   // Closes the connection at its end, and the queues that an accepting switch does not read. A notice ends the
   // wait.
   std::optional<proto::TunStatus> WaitForStatus(Duration timeout);
@@ -45,6 +48,7 @@ class DeviceHolder {
   Device& device_;
   uint64_t reported_overflow_count_ = device_.ReadOverflowCount();
   uint64_t discarded_count_ = 0;
+  bool has_lost_uplink_ = false;
   std::optional<Instant> outage_start_time_;  // Set while no switch has accepted the device.
   Endpoint tunnel_address_;
   proto::TunOffer offer_;

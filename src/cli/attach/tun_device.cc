@@ -21,13 +21,11 @@
 #include "cli/attach/queue_steering.h"
 #include "cli/client/output.h"
 #include "common/command_error.h"
+#include "switch/io/arrival_bound.h"
 #include "switch/io/attach_socket.h"
 
 namespace epochwall::attach {
 namespace {
-
-// Holds what the VM sends while its switch restarts.
-constexpr int kTransmitQueueLength = 4096;
 
 [[noreturn]] void ThrowDeviceError(const std::string& operation) {
   const int error = errno;
@@ -42,8 +40,6 @@ constexpr int kTransmitQueueLength = 4096;
                                                      "kill any paused switch that has the device open",
                                                      client::EscapeText(name)));
 }
-
-std::string GetNamespacePath(const std::string& name) { return "/run/netns/" + name; }
 
 constexpr int kDeviceFlags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR;
 
@@ -132,28 +128,41 @@ std::set<IpFamily> ListFamilies(const std::vector<IpAddress>& addresses) {
 }
 
 TunDevice::TunDevice(std::string namespace_name, PortId port_number, std::string port_id)
-    : namespace_name_(std::move(namespace_name)), name_(GetDeviceName(port_number)), port_id_(std::move(port_id)) {
-  const FileDescriptor network_namespace(open(GetNamespacePath(namespace_name_).c_str(), O_RDONLY | O_CLOEXEC));
-  if (namespace_name_.find('/') != std::string::npos || fstat(network_namespace.get(), &namespace_status_) != 0) {
+    : TunDevice(std::move(namespace_name), GetDeviceName(port_number), std::move(port_id)) {}
+
+TunDevice::TunDevice(std::string namespace_name, std::string name, std::string port_id)
+    : namespace_name_(std::move(namespace_name)),
+      name_(std::move(name)),
+      port_id_(std::move(port_id)),
+      namespace_(open(GetNamespacePath(namespace_name_).c_str(), O_RDONLY | O_CLOEXEC)) {
+  if (namespace_name_.find('/') != std::string::npos || fstat(namespace_.get(), &namespace_status_) != 0) {
     throw CommandError(ExitCode::kUsage,
                        fmt::format("--netns is '{}', which is not a network namespace; create it with 'ip netns add'",
                                    namespace_name_));
   }
-  std::async(std::launch::async, [&] {
-    if (setns(network_namespace.get(), CLONE_NEWNET) != 0) ThrowDeviceError("enter the network namespace");
+  RunInNamespace([&] {
     for (const TunLink& link : ListTunLinks(namespace_name_)) {  // The VM may have renamed the device.
       if (!port_id_.empty() && link.port_id == port_id_) name_ = link.name;
     }
     queues_ = OpenQueues(name_, namespace_status_);
     index_ = if_nametoindex(name_.c_str());
     statistics_ = FileDescriptor(open("/proc/thread-self/net/dev", O_RDONLY | O_CLOEXEC));
+  });
+}
+
+void TunDevice::RunInNamespace(const std::function<void()>& work) const {
+  std::async(std::launch::async, [&] {
+    if (setns(namespace_.get(), CLONE_NEWNET) != 0) ThrowDeviceError("enter the network namespace");
+    work();
   }).get();
 }
 
 // Closing the queues is not enough while an offer waits in the socket of a paused switch.
 TunDevice::~TunDevice() {
   ifreq request{};
-  if (ioctl(queues_.front().get(), TUNGETIFF, &request) != 0 || (request.ifr_flags & IFF_PERSIST) != 0) return;
+  if (queues_.empty() || ioctl(queues_.front().get(), TUNGETIFF, &request) != 0 ||
+      (request.ifr_flags & IFF_PERSIST) != 0)
+    return;
   try {
     RunNetworkCommand("ip", namespace_name_, "link delete dev " + name_);
   } catch (const std::exception& error) {
@@ -169,7 +178,7 @@ void TunDevice::Configure(const DeviceSettings& settings) const {
   const auto run = [this](const std::string& command) { RunNetworkCommand("ip", namespace_name_, command); };
   run("link set lo up");
   if (!port_id_.empty()) run(fmt::format("link set dev {} alias {}", name_, MakeLinkAlias(port_id_)));
-  run(fmt::format("link set dev {} mtu {} txqueuelen {}", name_, settings.mtu, kTransmitQueueLength));
+  run(fmt::format("link set dev {} mtu {} txqueuelen {}", name_, settings.mtu, vswitch::kTunQueueLength));
   // The device's own queues hold the backlog. Default qdiscs for all 256 possible queues would take up to 25 MB.
   RunNetworkCommand("tc", namespace_name_, fmt::format("qdisc replace dev {} root noqueue", name_));
   const std::set<IpFamily> families = ListFamilies(settings.addresses);

@@ -1,8 +1,9 @@
-// The TUN device that makes a network namespace a port's VM.
+// The TUN device that makes a network namespace a port's VM, or a gateway's outside.
 #pragma once
 
 #include <sys/stat.h>
 
+#include <functional>
 #include <set>
 #include <string>
 #include <vector>
@@ -19,6 +20,7 @@ struct DeviceSettings {
   size_t mtu = 0;
 };
 
+inline std::string GetNamespacePath(const std::string& name) { return "/run/netns/" + name; }
 // True if `port attach` gives `name` to some port's device.
 bool IsDeviceName(std::string_view name);
 // Of several ports in a namespace, the one with the oldest device has the lowest metric.
@@ -30,9 +32,14 @@ class TunDevice final : public Device {
   // Creates the device in the namespace that `ip netns` calls `namespace_name`, or opens the one that is there.
   // `port_id` may be empty. Throws CommandError.
   TunDevice(std::string namespace_name, PortId port_number, std::string port_id);
-  // Deletes a device that is not persistent.
+  TunDevice(std::string namespace_name, std::string name, std::string port_id);
+  // Deletes a device that is neither persistent nor released.
   ~TunDevice() override;
 
+  // The device then lasts until another process closes its queues.
+  void Release() { queues_.clear(); }
+  // On another thread. Throws CommandError.
+  void RunInNamespace(const std::function<void()>& work) const;
   // The device then keeps its addresses and its connections when the last descriptor closes.
   void MakePersistent() const;
   // Sets the addresses, routes and MTU with iproute2's `ip`. Throws CommandError.
@@ -43,6 +50,7 @@ class TunDevice final : public Device {
   uint64_t ReadOverflowCount() const override;
   bool FollowsPort() const override { return true; }
 
+  uint32_t index() const { return index_; }
   const std::string& name() const { return name_; }
   const std::string& namespace_name() const { return namespace_name_; }
 
@@ -51,6 +59,7 @@ class TunDevice final : public Device {
   std::string name_;
   std::string port_id_;
   uint32_t index_ = 0;
+  FileDescriptor namespace_;
   struct stat namespace_status_{};
   FileDescriptor statistics_;  // The namespace's /proc/net/dev.
 };

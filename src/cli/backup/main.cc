@@ -54,13 +54,14 @@ std::optional<std::vector<proto::Host>> ReadConfiguredHosts(const std::string& s
   }
   std::vector<proto::Host> hosts;
   for (const cluster::Node& node : manifest.nodes()) {
-    if (node.role() != kSwitchRole) continue;
+    if (!cluster::RunsSwitch(node)) continue;
     proto::Host& host = hosts.emplace_back();
     host.set_host_id(node.host_id());
     host.set_tunnel_address(node.tunnel_address());
     host.set_machine(node.machine());
     host.set_zone(node.zone());
     host.set_rack(node.rack());
+    host.set_is_gateway(node.role() == kGatewayRole);
   }
   return hosts;
 }

@@ -1,4 +1,4 @@
-// host, relay and port. They edit what the API knows; `epochwall node` also provisions and starts processes.
+// host, gateway, relay and port. They edit what the API knows; `epochwall node` also provisions and starts processes.
 #include <fmt/format.h>
 
 #include "cli/client/command.h"
@@ -24,16 +24,32 @@ struct FleetOptions : CommandOptions {
   bool has_rebooted = false;
 };
 
+std::string DescribeState(const json::value& host) {
+  const std::string state = host.at("reachable").as_bool() ? "up" : "unreachable";
+  return host.at("draining").as_bool() ? state + ",draining" : state;
+}
+
 void ListHosts(ApiClient& client, const CommandOptions& options) {
   const json::value body = client.Get(kHostsPath);
   if (options.prints_json) return PrintJson(body);
   Table table({"HOST", "STATE", "EPOCH", "ENTRIES", "TUNNEL", "RELAY", "MACHINE", "ZONE", "RACK", "HOLDERS"});
   for (const json::value& host : body.at("hosts").as_array()) {
-    const std::string state = host.at("reachable").as_bool() ? "up" : "unreachable";
-    table.AddRow({GetText(host, "host_id"), host.at("draining").as_bool() ? state + ",draining" : state,
-                  GetText(host, "applied_epoch"), GetText(host, "connection_count"), GetText(host, "tunnel_address"),
-                  GetText(host, "relay"), GetText(host, "machine"), GetText(host, "zone"), GetText(host, "rack"),
+    table.AddRow({GetText(host, "host_id"), DescribeState(host), GetText(host, "applied_epoch"),
+                  GetText(host, "connection_count"), GetText(host, "tunnel_address"), GetText(host, "relay"),
+                  GetText(host, "machine"), GetText(host, "zone"), GetText(host, "rack"),
                   fmt::format("{}", fmt::join(json::value_to<std::vector<std::string>>(host.at("holders")), ","))});
+  }
+  table.Print();
+}
+
+void ListGateways(ApiClient& client, const CommandOptions& options) {
+  const json::value body = client.Get("/v1/gateways");
+  if (options.prints_json) return PrintJson(body);
+  Table table({"GATEWAY", "STATE", "EPOCH", "TUNNEL", "RELAY", "MACHINE", "ZONE"});
+  for (const json::value& gateway : body.at("gateways").as_array()) {
+    table.AddRow({GetText(gateway, "host_id"), DescribeState(gateway), GetText(gateway, "applied_epoch"),
+                  GetText(gateway, "tunnel_address"), GetText(gateway, "relay"), GetText(gateway, "machine"),
+                  GetText(gateway, "zone")});
   }
   table.Print();
 }
@@ -65,8 +81,18 @@ void LabelHost(ApiClient& client, const FleetOptions& options) {
   SendEdit(client, options, "PUT", JoinPath(kHostsPath, options.name), {{"host", host}});
 }
 
-void DrainHost(ApiClient& client, const FleetOptions& options) {
+void SetDraining(ApiClient& client, const FleetOptions& options) {
   SendEdit(client, options, "PUT", JoinPath(kHostsPath, options.name), {{"host", {{"draining", !options.undoes}}}});
+}
+
+void DrainGateway(ApiClient& client, const FleetOptions& options) {
+  if (client.Get(JoinPath(kHostsPath, options.name)).at("host").at("gateway") != true)
+    throw CommandError(ExitCode::kUsage, fmt::format("{} is not a gateway", EscapeText(options.name)));
+  SetDraining(client, options);
+}
+
+void DrainHost(ApiClient& client, const FleetOptions& options) {
+  SetDraining(client, options);
   if (options.undoes || options.prints_json) return;
   const size_t port_count = client.ListUnfiltered(kPorts, {{"binding:host_id", options.name}, {"fields", "id"}}).size();
   if (port_count == 0) return fmt::print("The host has no ports and can be removed.\n");
@@ -178,6 +204,13 @@ void RegisterHostCommands(CLI::App& app) {
   AddEdit(group, "remove", "Unregister a host that has no ports", RemoveHost, "HOST", "Its host_id");
 }
 
+void RegisterGatewayCommands(CLI::App& app) {
+  CLI::App& group = *app.add_subcommand("gateway", "List, drain and attach gateways (operator)")->require_subcommand(1);
+  const Command list(group, "list", "List gateways, with their applied epochs", ListGateways);
+  AddEdit(group, "drain", "Move a gateway's traffic to the others", DrainGateway, "NAME", "As `gateway list` shows it")
+      .AddFlag("--undo", &FleetOptions::undoes, "Return the gateway to service");
+}
+
 void RegisterRelayCommands(CLI::App& app) {
   CLI::App& group = *app.add_subcommand("relay", "List and change the relay set (operator)")->require_subcommand(1);
   const Command list(group, "list", "List the relay set", ListRelays);
@@ -206,6 +239,7 @@ void RegisterPortCommands(CLI::App& app) {
 
 void RegisterFleetCommands(CLI::App& app) {
   RegisterHostCommands(app);
+  RegisterGatewayCommands(app);
   RegisterRelayCommands(app);
   RegisterPortCommands(app);
 }

@@ -31,11 +31,16 @@ struct RoleRange {
   std::string_view role;
   uint32_t first_subnet;  // Index of a /24 in the block.
   uint32_t max_node_count;
+  uint32_t first_offset = 1;  // In each /24.
+  uint32_t nodes_per_subnet = kNodesPerSubnet;
 };
-constexpr std::array kRoleRanges = {
-    RoleRange{kLeafRole, 0, kNodesPerSubnet},      RoleRange{kControllerRole, 1, kNodesPerSubnet},
-    RoleRange{kEtcdRole, 2, kNodesPerSubnet},      RoleRange{kRelayRole, 3, kNodesPerSubnet},
-    RoleRange{kSwitchRole, 4, kMaxLocalHostCount}, RoleRange{kHostRole, 34, kMaxLocalHostCount}};
+constexpr std::array kRoleRanges = {RoleRange{kLeafRole, 0, kNodesPerSubnet},
+                                    RoleRange{kControllerRole, 1, kNodesPerSubnet},
+                                    RoleRange{kEtcdRole, 2, kNodesPerSubnet},
+                                    RoleRange{kRelayRole, 3, kNodesPerSubnet},
+                                    RoleRange{kSwitchRole, 4, kMaxLocalHostCount},
+                                    RoleRange{kHostRole, 34, kMaxLocalHostCount},
+                                    RoleRange{kGatewayRole, 0, kMaxLocalGatewayCount, kNodesPerSubnet + 1, 4}};
 
 FileDescriptor LockClaimDirectory() {
   if (mkdir(kClaimDirectory, 0700) == 0) fs::permissions(kClaimDirectory, fs::perms::all | fs::perms::sticky_bit);
@@ -120,8 +125,9 @@ std::string GetLocalNodeAddress(const std::string& block, std::string_view role,
     throw CommandError(ExitCode::kUsage, fmt::format("a local cluster has addresses for at most {} {} nodes",
                                                      range.max_node_count, role));
   }
-  const uint32_t subnet = range.first_subnet + number / kNodesPerSubnet;
-  return IpAddress::FromV4(IpAddress::Parse(block).value().low + (subnet << 8) + 1 + number % kNodesPerSubnet)
+  const uint32_t subnet = range.first_subnet + number / range.nodes_per_subnet;
+  return IpAddress::FromV4(IpAddress::Parse(block).value().low + (subnet << 8) + range.first_offset +
+                           number % range.nodes_per_subnet)
       .ToString();
 }
 

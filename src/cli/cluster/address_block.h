@@ -17,6 +17,7 @@
 namespace epochwall::cluster {
 
 inline constexpr uint32_t kMaxLocalHostCount = 7500;
+inline constexpr uint32_t kMaxLocalGatewayCount = 64;
 
 // Returns the first address of an unused block, whose lock this process holds until it exits.
 std::string ClaimAddressBlock(const std::filesystem::path& cluster_directory);

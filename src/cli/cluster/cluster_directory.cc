@@ -46,7 +46,7 @@ void RequireNodeOwner(const NodeList& nodes) {
   }
 }
 
-bool IsControlPlaneNode(const Node& node) { return node.role() != kSwitchRole && node.role() != kHostRole; }
+bool IsControlPlaneNode(const Node& node) { return !RunsSwitch(node) && node.role() != kHostRole; }
 
 bool ClusterDirectory::ContainsCluster(const fs::path& path) { return fs::exists(path / kManifestFileName); }
 
@@ -114,6 +114,12 @@ NodeList ClusterDirectory::GetNodes() const {
 NodeList ClusterDirectory::GetNodes(std::string_view role) const {
   NodeList nodes = GetNodes();
   std::erase_if(nodes, [&](const Node* node) { return node->role() != role; });
+  return nodes;
+}
+
+NodeList ClusterDirectory::GetSwitchesAndGateways() const {
+  NodeList nodes = GetNodes();
+  std::erase_if(nodes, [](const Node* node) { return !RunsSwitch(*node); });
   return nodes;
 }
 

@@ -31,6 +31,8 @@ using NodeList = std::vector<const Node*>;
 inline constexpr uint32_t kManifestFormatVersion = 1;
 
 bool IsControlPlaneNode(const Node& node);
+// A gateway runs the same program, with the same keys.
+inline bool RunsSwitch(const Node& node) { return node.role() == kSwitchRole || node.role() == kGatewayRole; }
 // Throws CommandError if another user owns a node's state. A switch that this user starts would not find its table.
 void RequireNodeOwner(const NodeList& nodes);
 
@@ -54,6 +56,7 @@ class ClusterDirectory {
   NodeList GetNodes() const;
   NodeList GetNodes(std::string_view role) const;
   NodeList GetLocalNodes() const;
+  NodeList GetSwitchesAndGateways() const;
   bool IsLocalNode(const Node& node) const { return node.machine() == manifest_.local_machine(); }
   bool IsOperatorDirectory() const;
 

@@ -30,6 +30,7 @@ struct UpOptions : CommonOptions {
   // Leaves save the relays a send for each switch, but on one machine they only add a hop, so there are none by
   // default. Use them to rehearse a deployment that has them: see journal/relay-tree.md.
   uint32_t leaf_count = 0;
+  uint32_t gateway_count = 0;
   uint32_t zone_count = 0;
   uint32_t max_connections = 0;
   std::optional<uint32_t> worker_count;
@@ -58,6 +59,7 @@ ClusterDirectory OpenOrCreateCluster(const UpOptions& options) {
     LocalClusterOptions cluster{.host_count = *options.host_count,
                                 .relay_count = options.relay_count,
                                 .leaf_count = options.leaf_count,
+                                .gateway_count = options.gateway_count,
                                 .zone_count = options.zone_count};
     cluster.settings = GetRequestedSettings(options);
     return CreateLocalCluster(options.state_directory, cluster);
@@ -74,6 +76,7 @@ ClusterDirectory OpenOrCreateCluster(const UpOptions& options) {
   if (options.host_count) check_count("--hosts", kSwitchRole, *options.host_count);
   if (options.relay_count != 0) check_count("--relays", kRelayRole, options.relay_count);
   if (options.leaf_count != 0) check_count("--leaves", kLeafRole, options.leaf_count);
+  if (options.gateway_count != 0) check_count("--gateways", kGatewayRole, options.gateway_count);
   if (options.zone_count != 0 && options.zone_count != directory.manifest().zone_count()) {
     throw CommandError(ExitCode::kUsage,
                        fmt::format("--zones is {}, but the cluster in {} was created with {}; omit it to resume, or "
@@ -155,6 +158,8 @@ void RegisterUp(CLI::App& app) {
       ->check(CLI::Range(1, 15));
   command.add_option("--leaves", options->leaf_count, "Leaf relays of a new local cluster (default 0)")
       ->check(CLI::Range(0, 250));
+  command.add_option("--gateways", options->gateway_count, "Gateways of a new local cluster (default 0)")
+      ->check(CLI::Range(0U, kMaxLocalGatewayCount));
   command.add_option("--zones", options->zone_count, "Zones of a new local cluster: ROLE-i is in zone-(i mod N)")
       ->check(CLI::Range(1, 250));
   command.add_option("--max-connections", options->max_connections, "Conntrack entries on each switch");

@@ -103,7 +103,7 @@ proto::TlsFiles GetTlsFiles(const ClusterDirectory& directory, const Node& node)
 }
 
 bool UsesSecret(const Node& node, Secret secret) {
-  if (secret == Secret::kTunnelKey) return node.role() == kSwitchRole;
+  if (secret == Secret::kTunnelKey) return RunsSwitch(node);
   return secret != Secret::kOperatorToken || node.role() == kControllerRole;
 }
 

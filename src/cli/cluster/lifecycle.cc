@@ -64,6 +64,8 @@ void StopUnlistedNodes(const ClusterDirectory& directory) {
     if (std::string_view suffix = node.name(); suffix.starts_with(kSwitchRole)) {
       suffix.remove_prefix(std::string_view(kSwitchRole).size());  // switch-N serves host-N.
       fs::remove(GetSegmentPath(directory.manifest().cluster_id(), fmt::format("{}{}", kHostRole, suffix)));
+    } else if (node.name().starts_with(kGatewayRole)) {
+      fs::remove(GetSegmentPath(directory.manifest().cluster_id(), node.name()));
     }
   }
 }
@@ -76,7 +78,7 @@ void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, Node
   RegistrationClient registration(directory, deadline);
   const auto register_nodes = [&] {
     registration.RegisterRelays(directory.GetNodes(kRelayRole));
-    registration.RegisterHosts(directory.GetNodes(kSwitchRole));
+    registration.RegisterHosts(directory.GetSwitchesAndGateways());
   };
   // A deployment's new nodes must join even if the wait for a stopped one fails below.
   if (const NodeList controllers = directory.GetNodes(kControllerRole); local_nodes.empty()) {
@@ -91,14 +93,13 @@ void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, Node
   register_nodes();
   SpawnNodes(SelectNodes(local_nodes, IsControlPlaneNode, false), spawned_nodes);
   WaitForNodes(directory.GetNodes(), NodeCondition::kHealthy, deadline);
-  registration.WaitForHostReports(directory.GetNodes(kSwitchRole));
+  registration.WaitForHostReports(directory.GetSwitchesAndGateways());
   registration.WaitForEtcdVotes();
 }
 
 // False after a change of the tunnel address, because the next process would not find the keeper either.
 bool IsSwitchWithKeeper(const Node& node) {
-  return node.role() == kSwitchRole && IsRunningNode(node) &&
-         keeper::ConnectToKeeper(node.tunnel_address()).is_open() &&
+  return RunsSwitch(node) && IsRunningNode(node) && keeper::ConnectToKeeper(node.tunnel_address()).is_open() &&
          ReadConfigFile(node.config_file()).switch_().tunnel_address() == node.tunnel_address();
 }
 
@@ -116,8 +117,7 @@ void StopProcesses(const NodeList& nodes, const NodeList& restarting_switches = 
     // An etcd member may have restarted itself.
     if (has_exited) has_exited = wait_for_exit();
     if (!has_exited) KillNode(*node);
-    if (node->role() == kSwitchRole && !keeps_packets(node))
-      keeper::StopKeeper(node->tunnel_address(), node->state_dir());
+    if (RunsSwitch(*node) && !keeps_packets(node)) keeper::StopKeeper(node->tunnel_address(), node->state_dir());
   }
 }
 
@@ -131,7 +131,7 @@ void StopAndStartNodes(const NodeList& nodes, Duration timeout, const NodeList& 
 // Whether a running switch's next process would start without its table.
 bool IsWipedByRestart(const Node& node) {
   const auto has_file = [&](const char* name) { return fs::exists(fs::path(node.state_dir()) / name); };
-  return node.role() == kSwitchRole && IsRunningNode(node) &&
+  return RunsSwitch(node) && IsRunningNode(node) &&
          (!has_file(kTokenFileName) ||
           FetchProblems({&node}, NodeCondition::kHealthy).front().find(kPrivateTableProblem) != std::string::npos);
 }
@@ -239,7 +239,7 @@ void StopCluster(const ClusterDirectory& directory) {
 
 void RemoveConnectionTables(const ClusterDirectory& directory, const NodeList& nodes) {
   for (const Node* node : nodes) {
-    if (node->role() == kSwitchRole) fs::remove(GetSegmentPath(directory.manifest().cluster_id(), node->host_id()));
+    if (RunsSwitch(*node)) fs::remove(GetSegmentPath(directory.manifest().cluster_id(), node->host_id()));
   }
 }
 
@@ -267,7 +267,7 @@ NodeList HandOverSwitches(const NodeList& nodes, Duration timeout, bool is_super
   std::mutex mutex;
   ParallelFor(nodes, [&](const Node* node) {
     const HandoverResult result =
-        node->role() == kSwitchRole ? HandOverSwitch(*node, timeout, is_supervised) : HandoverResult::kUnavailable;
+        RunsSwitch(*node) ? HandOverSwitch(*node, timeout, is_supervised) : HandoverResult::kUnavailable;
     if (result == HandoverResult::kFailed) {
       throw CommandError(
           ExitCode::kFailure,

@@ -37,6 +37,7 @@ ClusterDirectory CreateLocalCluster(const std::filesystem::path& path, const Loc
   add_nodes(kRelayRole, SelectRelayCount(options));
   add_nodes(kLeafRole, options.leaf_count);
   add_nodes(kSwitchRole, options.host_count);
+  add_nodes(kGatewayRole, options.gateway_count);
   return CreateDeployment(path, builder.manifest());
 }
 

@@ -11,6 +11,7 @@ struct LocalClusterOptions {
   uint32_t host_count = 0;
   uint32_t relay_count = 0;  // 0 selects 3, or 5 from 500 hosts.
   uint32_t leaf_count = 0;
+  uint32_t gateway_count = 0;
   uint32_t zone_count = 0;  // 0 leaves the nodes without a zone.
   proto::ClusterSettings settings;
 };

@@ -86,7 +86,7 @@ std::string ManifestBuilder::AddNode(const std::string& role, const Machine& mac
     throw std::invalid_argument(fmt::format("a cluster has at most {} relays", kMaxRelayCount));
   const uint32_t number = (*manifest_.mutable_next_node_numbers())[role]++;
   Node& node = AppendNode(role, number, machine);
-  if (role == kSwitchRole) {
+  if (RunsSwitch(node)) {
     if (host_id) node.set_name(*host_id);
     ConfigureSwitch(node, number, machine);
   } else if (role == kEtcdRole) {
@@ -120,7 +120,8 @@ void ManifestBuilder::ReserveHostId(const std::string& host_id) {
   const std::string prefix = host_id.substr(0, host_id.find_last_not_of("0123456789") + 1);
   const auto is_generated_for = [&](const std::string& role) { return prefix == role + "-"; };
   if (GetHostIdOfSwitch(host_id) != host_id ||
-      std::ranges::any_of(std::array{kEtcdRole, kControllerRole, kRelayRole, kLeafRole, kHostRole}, is_generated_for)) {
+      std::ranges::any_of(std::array{kEtcdRole, kControllerRole, kRelayRole, kLeafRole, kGatewayRole, kHostRole},
+                          is_generated_for)) {
     throw std::invalid_argument(
         fmt::format("host_id is '{}', but names such as host-N, relay-N and switch-* are reserved", host_id));
   }
@@ -133,7 +134,7 @@ void ManifestBuilder::ConfigureSwitch(Node& node, uint32_t number, const Machine
   node.set_host_id(GetHostIdOfSwitch(node.name()));
   node.set_tunnel_address(AllocateEndpoint(machine, node.address(), ports_.tunnel()));
   node.set_vm_link(AllocateEndpoint(machine, GetLoopbackAddress(node), ports_.vm_link()));
-  if (!manifest_.settings().simulated_hosts()) return;
+  if (!manifest_.settings().simulated_hosts() || node.role() == kGatewayRole) return;
 
   Node& host = AppendNode(kHostRole, number, machine);
   host.set_host_id(node.host_id());

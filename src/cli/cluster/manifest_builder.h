@@ -27,8 +27,8 @@ class ManifestBuilder {
  public:
   explicit ManifestBuilder(proto::ClusterManifest manifest);
 
-  // `role` is etcd, controller, relay, leaf or switch. A switch comes with a simulated host if the settings say so.
-  // Returns the node's name. A switch with a `host_id` has that name. Throws std::invalid_argument.
+  // `role` is etcd, controller, relay, leaf, switch or gateway. A switch comes with a simulated host if the settings
+  // say so. Returns the node's name. A switch with a `host_id` has that name. Throws std::invalid_argument.
   std::string AddNode(const std::string& role, const Machine& machine, const std::optional<std::string>& host_id = {});
 
   const proto::ClusterManifest& manifest() const { return manifest_; }

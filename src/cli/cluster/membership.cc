@@ -70,7 +70,7 @@ void StartAddedNodes(const ClusterDirectory& directory, const NodeList& nodes, D
   RegistrationClient registration(directory, deadline);
   if (role == kRelayRole) registration.RegisterRelays(nodes);
   NodeList switches = nodes;
-  std::erase_if(switches, [](const Node* node) { return node->role() != kSwitchRole; });
+  std::erase_if(switches, [](const Node* node) { return !RunsSwitch(*node); });
   registration.RegisterHosts(switches);
   WaitForNodes(nodes, NodeCondition::kHealthy, deadline);
 }
@@ -136,7 +136,7 @@ size_t LabelNodes(const ClusterDirectory& operator_directory, const std::vector<
     // A leaf without a rack serves only its machine, and goes on doing so.
     if (!rack.empty() && (node.role() != kLeafRole || !node.rack().empty()))
       node.set_rack(labels.at("rack").as_string().c_str());
-    if (node.role() == kSwitchRole) registration.UpdateHost(node.host_id(), labels);
+    if (RunsSwitch(node)) registration.UpdateHost(node.host_id(), labels);
   }
   const ClusterDirectory directory(operator_directory.path(), std::move(manifest));
   ProvisionMachines(directory);
@@ -149,7 +149,7 @@ void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Du
   if (node.role() == kHostRole)
     throw CommandError(ExitCode::kUsage, fmt::format("{} is a simulated host; remove its switch", node.name()));
   if (node.role() != kLeafRole) RegistrationClient(operator_directory, BootClock::now() + timeout).UnregisterNode(node);
-  if (node.role() == kSwitchRole || node.role() == kRelayRole) {
+  if (RunsSwitch(node) || node.role() == kRelayRole) {
     // A relay counts in the old majority, and a switch forwards for its migrated ports, until all know of the change.
     std::this_thread::sleep_for(lease::kEnforcementDeadline);
   }

@@ -86,7 +86,8 @@ void RunStop(const ClusterDirectory& directory, const NodeOptions& options) {
 void RunRestart(const ClusterDirectory& directory, const NodeOptions& options) {
   std::vector<std::string> roles = options.roles;
   // Simulated hosts are left out: their VMs would lose their connections.
-  if (roles.empty() && options.names.empty()) roles = {kEtcdRole, kRelayRole, kControllerRole, kLeafRole, kSwitchRole};
+  if (roles.empty() && options.names.empty())
+    roles = {kEtcdRole, kRelayRole, kControllerRole, kLeafRole, kSwitchRole, kGatewayRole};
   const NodeList nodes = SelectNodes(directory, options.names, roles);
   RequireNodeOwner(nodes);
   WriteNodeConfigs(directory, nodes);
@@ -101,13 +102,13 @@ void RunRestart(const ClusterDirectory& directory, const NodeOptions& options) {
 
 void RunReload(const ClusterDirectory& directory, const NodeOptions& options) {
   std::vector<std::string> roles;
-  if (options.names.empty()) roles = {kControllerRole, kRelayRole, kLeafRole, kSwitchRole, kHostRole};
+  if (options.names.empty()) roles = {kControllerRole, kRelayRole, kLeafRole, kSwitchRole, kGatewayRole, kHostRole};
   for (const std::string& name : options.names) {
     if (!FindProcessId(directory.GetNode(name))) throw CommandError(ExitCode::kFailure, name + " is not running");
   }
   const NodeList nodes = SelectNodes(directory, options.names, roles);
   for (const Node* node : nodes) {
-    if (!options.upgrades_switches || node->role() != kSwitchRole || RunsInstalledProgram(*node)) continue;
+    if (!options.upgrades_switches || !RunsSwitch(*node) || RunsInstalledProgram(*node)) continue;
     if (!HandOverSwitches({node}, options.GetTimeout(), /*is_supervised=*/true).empty()) {
       throw CommandError(ExitCode::kFailure, node->name() + " exited during its handover");
     }
@@ -148,7 +149,7 @@ void RunAdd(const ClusterDirectory& directory, const NodeOptions& options) {
              (directory.GetMachinesDirectory() / options.machine.name).string(),
              IsListedByControllers(options.added_role) ? "" : ", then here");
   if (options.added_role == kEtcdRole) PrintControllerListAdvice("Then");
-  if (options.added_role == kSwitchRole) PrintSwitchListAdvice();
+  if (options.added_role == kSwitchRole || options.added_role == kGatewayRole) PrintSwitchListAdvice();
 }
 
 void RunLabel(const ClusterDirectory& directory, const NodeOptions& options) {
@@ -170,7 +171,7 @@ void RunRemove(const ClusterDirectory& directory, const NodeOptions& options) {
   } else {
     fmt::print("Machine {} has no nodes left: run `epochwall down` there.\n", node.machine());
   }
-  if (node.role() == kSwitchRole) PrintSwitchListAdvice();
+  if (RunsSwitch(node)) PrintSwitchListAdvice();
   if (IsListedByControllers(node.role())) PrintControllerListAdvice("Then");
 }
 
@@ -214,7 +215,7 @@ void RegisterNodeCommands(CLI::App& app) {
                                   RunRestart, Locking::kExclusive);
   add_names(restart);
   restart->add_option("--role", options->roles, "Restart the nodes of this role")
-      ->check(CLI::IsMember({kEtcdRole, kControllerRole, kRelayRole, kLeafRole, kSwitchRole, kHostRole}));
+      ->check(CLI::IsMember({kEtcdRole, kControllerRole, kRelayRole, kLeafRole, kSwitchRole, kGatewayRole, kHostRole}));
   restart->add_option("--batch-size", options->batch_size, "Switches to restart at a time")
       ->check(CLI::Range(1, 10000))
       ->capture_default_str();
@@ -227,7 +228,7 @@ void RegisterNodeCommands(CLI::App& app) {
   CLI::App* add = add_command("add", "Add a node; a switch comes with its host", RunAdd, Locking::kExclusive);
   add->add_option("role", options->added_role)
       ->required()
-      ->check(CLI::IsMember({kSwitchRole, kRelayRole, kLeafRole, kControllerRole, kEtcdRole}));
+      ->check(CLI::IsMember({kSwitchRole, kGatewayRole, kRelayRole, kLeafRole, kControllerRole, kEtcdRole}));
   add->add_option("--count", options->added_count, "Nodes to add")->check(CLI::Range(1, 900))->capture_default_str();
   add->add_option("--host-id", options->host_id, "The name of a new switch and of its host")->excludes("--count");
   add->add_option("--machine", options->machine.name, "The machine's host name or address (not for a local cluster)");

@@ -73,6 +73,7 @@ void FillSwitchConfig(const ClusterDirectory& directory, const Node& node, proto
   config.set_tunnel_key_file(directory.GetTunnelKeyFile());
   config.set_max_connections(directory.manifest().settings().max_connections());
   config.set_tunnel_protection(directory.manifest().settings().tunnel_protection());
+  config.set_is_gateway(node.role() == kGatewayRole);
   config.set_workers(directory.manifest().settings().workers());
   for (const Node* leaf : directory.GetNodes(kLeafRole)) {
     if (leaf->machine() == node.machine() || (!node.rack().empty() && leaf->rack() == node.rack() &&
@@ -112,9 +113,9 @@ void FillNodeConfig(const ClusterDirectory& directory, const Node& node, proto::
     config.mutable_relay()->set_listen_address(node.service_address());
     config.mutable_relay()->set_is_leaf(node.role() == kLeafRole);
   }
-  if (node.role() == kSwitchRole) FillSwitchConfig(directory, node, *config.mutable_switch_());
+  if (RunsSwitch(node)) FillSwitchConfig(directory, node, *config.mutable_switch_());
   if (node.role() == kHostRole) FillHostConfig(node, *config.mutable_host());
-  if (node.zone().empty() || (node.role() != kSwitchRole && node.role() != kLeafRole)) return;
+  if (node.zone().empty() || (!RunsSwitch(node) && node.role() != kLeafRole)) return;
   for (const Node* relay : directory.GetNodes(kRelayRole)) {
     if (relay->zone() == node.zone()) config.add_near_relays(relay->name());
   }
@@ -165,7 +166,8 @@ std::string FormatScrapeTargets(const ClusterDirectory& directory) {
 
 void WriteNodeConfigs(const ClusterDirectory& directory, const NodeList& nodes) {
   const proto::NodeConfig common_config = BuildCommonConfig(directory);
-  const size_t switch_count = std::ranges::count(directory.GetLocalNodes(), kSwitchRole, &Node::role);
+  const size_t switch_count =
+      std::ranges::count_if(directory.GetLocalNodes(), [](const Node* node) { return RunsSwitch(*node); });
   const bool shares_cores = switch_count > std::thread::hardware_concurrency();
   ParallelFor(nodes, [&](const Node* node) {
     proto::NodeConfig config = common_config;

@@ -102,6 +102,7 @@ FileDescriptor PrepareStart(const Node& node, Duration timeout) {
 }
 
 fs::path GetProgramPath(const Node& node) {
+  if (RunsSwitch(node)) return GetProgramDirectory() / "epochwall-switch";
   return GetProgramDirectory() / ("epochwall-" + (node.role() == kLeafRole ? kRelayRole : node.role()));
 }
 

@@ -24,7 +24,7 @@ namespace fs = std::filesystem;
 std::string GenerateHexString(size_t byte_count) { return absl::BytesToHexString(GenerateRandomBytes(byte_count)); }
 
 CertificateSubject GetSubject(const Node& node, const proto::ClusterSettings& settings) {
-  CertificateSubject subject{node.name(), node.role(), {"IP:" + node.address()}};
+  CertificateSubject subject{node.name(), RunsSwitch(node) ? kSwitchRole : node.role(), {"IP:" + node.address()}};
   if (node.role() == kEtcdRole) subject.alternative_names.push_back(fmt::format("DNS:{}", etcd::kPeerCertificateName));
   if (node.role() == kEtcdRole || node.role() == kControllerRole) {
     subject.alternative_names.push_back(fmt::format("DNS:{}", etcd::kClientCertificateName));
@@ -93,10 +93,11 @@ void WriteMachineDirectory(const ClusterDirectory& source, const ClusterDirector
     if (fs::exists(source.GetKeystoneFile()))
       WriteFileAtomically(machine.GetKeystoneFile(), ReadFile(source.GetKeystoneFile()));
     proto::ClusterManifest switches;
-    for (const Node* node : source.GetNodes(kSwitchRole)) *switches.add_nodes() = *node;
+    for (const Node* node : source.GetSwitchesAndGateways()) *switches.add_nodes() = *node;
     WriteFileAtomically(machine.GetSwitchListFile(), FormatJson(switches), 0644);
   }
-  if (has_role(kSwitchRole)) WriteFileAtomically(machine.GetTunnelKeyFile(), ReadFile(source.GetTunnelKeyFile()));
+  if (has_role(kSwitchRole) || has_role(kGatewayRole))
+    WriteFileAtomically(machine.GetTunnelKeyFile(), ReadFile(source.GetTunnelKeyFile()));
   machine.WriteManifest();
 }
 

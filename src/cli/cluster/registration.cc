@@ -110,11 +110,11 @@ void RegistrationClient::UnbindPorts(const std::string& host_id) {
 void RegistrationClient::RegisterHosts(const NodeList& switches) {
   UnregisterRemovedHosts();
   std::set<std::string> registered_ids;
-  for (const json::value& host : FetchList("/v1/hosts", "hosts"))
-    registered_ids.emplace(host.at("host_id").as_string());
+  for (const json::value& host : FetchHostsAndGateways()) registered_ids.emplace(host.at("host_id").as_string());
   json::array hosts;
   for (const Node* node : switches) {
     json::object host{{"host_id", node->host_id()}, {"tunnel_address", node->tunnel_address()}};
+    if (node->role() == kGatewayRole) host["gateway"] = true;
     // The operator may have given a registered host another failure domain.
     if (!registered_ids.contains(node->host_id())) {
       host["machine"] = node->machine();
@@ -152,7 +152,7 @@ void RegistrationClient::WaitForHostReports(const NodeList& switches) {
   std::set<std::string> pending_hosts;
   for (const Node* node : switches) pending_hosts.insert(node->host_id());
   while (true) {
-    for (const json::value& host : FetchList("/v1/hosts", "hosts")) {
+    for (const json::value& host : FetchHostsAndGateways()) {
       if (host.at("reachable").as_bool()) pending_hosts.erase(json::value_to<std::string>(host.at("host_id")));
     }
     if (pending_hosts.empty()) return;
@@ -222,7 +222,7 @@ void RegistrationClient::UnregisterNode(const Node& node) {
     }
     throw CommandError(ExitCode::kUnavailable, fmt::format("{} had not left at the timeout; try again", node.name()));
   }
-  if (node.role() == kSwitchRole) {
+  if (RunsSwitch(node)) {
     const HttpResponse response = Send("DELETE", "/v1/hosts/" + node.host_id());
     if (response.status != 404) CheckSuccess(response, "remove " + node.host_id());
     return;
@@ -240,6 +240,14 @@ json::array RegistrationClient::FetchList(const std::string& target, const std::
   const HttpResponse response = Send("GET", target);
   CheckSuccess(response, "list the " + field);
   return json::parse(response.body).at(field).as_array();
+}
+
+// A controller of release 0.3.0 has no such list.
+json::array RegistrationClient::FetchHostsAndGateways() {
+  json::array hosts = FetchList("/v1/hosts", "hosts");
+  if (!directory_.GetNodes(kGatewayRole).empty())
+    std::ranges::move(FetchList("/v1/gateways", "gateways"), std::back_inserter(hosts));
+  return hosts;
 }
 
 json::array RegistrationClient::UpdateRelays(const std::function<bool(json::array&)>& update) {

@@ -43,6 +43,7 @@ class RegistrationClient {
   HttpResponse Send(const std::string& method, const std::string& target, const boost::json::value& body = nullptr,
                     HttpHeaders headers = {});
   boost::json::array FetchList(const std::string& target, const std::string& field);
+  boost::json::array FetchHostsAndGateways();
   // Applies `update` to the current set, again after each concurrent change, and returns the result. `update` returns
   // whether to write it.
   boost::json::array UpdateRelays(const std::function<bool(boost::json::array&)>& update);

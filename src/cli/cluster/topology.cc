@@ -172,8 +172,8 @@ class TopologyParser {
     std::vector<std::string> roles;
     for (const YAML::Node& role : ReadList(group["roles"])) {
       if (role.Scalar() != kEtcdRole && role.Scalar() != kControllerRole && role.Scalar() != kRelayRole &&
-          role.Scalar() != kLeafRole) {
-        Reject(role, fmt::format("role is '{}', expected etcd, controller, relay or leaf", role.Scalar()));
+          role.Scalar() != kLeafRole && role.Scalar() != kGatewayRole) {
+        Reject(role, fmt::format("role is '{}', expected etcd, controller, relay, leaf or gateway", role.Scalar()));
       }
       roles.push_back(role.Scalar());
     }

@@ -17,14 +17,16 @@ using Responder = sequencer::Sequencer::Responder;
 
 constexpr std::string_view kEpochsPrefix = "/v1/epochs/";
 
-HttpResponse ListHosts(sequencer::ReplicatedLog& log, const api::Caller& caller, Instant now) {
-  if (!caller.IsOperator()) api::ThrowForbidden("list hosts");
+HttpResponse ListHosts(sequencer::ReplicatedLog& log, const api::Caller& caller, Instant now, bool lists_gateways) {
+  const std::string name = lists_gateways ? "gateways" : "hosts";
+  if (!caller.IsOperator()) api::ThrowForbidden("list " + name);
   json::array hosts;
   const std::vector<proto::Host> registered_hosts = log.replica().catalog().ListHosts();
   const api::PlacementRows& placements = log.replica().catalog().GetPlacements();
   absl::flat_hash_map<HostNumber, std::string_view> host_ids;
   for (const proto::Host& host : registered_hosts) host_ids[HostNumber{host.number()}] = host.host_id();
   for (const proto::Host& host : registered_hosts) {
+    if (host.is_gateway() != lists_gateways) continue;
     json::array holders;
     for (const policy::Listing& listing : placements.GetHostPlacement(HostNumber{host.number()}).holders) {
       if (const auto found = host_ids.find(listing.host); found != host_ids.end()) holders.emplace_back(found->second);
@@ -42,8 +44,11 @@ HttpResponse ListHosts(sequencer::ReplicatedLog& log, const api::Caller& caller,
                                  {"draining", host.draining()},
                                  {"holders", std::move(holders)},
                                  {"listing_count", placements.ListRowsOfHolder(HostNumber{host.number()}).size()}});
+    if (!lists_gateways) continue;
+    for (const char* const field : {"connection_count", "holders", "listing_count"})
+      hosts.back().as_object().erase(field);
   }
-  const json::object body{{"epoch", log.replicator().committed_epoch()}, {"hosts", std::move(hosts)}};
+  const json::object body{{"epoch", log.replicator().committed_epoch()}, {name, std::move(hosts)}};
   return api::MakeJsonResponse(200, json::serialize(body));
 }
 
@@ -113,8 +118,8 @@ sequencer::Sequencer::Extension MakeFleetEndpoints(sequencer::ReplicatedLog& log
     if (request.method != "GET") return false;
     const auto url = boost::urls::parse_origin_form(request.target);
     if (!url) return false;
-    if (url->path() == "/v1/hosts") {
-      respond(time.monotonic, ListHosts(log, caller, time.monotonic));
+    if (url->path() == "/v1/hosts" || url->path() == "/v1/gateways") {
+      respond(time.monotonic, ListHosts(log, caller, time.monotonic, url->path() == "/v1/gateways"));
     } else if (url->path().starts_with(kEpochsPrefix)) {
       GetEpoch(log, *url, caller, time.monotonic, respond);
     } else {

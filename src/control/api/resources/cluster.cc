@@ -59,8 +59,11 @@ void ReadHostFields(const View& view, FieldReader& fields, proto::Host& host) {
 Resource RegisterHost(Edit& edit, FieldReader& fields) {
   const std::string host_id = ReadNodeName("host_id", fields.TakeRequired("host_id"));
   fields.TakeRequired("tunnel_address");
+  const bool is_gateway = fields.TakeBoolean("gateway").value_or(false);
+  if (is_gateway) RequireFinishedUpgrade(edit, "A gateway");
   if (std::optional<Resource> existing = edit.Find(Resource::kHost, host_id)) {
     proto::Host requested = existing->host();
+    requested.set_is_gateway(is_gateway);
     ReadHostFields(edit, fields, requested);
     if (requested.SerializeAsString() == existing->host().SerializeAsString()) return std::move(*existing);
     throw ApiError(409, "HostExists",
@@ -69,6 +72,7 @@ Resource RegisterHost(Edit& edit, FieldReader& fields) {
   Resource resource = edit.MakeResource(edit.SelectProject(std::string(kOperatorProjectId)), host_id);
   resource.mutable_host()->set_number(resource.number());
   resource.mutable_host()->set_host_id(host_id);
+  resource.mutable_host()->set_is_gateway(is_gateway);
   ReadHostFields(edit, fields, *resource.mutable_host());
   edit.Put(resource);
   return resource;
@@ -82,6 +86,7 @@ void RenderHost(const Resource& resource, FieldWriter& fields) {
   fields.Set("zone", resource.host().zone());
   fields.Set("rack", resource.host().rack());
   fields.Set("draining", resource.host().draining());
+  fields.Set("gateway", resource.host().is_gateway());
 }
 
 proto::RelaySet ReadRelays(const json::value& values) {

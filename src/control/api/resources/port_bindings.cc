@@ -42,6 +42,7 @@ proto::Reference ResolveHost(const View& view, std::string_view field, const std
                              const proto::PortResource& port) {
   const auto host = view.Find(Resource::kHost, host_id);
   if (!host) ThrowInvalidInput(field, host_id, "is not a registered host");
+  if (host->host().is_gateway()) ThrowInvalidInput(field, host_id, "is a gateway, which has no ports");
   if (host->host().draining() && host_id != port.inactive_host().id() && host_id != port.migrating_to().id())
     throw ApiError(409, "HostDraining", fmt::format("{} {} is draining.", field, Quote(host_id)));
   return MakeReference(*host);

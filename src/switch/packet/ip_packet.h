@@ -6,6 +6,7 @@
 
 #include "common/ids.h"
 #include "common/ip_address.h"
+#include "common/mac_address.h"
 #include "switch/packet/bytes.h"
 
 namespace epochwall::packet {
@@ -96,8 +97,7 @@ struct IpPacket {
   // In the datagram's fragmentable part: where a later fragment starts, or where a first fragment's headers end.
   uint16_t fragment_offset = 0;
   uint16_t fragment_size = 0;  // A fragment's share of that part.
-  // The owner of the destination address that the packet's Ethernet header selects, or 0 for the active owner.
-  PortId selected_port{};
+  MacAddress next_hop{};       // The destination in the packet's Ethernet header, or 0 without one.
 };
 
 // The length that the IP header states, or 0 if `bytes` does not start with a whole IPv4 or IPv6 packet.

@@ -18,8 +18,10 @@ bool IsIrregular(const LocalPort& port, const IpPacket& ip) {
          (ip.bytes.size() > kMinNetworkMtu && ip.bytes.size() > port.policy->mtu);
 }
 
-bool SelectsOtherPort(const IpPacket& ip, const Entry& entry) {
-  return ip.selected_port != PortId{} && ip.selected_port != entry.remote_port && !entry.HasAny(Entry::kPinned);
+bool SelectsOtherPort(const OutboundPacket& packet, const Entry& entry) {
+  if (packet.ip.next_hop == MacAddress{} || entry.HasAny(Entry::kPinned)) return false;
+  const PortId selected_port = SelectOwner(*packet.port, packet.ip);
+  return selected_port != PortId{} && selected_port != entry.remote_port;
 }
 
 bool HasLocalPeer(const Core& core, const Entry& entry) {
@@ -94,7 +96,7 @@ void Egress::ForwardPacket(const OutboundPacket& packet) {
   for (const Datagram& frame : core_.context.worker->SplitBurst(burst.frame)) {
     OutboundPacket segment{.port = &port, .key = burst.key, .frame = frame};
     packet::ParseIpPacket(frame.bytes.subspan(GetFrameHeaderSize(frame.source)), segment.ip);
-    segment.ip.selected_port = burst.ip.selected_port;
+    segment.ip.next_hop = burst.ip.next_hop;
     IsIrregular(port, segment.ip) ? slow_path_.ProcessIrregular(port, segment.ip) : ForwardPacket(segment);
   }
 }
@@ -104,7 +106,7 @@ Slot Egress::FindEstablishedEntry(const OutboundPacket& packet, size_t max_size)
   if (slot == kNoSlot || MayConcernNote(packet.ip) || packet.ip.is_icmp_error) return kNoSlot;
   const Entry& entry = table_.GetEntry(slot);
   if (!entry.IsAllowed() || !entry.HasAny(Entry::kResolved) || entry.peer_address == 0 ||
-      SelectsOtherPort(packet.ip, entry)) [[unlikely]]
+      SelectsOtherPort(packet, entry)) [[unlikely]]
     return kNoSlot;
   return !entry.HasAction(Entry::kRouted) || PassesRouter(core_.context, entry, packet.ip, max_size) ? slot : kNoSlot;
 }

@@ -73,8 +73,7 @@ bool ParseEthernetFrame(Core& core, LocalPort& port, packet::ByteSpan frame, IpP
     const std::optional<DropReason> reason = AnswerFrame(core, port, frame);
     return reason && drop_frame(*reason, is_ip ? &ip.tuple : nullptr);
   }
-  if (link.tenant.HasSharedAddresses())
-    ip.selected_port = link.SelectPort(header.GetDestination(), ip.tuple.destination);
+  ip.next_hop = header.GetDestination();
   return true;
 }
 

@@ -8,6 +8,12 @@ namespace epochwall::datapath {
 
 inline ethernet::Link GetLink(const LocalPort& port) { return {*port.scope, *port.policy}; }
 
+// The owner of the destination address that the packet's MAC address selects, or 0 for the active owner.
+inline PortId SelectOwner(const LocalPort& port, const IpPacket& ip) {
+  if (ip.next_hop == MacAddress{} || !port.scope->HasSharedAddresses()) return {};
+  return GetLink(port).SelectPort(ip.next_hop, ip.tuple.destination);
+}
+
 // Returns true, and sets `ip`, if the guest's frame is to be forwarded. Otherwise answers or drops it.
 bool ParseEthernetFrame(Core& core, LocalPort& port, packet::ByteSpan frame, IpPacket& ip);
 // For a frame whose port is not bound here. Returns whether the port is migrating to this host, and asks for its

@@ -111,7 +111,7 @@ void Outbound::ProcessOversized(LocalPort& port, const IpPacket& ip) {
     for (const packet::Bytes& bytes : packet::SplitIntoFragments(ip.bytes, port.policy->mtu, fragment_id)) {
       IpPacket fragment;
       if (!packet::ParseIpPacket(bytes, fragment)) return DropPacket(port, ip, {DropReason::kMalformedPacket});
-      fragment.selected_port = ip.selected_port;
+      fragment.next_hop = ip.next_hop;
       ProcessFragment(port, fragment);
     }
     return;
@@ -134,7 +134,7 @@ void Outbound::ProcessFragment(LocalPort& port, IpPacket& ip) {
     for (const packet::Bytes& bytes : port.fragments->AddFirstFragment(now, ip)) {
       IpPacket later;
       if (!packet::ParseIpPacket(bytes, later)) continue;
-      later.selected_port = ip.selected_port;
+      later.next_hop = ip.next_hop;
       ProcessFragment(port, later);
     }
     return;

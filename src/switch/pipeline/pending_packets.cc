@@ -30,6 +30,7 @@ void EncodeHeldPacket(const HeldPacket& held, packet::ByteSpan bytes, proto::Pen
   encoded.set_inferred_protocol(header.inferred_protocol);
   encoded.set_flow_hash(header.flow_hash);
   encoded.set_flags(header.flags);
+  encoded.set_next_hop(static_cast<uint64_t>(held.next_hop));
 }
 
 HeldPacket DecodeHeldPacket(const proto::PendingPackets::HeldPacket& encoded) {
@@ -50,6 +51,7 @@ HeldPacket DecodeHeldPacket(const proto::PendingPackets::HeldPacket& encoded) {
        .inferred_protocol = static_cast<uint8_t>(encoded.inferred_protocol()),
        .flow_hash = static_cast<uint8_t>(encoded.flow_hash()),
        .flags = static_cast<uint16_t>(encoded.flags())}};
+  held.next_hop = MacAddress{encoded.next_hop()};
   if (IpPacket ip; !encoded.has_flags() && held.stage != HeldPacket::Stage::kFrame &&
                    packet::ParseIpPacket(AsBytes(encoded.data()), ip))
     packet::DecodePreviousFields(ip, encoded.previous_flags(), encoded.previous_last_byte(), held.header);

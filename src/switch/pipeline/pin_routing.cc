@@ -2,6 +2,7 @@
 
 #include "switch/conntrack/lifetime.h"
 #include "switch/conntrack/pins.h"
+#include "switch/pipeline/ethernet_ports.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -20,7 +21,7 @@ bool IsTcpPinInactive(const Context& context, const LocalPort& port, const packe
 
 // The port that the packet's MAC address selects or, without one, the active owner.
 const policy::Port* FindSelectedOwner(const Context& context, const OutboundPacket& packet) {
-  const PortId selected_port = packet.ip.selected_port;
+  const PortId selected_port = SelectOwner(*packet.port, packet.ip);
   return selected_port != PortId{} ? context.store.FindPort(selected_port)
                                    : FindActiveOwner(*packet.port, packet.ip.tuple);
 }

@@ -29,6 +29,7 @@ json::value Wrap(const char* key, json::value value) { return json::object{{key,
 Editor::Editor(Fleet& fleet) : fleet_(fleet), world_(fleet.network.world()), client_(fleet) {
   history_.is_ipv6 = world_.random().DrawChance(0.25);
   history_.has_routers = world_.profile().router_edit_probability > 0;
+  history_.has_ethernet_ports = world_.profile().has_ethernet_ports;
   has_zone_labels_ = world_.profile().fault_mix == FaultMix::kZones && world_.random().DrawChance(0.5);
 }
 
@@ -137,8 +138,11 @@ json::value Editor::CreatePort(size_t tenant, size_t slot, const TenantPolicy::P
                  {"name", std::to_string(slot)},
                  {"network_id", MakeId(Kind::kNetwork, tenant, history_.GetNetwork(slot))},
                  {"fixed_ips", json::array{Wrap("ip_address", json::string(history_.GetAddress(slot).ToString()))}},
-                 {"security_groups", json::array{MakeId(Kind::kGroup, tenant, slot)}},
-                 {"binding:profile", Wrap("udp_address", json::string(SwitchNode::kVmAddress.ToString()))}});
+                 {"security_groups", json::array{MakeId(Kind::kGroup, tenant, slot)}}});
+  if (history_.has_ethernet_ports)
+    fields["mac_address"] = fmt::format("{:02x}", fmt::join(EncodeMacAddress(GetMacAddress(slot)), ":"));
+  if (!history_.HasEthernetDevice(slot))
+    fields["binding:profile"] = Wrap("udp_address", json::string(SwitchNode::kVmAddress.ToString()));
   return MakeOperation("POST", "ports", Wrap("port", fields));
 }
 
@@ -267,6 +271,9 @@ void Editor::RegisterPort(PortId id, const VmId& vm) {
 
 void Editor::UpdateAttachment(const VmId& vm, PortId id, const TenantPolicy::Port& settings) {
   RegisterPort(id, vm);
+  if (history_.HasEthernetDevice(vm.slot)) {
+    for (SwitchNode& node : fleet_.switches) node.AttachEthernetDevice(id);
+  }
   Attachment& attachment = attachments_[vm.tenant][vm.slot];
   const size_t vm_host = attachment.GetVmHost(world_.now());
   const bool is_late = attachment.port == id && vm_host != settings.host &&

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/ip_address.h"
+#include "common/mac_address.h"
 #include "world.h"
 
 namespace epochwall::simulator {
@@ -22,6 +23,8 @@ inline constexpr std::array<size_t, 3> kVirtualSlots{1, 2, 3};
 constexpr bool MayOwnAddress(size_t slot, size_t address) {
   return address == kVirtualAddress ? std::ranges::count(kVirtualSlots, slot) != 0 : address == slot;
 }
+// Both tenants use the same MAC addresses too.
+constexpr MacAddress GetMacAddress(size_t slot) { return MacAddress{0x0200'0000'0000 + slot}; }
 // With routers, the addresses are in the subnets of three networks. Only an extra route leads to the last slot's copy
 // of the virtual address.
 inline constexpr size_t kNetworkCount = 3;
@@ -122,6 +125,15 @@ struct TenantPolicy {
     }
     return active_slot;
   }
+  // The same for a frame with the MAC address of `next_hop_slot`, which selects that owner unless there is a claim.
+  std::optional<size_t> FindSelectedSlot(const VmAddress& source, size_t address,
+                                         std::optional<size_t> next_hop_slot) const {
+    const bool is_selected =
+        next_hop_slot && address == kVirtualAddress &&
+        CanReceive({{.slot = *next_hop_slot, .generation = slots[*next_hop_slot].port.generation}, address}) &&
+        std::ranges::all_of(slots, [](const Slot& slot) { return slot.port.claim_number == 0; });
+    return is_selected ? next_hop_slot : FindActiveSlot(source, address);
+  }
   // Whether `source` can reach several owners of the virtual address that rank by their state and their claims.
   bool HasRivalOwners(const VmAddress& source) const {
     size_t count = 0;
@@ -197,10 +209,13 @@ struct History {
   }
   // Of the subnet that has the address, and of the slot with that index.
   size_t GetNetwork(size_t index) const { return has_routers ? kAddressNetworks[index] : 0; }
+  // One owner of the virtual address keeps its VM link, so that both kinds of port talk to each other.
+  bool HasEthernetDevice(size_t slot) const { return has_ethernet_ports && slot != kVirtualSlots[0]; }
   static size_t GetAddressIndex(const IpAddress& address) { return static_cast<uint8_t>(address.low - 10); }
 
   bool is_ipv6 = false;
   bool has_routers = false;
+  bool has_ethernet_ports = false;
   std::array<Timeline<TenantPolicy>, kTenantCount> tenants;
   Timeline<SharedPolicy> shared;
 };

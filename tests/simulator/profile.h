@@ -34,6 +34,7 @@ struct Profile {
   double moving_vms_probability = 0.4;  // That a run has port edits at all.
   double port_edit_probability = 0.06;
   double router_edit_probability = 0;  // Unless it is 0, each tenant has several networks and routers.
+  bool has_ethernet_ports = false;
   Duration max_edit_interval = 600ms;
   size_t initial_flow_count = 0;
   size_t max_live_flow_count = 24;
@@ -83,6 +84,13 @@ constexpr Profile MakeWorkersProfile() {
   return profile;
 }
 
+constexpr Profile MakeEthernetProfile() {
+  Profile profile = kRecoveryProfile;
+  profile.name = "ethernet";
+  profile.has_ethernet_ports = true;
+  return profile;
+}
+
 constexpr Profile AddRouters(Profile profile, std::string_view name) {
   profile.name = name;
   profile.router_edit_probability = 0.2;
@@ -110,6 +118,7 @@ inline constexpr std::array kProfiles{
     kRecoveryProfile,
     MakeCollisionsProfile(),
     MakeWorkersProfile(),
+    MakeEthernetProfile(),
     AddRouters(kDefaultProfile, "routers"),
     AddRouters(kRecoveryProfile, "routers-recovery"),
     MakeZonesProfile(),

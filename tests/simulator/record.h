@@ -22,6 +22,8 @@ struct Flow {
   Protocol protocol{};
   std::array<size_t, 2> addresses{};
   std::array<uint16_t, 2> l4_ports{};
+  // Whose MAC address an Ethernet guest puts on its frames for the virtual address. Without one, it uses the switch's.
+  std::optional<size_t> next_hop_slot;
 };
 
 enum class PacketKind {

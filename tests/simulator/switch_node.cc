@@ -35,6 +35,7 @@ void SwitchNode::CreateProcess() {
   storage_.emplace(datapath::Datapath::GetMaxStorageSize(kMaxEntryCount, /*partition_count=*/0), table_bytes_);
   transport_.emplace(deployment_.network, *this, deployment_.listeners);
   core_.emplace(ReadClock(), options, vswitch::SwitchCore::Dependencies{*storage_, *this, *this, *transport_, *this});
+  for (const PortId port : ethernet_ports_) core_->datapath().SetEthernetDevice(port, /*is_attached=*/true);
   traced_drop_sequence_ = 0;
   started_at_ = world().now();
 }
@@ -72,9 +73,14 @@ RealTime SwitchNode::GetRelayContactTime() const {
   return transport_ ? std::max(earlier_contact_time_, transport_->received_at()) : earlier_contact_time_;
 }
 
-void SwitchNode::ReceiveFromVm(packet::Bytes frame, size_t copy_count) {
+void SwitchNode::AttachEthernetDevice(PortId port) {
+  ethernet_ports_.insert(port);
+  if (core_) core_->datapath().SetEthernetDevice(port, /*is_attached=*/true);
+}
+
+void SwitchNode::ReceiveFromVm(VmFrame frame, size_t copy_count) {
   Execute([this, frame = std::move(frame), copy_count] {
-    QueueInput({kVmAddress, frame, copy_count}, /*is_from_vm=*/true);
+    QueueInput({frame.source, frame.bytes, copy_count}, /*is_from_vm=*/true);
   });
 }
 

@@ -9,6 +9,11 @@ namespace epochwall::simulator {
 
 class SwitchNode;
 
+struct VmFrame {
+  Endpoint source;
+  packet::Bytes bytes;
+};
+
 // Where a switch's packets go.
 class Wire {
  public:
@@ -41,7 +46,9 @@ class SwitchNode final : public Node,
   void Attach(Wire& wire) { wire_ = &wire; }
   // Called at the end of each step: when the process queues a packet for a VM, and before its packets leave.
   void SetStepObserver(Action observe) { observe_step_ = std::move(observe); }
-  void ReceiveFromVm(packet::Bytes frame, size_t copy_count);
+  // The device outlives the process.
+  void AttachEthernetDevice(PortId port);
+  void ReceiveFromVm(VmFrame frame, size_t copy_count);
   // Call inside Execute.
   void ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram);
   // Pauses the process between its next delivery gate and the send.
@@ -123,6 +130,7 @@ class SwitchNode final : public Node,
   bool has_tunnel_input_ = false;  // Since the last Poll.
   Step delivered_step_;
   packet::Bytes table_bytes_;  // Current only while the process is down.
+  std::set<PortId> ethernet_ports_;
   std::string policy_cache_;
   std::string old_policy_cache_;
   RealTime started_at_{};

@@ -1,5 +1,6 @@
 #include "vms.h"
 
+#include "guest_link.h"
 #include "switch/packet/builder.h"
 
 namespace epochwall::simulator {
@@ -49,7 +50,9 @@ size_t Vms::AddFlow(size_t tenant, Protocol protocol, std::array<size_t, 2> addr
     return other.tenant == tenant && other.protocol == protocol && other.addresses == addresses;
   });
   const size_t index = record_.flows.size();
-  const Flow flow{tenant, protocol, addresses, {static_cast<uint16_t>(40000 + earlier_count), 80}};
+  Flow flow{tenant, protocol, addresses, {static_cast<uint16_t>(40000 + earlier_count), 80}};
+  if (editor_.history().has_ethernet_ports && world_.random().DrawChance(0.8))
+    flow.next_hop_slot = world_.random().DrawElement(kVirtualSlots);
   record_.flows.push_back(flow);
   const Attachment* const owner = editor_.ResolveOwner(tenant, kVirtualAddress);
   states_.push_back({.options = options, .virtual_slot = owner != nullptr ? owner->vm.slot : kVirtualSlots[0]});
@@ -149,7 +152,8 @@ void Vms::Transmit(size_t flow, Side side, const std::optional<Segment>& segment
   const Attachment& attachment = GetAttachment(flow, side);
   const size_t host = attachment.GetVmHost(world_.now());
   const size_t index = record_.sent.size();
-  packet::Bytes frame = packet::BuildVmFrame(attachment.port, BuildPacket(record_.flows[flow], side, *segment));
+  VmFrame frame = BuildGuestFrame(editor_.history(), attachment, record_.flows[flow], side,
+                                  BuildPacket(record_.flows[flow], side, *segment));
   record_.sent.push_back({flow, side, attachment.port, host, world_.now(), *segment});
   world_.Trace("flow {} packet {}: side {} port {} sends {}{} at switch-{}, connection {:08x}/{:08x}", flow, index,
                side, ToNumber(attachment.port), segment->is_stray ? "stray " : "", GetTraits(segment->kind).name, host,
@@ -246,7 +250,8 @@ std::optional<std::pair<size_t, PortId>> Vms::IdentifyDelivery(const SwitchNode&
   }
   const SentPacket& sent = record_.sent[*index];
   const Flow& flow = record_.flows[sent.flow];
-  const PortId port{packet::Load<uint64_t>(frame.data())};
+  const DeliveredFrame delivered = DeliveredFrame::Parse(frame);
+  const PortId port = delivered.port;
   ++record_.delivery_count;
   record_.fingerprint = record_.fingerprint * 1'000'003 + world_.now().count() + ToNumber(port);
   world_.Trace("flow {} packet {}: {} delivers to port {} at applied epoch {}", sent.flow, *index, source.name(),
@@ -261,10 +266,13 @@ std::optional<std::pair<size_t, PortId>> Vms::IdentifyDelivery(const SwitchNode&
     return std::nullopt;
   }
   const History& history = editor_.history();
-  const bool is_routed =
-      history.GetNetwork(found->second.slot) != history.GetNetwork(editor_.ports().at(sent.port).slot);
-  if (const int hop_limit = frame[packet::kVmLinkHeaderSize + (history.is_ipv6 ? 7 : 8)];
-      hop_limit != (is_routed ? 63 : 64)) {
+  const size_t sender_slot = editor_.ports().at(sent.port).slot;
+  if (!delivered.HasExpectedAddresses(sender_slot, found->second.slot)) {
+    world_.ReportViolation("route", world_.now(),
+                           fmt::format("flow {} packet {} arrived with a wrong MAC address", sent.flow, *index));
+  }
+  const bool is_routed = history.GetNetwork(found->second.slot) != history.GetNetwork(sender_slot);
+  if (const int hop_limit = delivered.ip_packet[history.is_ipv6 ? 7 : 8]; hop_limit != (is_routed ? 63 : 64)) {
     world_.ReportViolation("route", world_.now(),
                            fmt::format("flow {} packet {} arrived with hop limit {}", sent.flow, *index, hop_limit));
   }

@@ -31,9 +31,11 @@ bool RouteChecker::MayHavePolicy(const Tuple& tuple, size_t host, RealTime since
 RouteChecker::Ports RouteChecker::ListActiveOwners(const Tuple& tuple, size_t host, RealTime since) const {
   Ports owners;
   MayHavePolicy(tuple, host, since, [&](const TenantPolicy& policy) {
-    const std::optional<size_t> slot = policy.FindActiveSlot(GetLocalEnd(tuple), GetPeerAddress(tuple));
-    const size_t tenant = context_.vms.record().flows[tuple.flow].tenant;
-    owners.insert(slot ? context_.editor.FindPort({tenant, *slot, policy.slots[*slot].port.generation}) : PortId{});
+    const Flow& flow = context_.vms.record().flows[tuple.flow];
+    const std::optional<size_t> slot =
+        policy.FindSelectedSlot(GetLocalEnd(tuple), GetPeerAddress(tuple), flow.next_hop_slot);
+    owners.insert(slot ? context_.editor.FindPort({flow.tenant, *slot, policy.slots[*slot].port.generation})
+                       : PortId{});
     return false;
   });
   return owners;

@@ -84,6 +84,6 @@ for 10 s. The first reading of the trace blamed a cut link, but the lost message
 
 ## Room for translations and counters
 
-A row keeps its 85 bytes, because format 3 is converted in place. An external connection has no remote host, so the 10 bytes of its peer and binding can hold a translation, selected by
-one of the two free bits of `Entry::Action`. A record has six free bits in its extension byte to announce it. Packet and byte counters do not fit the cache line. They belong in
-pages of their own, for only the flows that are logged. Neither is built.
+A row keeps its 85 bytes, because format 3 is converted in place. An external connection has no remote host: its assignment is the remote port, and its public port is in the peer's field.
+Packet and byte counters do not fit the cache line. A page of entries gets a page of counters when the first of its connections needs them, so a port that logs no flows pays nothing, and one that does pays
+85 more bytes and one more cache line for each connection. They survive a restart and a compaction. They are not replicated, because every packet would then change a record.

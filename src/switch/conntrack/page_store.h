@@ -24,6 +24,7 @@ class PageStore {
  public:
   static constexpr size_t kPageSize = Storage::kPageSize;
   static constexpr uint32_t kFreeTag = 0;
+  static constexpr uint32_t kCounterTag = UINT32_MAX - 6;
   static constexpr uint32_t kDeletionTag = UINT32_MAX - 5;
   static constexpr uint32_t kPortRowTag = UINT32_MAX - 4;
   static constexpr uint32_t kUpdateLogTag = UINT32_MAX - 3;
@@ -70,6 +71,7 @@ class PageStore {
   }
   PageNumber page_count() const { return header_->page_count; }
   size_t GetMaxPageCount() const { return storage_.GetMaxSize() / kPageSize; }
+  bool HasSpareRoom(size_t byte_count) const { return storage_.HasSpareRoom(byte_count); }
   Progress& progress() const { return header_->progress; }
   // The storage was not empty, but foreign or of another format version.
   bool was_discarded() const { return was_discarded_; }

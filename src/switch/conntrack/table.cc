@@ -109,6 +109,7 @@ Slot Table::Insert(Partition& partition, const HashedKey& key, Entry entry, cons
   if (slot != kNoSlot) {
     CountEntry(partition, EntryType::kTombstone, -1);
     MarkPageChanged(slot);
+    ClearCounters(slot);
     entry.version = GetEntry(slot).version;
     InheritPin(GetEntry(slot), entry);
     GetEntry(slot) = entry;

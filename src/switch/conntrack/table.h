@@ -20,6 +20,7 @@
 #include "absl/container/inlined_vector.h"
 #include "absl/functional/function_ref.h"
 #include "common/prefetch_list.h"
+#include "switch/conntrack/flow_counters.h"
 #include "switch/conntrack/partition.h"
 
 namespace epochwall::conntrack {
@@ -153,6 +154,15 @@ class Table {
   Provenance& GetProvenance(Slot slot) const;
   Key GetKey(Slot slot) const { return MakeKey(GetEntry(slot), pages_.GetPage(slot >> kSlotBits), slot & kIndexMask); }
 
+  // Null unless StartCounters has followed the slot's last Insert. A connection's tombstone keeps them.
+  FlowCounters* FindCounters(Slot slot) const {
+    FlowCounters* const counters = LocateCounters(slot);
+    return counters != nullptr && counters->start_unix_ns != 0 ? counters : nullptr;
+  }
+  // Starts at zero. Returns null if the storage has no spare room, which takes a system call to find out.
+  FlowCounters* StartCounters(Slot slot, int64_t start_unix_ns);
+  void FreeCounters(const Partition& partition);
+
   // If a third of the partition's slots are free, moves entries together and frees a few pages. Returns whether it did.
   bool CompactPartition(Partition& partition);
   bool NeedsMaintenance(size_t shard_index) const {
@@ -199,6 +209,7 @@ class Table {
     std::array<uint64_t, 2> free_slots{};  // A bit for each.
     bool is_ipv6 = false;
     bool is_unchanged = false;
+    PageNumber counter_page = 0;
   };
 
   static std::span<PartitionHeader> GetHeaders(const PageStore& pages, PageNumber page) {
@@ -220,6 +231,14 @@ class Table {
     uint8_t* column = pages_.GetPage(slot >> kSlotBits) + kCapacities[1] * sizeof(Entry);
     return reinterpret_cast<Ipv6Words*>(column)[slot & kIndexMask];
   }
+  CounterPage& GetCounterPage(PageNumber page) const { return *reinterpret_cast<CounterPage*>(pages_.GetPage(page)); }
+  FlowCounters* LocateCounters(Slot slot) const {
+    const PageNumber page = page_states_[slot >> kSlotBits].counter_page;
+    return page != 0 ? &GetCounterPage(page).rows[slot & kIndexMask] : nullptr;
+  }
+  void ClearCounters(Slot slot) const {
+    if (FlowCounters* const counters = LocateCounters(slot)) counters->start_unix_ns = 0;
+  }
   bool HasKey(Slot slot, const Partition& partition, const Key& key, uint16_t kind_mask) const {
     const Entry& entry = GetEntry(slot);
     return entry.addresses == key.addresses && entry.l4_ports == key.l4_ports &&
@@ -237,6 +256,8 @@ class Table {
   void ExtendPageStates(size_t page_count);
   void AttachDirectory(PageNumber page);
   void AttachPages(Partition& partition, size_t max_page_count);
+  void AttachCounterPages();
+  void FreeCounterPage(PageNumber entry_page);
   void AdoptIndexes(PreparedIndex& prepared);
   Slot AllocateSlot(Partition& partition, bool is_ipv6);
   void AddFreeSlot(Partition& partition, Slot slot);

@@ -27,7 +27,7 @@ Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared, size_t sh
   std::vector<size_t> table_slot_counts(shard_count);
   for (PageNumber page = 0; page < pages.page_count(); ++page) {
     const uint32_t tag = pages.GetTag(page);
-    if (tag <= kDirectoryTag || tag >= PageStore::kDeletionTag) continue;
+    if (tag <= kDirectoryTag || tag >= PageStore::kCounterTag) continue;
     Partition* owner = partitions_by_id[tag >> 1];
     if (owner == nullptr) {
       pages.FreePage(page);
@@ -37,6 +37,7 @@ Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared, size_t sh
     owner->pages.push_back(page);
     if (owner->IsTable()) table_slot_counts[owner->shard_index] += kCapacities[tag & 1];
   }
+  AttachCounterPages();
   pages.UpgradeFormat([this] { ConvertPreviousFormat(); });
   // A predecessor that was killed in MoveEntry may have left the entry in both slots.
   const auto [source, destination] = pages.progress().moving_slots;
@@ -198,6 +199,7 @@ void Table::RunMaintenance(size_t shard_index) {
       partition.index->Erase(HashSlot(partition, slot), slot);
       return true;
     });
+    FreeCounterPage(partition.pages.back());
     pages_.FreePage(partition.pages.back());
     partition.pages.pop_back();
     partition.attached_page_count = std::min(partition.attached_page_count, partition.pages.size());
@@ -224,6 +226,7 @@ Slot Table::AllocateSlot(Partition& partition, bool is_ipv6) {
   if ((free_slots[0] | free_slots[1]) == 0) pages_with_room.erase(pages_with_room.begin());
   --partition.free_slot_counts[is_ipv6];
   MarkPageChanged(slot);
+  ClearCounters(slot);
   return slot;
 }
 
@@ -248,6 +251,9 @@ void Table::MoveEntry(Partition& partition, Slot source) {
   const Slot destination = AllocateSlot(partition, key.key.IsIpv6());
   const uint64_t log_index = GetEntry(source).version - partition.GetLogStart() - 1;
   if (log_index < partition.log.size() && partition.log[log_index] == source) partition.log[log_index] = destination;
+  if (const FlowCounters* const counters = FindCounters(source)) {
+    if (FlowCounters* const copy = StartCounters(destination, counters->start_unix_ns)) *copy = *counters;
+  }
   const std::lock_guard lock(page_mutex_);
   pages_.progress().moving_slots = {source, destination};
   WriteRow(destination, GetEntry(source), key.key, GetProvenance(source));
@@ -276,6 +282,7 @@ bool Table::CompactPartition(Partition& partition) {
       std::erase(partition.pages, page);
       --partition.attached_page_count;
       ++partition.layout_version;
+      FreeCounterPage(page);
       page_states_[page] = {};
       pages_.FreePage(page);
       ++freed_page_count;

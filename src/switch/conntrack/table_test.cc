@@ -272,6 +272,66 @@ TEST(TableTest, SurvivesAKillAtAnyInstruction) {
   }
 }
 
+size_t CountCounterPages(const PageStore& pages) {
+  size_t page_count = 0;
+  for (PageNumber page = 0; page < pages.page_count(); ++page)
+    page_count += pages.GetTag(page) == PageStore::kCounterTag ? 1 : 0;
+  return page_count;
+}
+
+TEST(TableTest, CountersFollowTheirEntriesThroughCompactionsAndRestarts) {
+  constexpr uint32_t kEntryCount = 3000;
+  const auto make_counters = [](uint32_t number) { return FlowCounters{number + 1, {1, number}, {2, number}}; };
+  MemoryStorage storage;
+  {
+    Process process(storage);
+    for (uint32_t number = 0; number < kEntryCount; ++number) {
+      const Slot slot = process.Insert(number);
+      if (number >= kEntryCount / 2) *process.table.StartCounters(slot, 1) = make_counters(number);
+    }
+    for (uint32_t number = 0; number < kEntryCount; ++number) {
+      if (number % 5 != 0) process.Toggle(number);
+    }
+    while (process.table.CompactPartition(process.partition)) continue;
+    for (uint32_t number = 1; number < kEntryCount; number += 5) process.Insert(number);
+  }
+  Process process(storage);
+  for (uint32_t number = 0; number < kEntryCount; number += 5) {
+    const FlowCounters* const counters = process.table.FindCounters(process.Find(number));
+    EXPECT_EQ(counters != nullptr ? *counters : FlowCounters(),
+              number >= kEntryCount / 2 ? make_counters(number) : FlowCounters());
+    EXPECT_EQ(process.table.FindCounters(process.Find(number + 1)), nullptr);
+  }
+  EXPECT_LE(CountCounterPages(process.pages), process.partition.pages.size());
+  process.table.FreeCounters(process.partition);
+  EXPECT_EQ(CountCounterPages(process.pages), 0);
+}
+
+TEST(TableTest, ATombstoneKeepsItsCountersUntilTheNextConnection) {
+  MemoryStorage storage;
+  Process process(storage);
+  process.partition.header->binding = 1;
+  const Slot slot = process.Insert(2);
+  process.table.StartCounters(slot, 1);
+  process.Toggle(2);
+  EXPECT_NE(process.table.FindCounters(slot), nullptr);
+  ASSERT_EQ(process.Insert(2), slot);
+  EXPECT_EQ(process.table.FindCounters(slot), nullptr);
+}
+
+TEST(TableTest, DiscardingAPartitionFreesItsCounters) {
+  for (const bool is_restarted : {false, true}) {
+    MemoryStorage storage;
+    std::optional<Process> process(std::in_place, storage);
+    process->table.StartCounters(process->Insert(2), 1);
+    ASSERT_EQ(CountCounterPages(process->pages), 1);
+    process->table.DiscardPartition(PortId{1});
+    if (is_restarted) process.emplace(storage);
+    while (process->table.NeedsMaintenance(0)) process->table.RunMaintenance(0);
+    EXPECT_EQ(CountCounterPages(process->pages), 0);
+  }
+}
+
 TEST(RecordTest, MergesReplicasThatDiffer) {
   MemoryStorage storage(Table::GetStorageSize(10'000));
   Process process(storage);

@@ -9,4 +9,4 @@ reversed the entry. That is recognised as a simultaneous open only if the entry 
 
 **Fix.** The entry's recorded handshake identifies the local SYN too.
 
-**Test.** Those two seeds, which `make test` runs. No scripted test keeps the case if their traces change.
+**Test.** `SimultaneousOpenWithALateSynOnAnEstablishedEntryPassesASynAckDuringTheReversal`, and those two seeds.

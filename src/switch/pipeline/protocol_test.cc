@@ -340,6 +340,17 @@ TEST_P(TcpTest, SimultaneousOpenWithALateSynPassesASynAckDuringTheReversal) {
   EXPECT_TRUE(SendToClient(kTcpSynAck, 500, 101));
 }
 
+TEST_P(TcpTest, SimultaneousOpenWithALateSynOnAnEstablishedEntryPassesASynAckDuringTheReversal) {
+  Handshake();
+  AllowReverse();
+  ASSERT_TRUE(SendToServer(kTcpSyn, 200, 0) && SendToClient(kTcpSynAck, 600, 201));
+  ASSERT_TRUE(SendToClient(kTcpSyn, 600, 0));
+  fleet.Run(200ms);
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kPush; });
+  ASSERT_FALSE(SendToServer(kTcpSynAck, 200, 601));
+  EXPECT_TRUE(SendToClient(kTcpSynAck, 600, 201));
+}
+
 // The server abandons its SYN, and its listener answers each of the client's with a cookie. The client is in a
 // simultaneous open, which only the listener's RST ends.
 TEST_P(TcpTest, SimultaneousOpenWithAnAbandonedSynIsReset) {

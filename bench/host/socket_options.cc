@@ -11,10 +11,8 @@ bool SetSocketOption(const FileDescriptor& socket, int level, int name, int valu
   return setsockopt(socket.get(), level, name, &value, sizeof(value)) == 0;
 }
 
-void EnlargeReceiveBuffer(const FileDescriptor& socket) {
-  constexpr int kSize = 32 << 20;
-  if (!SetSocketOption(socket, SOL_SOCKET, SO_RCVBUFFORCE, kSize))
-    SetSocketOption(socket, SOL_SOCKET, SO_RCVBUF, kSize);
+void EnlargeReceiveBuffer(const FileDescriptor& socket, int size) {
+  if (!SetSocketOption(socket, SOL_SOCKET, SO_RCVBUFFORCE, size)) SetSocketOption(socket, SOL_SOCKET, SO_RCVBUF, size);
 }
 
 uint64_t ReadDropCount(const FileDescriptor& socket) {

@@ -23,6 +23,9 @@ using Filter = std::vector<sock_filter>;
 constexpr Duration kReadInterval = 10ms;
 constexpr size_t kBatchCount = 32;
 constexpr size_t kDatagramBufferSize = 65536;
+// The kernel doubles it, which holds 30 s of a loaded machine's datagrams. The thread falls behind exactly when the
+// machine is starved, which is also when it loses packets.
+constexpr int kReceiveBufferSize = 1000 << 20;
 
 // Appends instructions that load a field and reject the packet unless it is within the range of `values`.
 void RequireRange(Filter& filter, uint16_t load_mode, int offset, const std::set<uint32_t>& values) {
@@ -70,7 +73,7 @@ FileDescriptor OpenSocket(const proto::HostPlan& plan, bool is_arrival) {
   if (!is_arrival && bind(descriptor.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)) != 0)
     ThrowSystemError("bind a capture socket");
   if (!SetSocketOption(descriptor, SOL_SOCKET, SO_TIMESTAMPNS, 1)) ThrowSystemError("enable SO_TIMESTAMPNS");
-  EnlargeReceiveBuffer(descriptor);
+  EnlargeReceiveBuffer(descriptor, kReceiveBufferSize);
   return descriptor;
 }
 
@@ -108,31 +111,35 @@ void TunnelCapture::CapturePackets(const std::stop_token& stop_token) {
   for (bool is_stopping = false; !is_stopping;) {
     std::this_thread::sleep_for(kReadInterval);
     is_stopping = stop_token.stop_requested();
-    for (const bool is_arrival : {false, true}) ReadSocket(is_arrival, buffer);
+    // Arrivals first, because one that is missed voids the whole capture.
+    do {
+      while (ReadBatch(/*is_arrival=*/true, buffer)) continue;
+    } while (ReadBatch(/*is_arrival=*/false, buffer));
   }
 }
 
-void TunnelCapture::ReadSocket(bool is_arrival, std::span<uint8_t> buffer) {
+bool TunnelCapture::ReadBatch(bool is_arrival, std::span<uint8_t> buffer) {
   std::array<mmsghdr, kBatchCount> messages;
   std::array<iovec, kBatchCount> vectors;
   std::array<ControlBuffer, kBatchCount> controls;
   for (size_t index = 0; index < kBatchCount; ++index) {
     vectors[index] = {&buffer[index * kDatagramBufferSize], kDatagramBufferSize};
-    messages[index].msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1, .msg_control = &controls[index]};
+    messages[index].msg_hdr = {.msg_iov = &vectors[index],
+                               .msg_iovlen = 1,
+                               .msg_control = &controls[index],
+                               .msg_controllen = sizeof(ControlBuffer)};
   }
   const FileDescriptor& socket = is_arrival ? arrival_socket_ : departure_socket_;
-  for (int count = kBatchCount; count == kBatchCount;) {
-    for (mmsghdr& message : messages) message.msg_hdr.msg_controllen = sizeof(ControlBuffer);
-    count = recvmmsg(socket.get(), messages.data(), messages.size(), MSG_DONTWAIT, nullptr);
-    clocks_[is_arrival].StartBatch();
-    for (int index = 0; index < count; ++index) {
-      // Without a timestamp, the packet cannot be proved late.
-      workload::RunTime time = is_arrival ? -workload::kEndOfTime : workload::kEndOfTime;
-      if (const std::optional<Instant> stamp = clocks_[is_arrival].FindTimestamp(messages[index].msg_hdr))
-        time = workload::ToRunTime(*stamp - origin_.load());
-      AddDatagram(is_arrival, time, buffer.subspan(index * kDatagramBufferSize, messages[index].msg_len));
-    }
+  const int count = recvmmsg(socket.get(), messages.data(), messages.size(), MSG_DONTWAIT, nullptr);
+  clocks_[is_arrival].StartBatch();
+  for (int index = 0; index < count; ++index) {
+    // Without a timestamp, the packet cannot be proved late.
+    workload::RunTime time = is_arrival ? -workload::kEndOfTime : workload::kEndOfTime;
+    if (const std::optional<Instant> stamp = clocks_[is_arrival].FindTimestamp(messages[index].msg_hdr))
+      time = workload::ToRunTime(*stamp - origin_.load());
+    AddDatagram(is_arrival, time, buffer.subspan(index * kDatagramBufferSize, messages[index].msg_len));
   }
+  return count == kBatchCount;
 }
 
 // With GSO or GRO, `bytes` holds many packets. Searching for their labels finds the same ones at both ends, however

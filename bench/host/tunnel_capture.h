@@ -29,7 +29,8 @@ class TunnelCapture {
 
  private:
   void CapturePackets(const std::stop_token& stop_token);
-  void ReadSocket(bool is_arrival, std::span<uint8_t> buffer);
+  // Returns whether the socket may have more datagrams.
+  bool ReadBatch(bool is_arrival, std::span<uint8_t> buffer);
   void AddDatagram(bool is_arrival, workload::RunTime time, std::span<uint8_t> bytes);
   uint64_t ReadArrivalDropCount() const;
 

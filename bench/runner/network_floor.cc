@@ -6,6 +6,7 @@
 
 #include "bench/runner/interrupt.h"
 #include "bench/runner/report.h"
+#include "bench/workload/spec.h"
 
 namespace epochwall::bench {
 namespace {
@@ -16,7 +17,7 @@ namespace json = boost::json;
 constexpr RunTime kProbeInterval = 47'000;
 
 uint32_t CountProbes(const proto::Workload& workload) {
-  const double seconds = workload.has_steady_duration_s() ? workload.steady_duration_s() : workload.duration_s();
+  const double seconds = workload::GetSteadySeconds(workload);
   return workload::ConvertSeconds(seconds) / kProbeInterval;
 }
 

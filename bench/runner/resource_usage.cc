@@ -28,13 +28,16 @@ ResourceSample SampleResources(const cluster::NodeList& nodes) {
   for (const HttpResponse& response : cluster::FetchMetrics(nodes)) {
     const std::optional<double> cpu = FindMetric(response.body, "process_cpu_seconds_total");
     const std::optional<double> memory = FindMetric(response.body, "process_resident_memory_bytes");
-    sample.nodes.push_back(cpu && memory ? std::optional(ResourceSample::Usage{*cpu, *memory}) : std::nullopt);
+    const double age = ToSeconds(std::chrono::system_clock::now().time_since_epoch()) -
+                       FindMetric(response.body, "process_start_time_seconds").value_or(0);
+    sample.nodes.push_back(cpu && memory ? std::optional(ResourceSample::Usage{*cpu, *memory, age}) : std::nullopt);
   }
   return sample;
 }
 
 boost::json::object SummarizeResources(const cluster::NodeList& nodes, const ResourceSample& first,
                                        const ResourceSample& last, double seconds) {
+  constexpr double kMinAgeSeconds = 5;
   struct Totals {
     uint32_t node_count = 0;
     double cores = 0;
@@ -45,10 +48,10 @@ boost::json::object SummarizeResources(const cluster::NodeList& nodes, const Res
   std::map<std::string, Totals> totals_by_role;
   for (size_t index = 0; index < nodes.size(); ++index) {
     if (!first.nodes[index] || !last.nodes[index]) continue;
-    const auto [cpu_seconds, bytes] = *last.nodes[index];
-    // The counter of a node that was restarted begins again at 0.
-    const double earlier_seconds = first.nodes[index]->cpu_seconds;
-    const double cores = (cpu_seconds - (earlier_seconds <= cpu_seconds ? earlier_seconds : 0)) / seconds;
+    const auto [cpu_seconds, bytes, age_seconds] = *last.nodes[index];
+    // A restarted node's counter covers only its last process. One that has just started is mostly its start-up.
+    const double cores = age_seconds < seconds ? cpu_seconds / std::max(age_seconds, kMinAgeSeconds)
+                                               : (cpu_seconds - first.nodes[index]->cpu_seconds) / seconds;
     Totals& totals = totals_by_role[nodes[index]->role()];
     totals = {totals.node_count + 1, totals.cores + cores, std::max(totals.max_cores, cores), totals.bytes + bytes,
               std::max(totals.max_bytes, bytes)};

@@ -12,6 +12,7 @@ struct ResourceSample {
   struct Usage {
     double cpu_seconds = 0;
     double resident_bytes = 0;
+    double age_seconds = 0;  // Of the process.
   };
 
   std::vector<std::optional<Usage>> nodes;  // Absent if the node did not answer.
@@ -24,7 +25,7 @@ std::optional<double> FindMetric(std::string_view page, std::string_view name);
 uint64_t AdvanceCounter(std::optional<uint64_t>& counter, uint64_t value);
 
 ResourceSample SampleResources(const cluster::NodeList& nodes);
-// By role: the CPU time between the two samples over the load's `seconds`, and the memory at the second sample.
+// By role: the CPU time between the two samples over the `seconds` between them, and the memory at the second sample.
 boost::json::object SummarizeResources(const cluster::NodeList& nodes, const ResourceSample& first,
                                        const ResourceSample& last, double seconds);
 

@@ -219,8 +219,11 @@ class Runner {
     std::optional<RedundancySampler> redundancy;
     if (workload_.has_max_redundancy_gap_s())
       redundancy.emplace(switches_, directory_.GetNodes(kControllerRole), origin);
-    FollowLoad(origin, load_end, edits);
+    const double steady_seconds = workload::GetSteadySeconds(workload_);
+    const HostFleet::Progress initial_progress = fleet_.GetProgress();
+    FollowLoad(origin, origin + FromSeconds(steady_seconds), initial_progress, edits);
     std::future<ResourceSample> last_sample = std::async(std::launch::async, SampleResources, nodes);
+    FollowLoad(origin, load_end, initial_progress, edits);
     PrintProgress("Checking that every allowed connection still works, with the server speaking first");
     SleepFor(origin + ToDuration(planner_.end_time()) - BootClock::now());
     WaitUntil(
@@ -233,11 +236,10 @@ class Runner {
     if (redundancy) record_.redundancy_samples = redundancy->TakeSamples();
     record_.floor_send_times = floor_.TakeSendTimes();
     record_.outcomes = edits.TakeOutcomes();
-    record_.resources = SummarizeResources(nodes, first_sample.get(), last_sample.get(), workload_.duration_s());
+    record_.resources = SummarizeResources(nodes, first_sample.get(), last_sample.get(), steady_seconds);
   }
 
-  void FollowLoad(Instant origin, Instant end, const EditDriver& edits) {
-    const HostFleet::Progress initial = fleet_.GetProgress();
+  void FollowLoad(Instant origin, Instant end, const HostFleet::Progress& initial, const EditDriver& edits) {
     for (Instant now = BootClock::now(); now < end; now = BootClock::now()) {
       SleepFor(std::min<Duration>(100ms, end - now));
       if (now < origin || !IsProgressDue()) continue;

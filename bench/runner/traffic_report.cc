@@ -86,6 +86,10 @@ json::array DescribeHosts(const RunRecord& record, const std::vector<RunTime>& s
                        {"skipped_count", skipped == host.findings.counters().end() ? 0 : skipped->second},
                        {"forwarding_p99_ms", load.DescribeLatency().at("p99_ms")},
                        {"longest_stall_ms", ConvertToMilliseconds(stalls[index])}});
+    json::array examples;
+    for (const proto::Violation& violation : host.findings.violations())
+      examples.insert(examples.end(), violation.examples().begin(), violation.examples().end());
+    if (!examples.empty()) entries.back().as_object()["violation_examples"] = std::move(examples);
   }
   return entries;
 }

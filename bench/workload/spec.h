@@ -14,6 +14,10 @@ namespace epochwall::workload {
 proto::Workload ParseWorkload(const std::string& json_text);
 proto::Workload ReadWorkload(const std::filesystem::path& path);
 
+inline double GetSteadySeconds(const proto::Workload& workload) {
+  return workload.has_steady_duration_s() ? workload.steady_duration_s() : workload.duration_s();
+}
+
 // The load's type in lower case.
 std::string GetHeavyLoadName(const proto::HeavyLoad& load);
 // Removes the heavy loads that are not in `names`. Throws std::invalid_argument if a name matches none.

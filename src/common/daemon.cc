@@ -18,6 +18,7 @@ namespace {
 
 // For a switch or a host, of which thousands may share a machine.
 constexpr size_t kNodeDescriptorCount = 1024;
+const auto kStartTime = std::chrono::system_clock::now();
 
 uint32_t ParseNodeAddress(const std::string& text) {
   const auto address = IpAddress::Parse(text);
@@ -32,6 +33,8 @@ void AddProcessMetrics(MetricsWriter& writer) {
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu_time);
   writer.AddCounter("process_cpu_seconds_total", "User and system CPU time.",
                     ToSeconds(std::chrono::seconds(cpu_time.tv_sec) + Duration(cpu_time.tv_nsec)));
+  writer.AddGauge("process_start_time_seconds", "When the process started, in seconds since 1970.",
+                  ToSeconds(kStartTime.time_since_epoch()));
   size_t total_page_count = 0;
   size_t resident_page_count = 0;
   std::istringstream(ReadFile("/proc/self/statm")) >> total_page_count >> resident_page_count;

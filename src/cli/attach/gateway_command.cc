@@ -34,7 +34,7 @@ void AttachGateway(const GatewayOptions& options) {
   if (node.role() != kGatewayRole)
     throw CommandError(ExitCode::kUsage, fmt::format("the role of {} is {}, not gateway", node.name(), node.role()));
   RequireSeparateNamespace(options.namespace_name);
-  TunDevice device(options.namespace_name, "ew-" + node.name(), /*port_id=*/"");
+  TunDevice device(options.namespace_name, node.name());
   device.Configure({.mtu = kDefaultNetworkMtu});
   ExternalRoutes routes(device);
   DeviceHolder holder(device, TrustedUsers(directory.path()), datapath::kExternalPort, /*port_fingerprint=*/0,

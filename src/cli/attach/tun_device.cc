@@ -73,7 +73,7 @@ FileDescriptor OpenQueue(const std::string& name, int& flags) {
 }
 
 // In the calling thread's network namespace.
-std::vector<FileDescriptor> OpenQueues(const std::string& name, const struct stat& namespace_status) {
+std::vector<FileDescriptor> OpenQueues(const std::string& name, const struct stat& namespace_status, bool is_external) {
   if (HasCarrier(name)) {
     std::vector<FileDescriptor> orphans = DuplicateOrphanedQueues(name, namespace_status);
     ifreq request{};
@@ -90,7 +90,7 @@ std::vector<FileDescriptor> OpenQueues(const std::string& name, const struct sta
     }
   }
   // Without the program, only a single queue keeps flows in order.
-  const FileDescriptor steering = LoadQueueSteeringProgram();
+  const FileDescriptor steering = LoadQueueSteeringProgram(is_external);
   int flags = kDeviceFlags | (steering.is_open() ? IFF_MULTI_QUEUE : 0);
   std::vector<FileDescriptor> queues;
   const int device = queues.emplace_back(OpenQueue(name, flags)).get();
@@ -102,7 +102,8 @@ std::vector<FileDescriptor> OpenQueues(const std::string& name, const struct sta
   if (!steering.is_open() || (flags & IFF_MULTI_QUEUE) == 0) return queues;
   if (int program = steering.get(); ioctl(device, TUNSETSTEERINGEBPF, &program) != 0)
     ThrowDeviceError("set the steering program of device " + name);
-  while (queues.size() < vswitch::kMaxTunQueueCount) queues.push_back(OpenQueue(name, flags));
+  while (queues.size() < (is_external ? vswitch::kExternalQueueCount : vswitch::kMaxTunQueueCount))
+    queues.push_back(OpenQueue(name, flags));
   return queues;
 }
 
@@ -128,9 +129,12 @@ std::set<IpFamily> ListFamilies(const std::vector<IpAddress>& addresses) {
 }
 
 TunDevice::TunDevice(std::string namespace_name, PortId port_number, std::string port_id)
-    : TunDevice(std::move(namespace_name), GetDeviceName(port_number), std::move(port_id)) {}
+    : TunDevice(std::move(namespace_name), GetDeviceName(port_number), std::move(port_id), /*is_external=*/false) {}
 
-TunDevice::TunDevice(std::string namespace_name, std::string name, std::string port_id)
+TunDevice::TunDevice(std::string namespace_name, const std::string& gateway_name)
+    : TunDevice(std::move(namespace_name), "ew-" + gateway_name, /*port_id=*/"", /*is_external=*/true) {}
+
+TunDevice::TunDevice(std::string namespace_name, std::string name, std::string port_id, bool is_external)
     : namespace_name_(std::move(namespace_name)),
       name_(std::move(name)),
       port_id_(std::move(port_id)),
@@ -144,7 +148,7 @@ TunDevice::TunDevice(std::string namespace_name, std::string name, std::string p
     for (const TunLink& link : ListTunLinks(namespace_name_)) {  // The VM may have renamed the device.
       if (!port_id_.empty() && link.port_id == port_id_) name_ = link.name;
     }
-    queues_ = OpenQueues(name_, namespace_status_);
+    queues_ = OpenQueues(name_, namespace_status_, is_external);
     index_ = if_nametoindex(name_.c_str());
     statistics_ = FileDescriptor(open("/proc/thread-self/net/dev", O_RDONLY | O_CLOEXEC));
   });

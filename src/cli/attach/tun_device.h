@@ -32,7 +32,7 @@ class TunDevice final : public Device {
   // Creates the device in the namespace that `ip netns` calls `namespace_name`, or opens the one that is there.
   // `port_id` may be empty. Throws CommandError.
   TunDevice(std::string namespace_name, PortId port_number, std::string port_id);
-  TunDevice(std::string namespace_name, std::string name, std::string port_id);
+  TunDevice(std::string namespace_name, const std::string& gateway_name);
   // Deletes a device that is neither persistent nor released.
   ~TunDevice() override;
 
@@ -55,6 +55,8 @@ class TunDevice final : public Device {
   const std::string& namespace_name() const { return namespace_name_; }
 
  private:
+  TunDevice(std::string namespace_name, std::string name, std::string port_id, bool is_external);
+
   std::string namespace_name_;
   std::string name_;
   std::string port_id_;

@@ -7,11 +7,11 @@ using datapath::RoutePreference;
 GatewayHeartbeat::GatewayHeartbeat(EventLoop& loop, SwitchCore& core, AttachServer& attach_server,
                                    const TunPorts& devices)
     : core_(core), attach_server_(attach_server), devices_(devices), timer_(loop) {
+  attach_server.SetUplinkHandler([this](bool has_uplink) { core_.datapath().SetHasUplink(has_uplink_ = has_uplink); });
   timer_.StartPeriodic(kGatewayHeartbeatInterval, [this] { SendHeartbeat(); });
 }
 
 void GatewayHeartbeat::SendHeartbeat() {
-  core_.datapath().SetHasUplink(!attach_server_.has_lost_uplink());
   preference_ = core_.datapath().UpdateRoutePreference(BootClock::now());
   if (!devices_.IsUp(datapath::kExternalPort)) preference_ = RoutePreference::kWithdrawn;
   proto::TunStatus status;
@@ -33,7 +33,7 @@ void GatewayHeartbeat::WriteMetrics(MetricsWriter& writer) const {
 void GatewayHeartbeat::AppendProblems(std::vector<std::string>& problems) const {
   if (!devices_.IsUp(datapath::kExternalPort) && !core_.store().ListPublicPrefixes().empty())
     problems.emplace_back("the external device is not attached or is down; see `epochwall gateway attach`");
-  if (attach_server_.has_lost_uplink()) problems.emplace_back("the external namespace has lost its default route");
+  if (!has_uplink_) problems.emplace_back("the external namespace has lost its default route");
 }
 
 }  // namespace epochwall::vswitch

@@ -21,6 +21,7 @@ class GatewayHeartbeat {
   AttachServer& attach_server_;
   const TunPorts& devices_;
   datapath::RoutePreference preference_ = datapath::RoutePreference::kWithdrawn;
+  bool has_uplink_ = true;
   Timer timer_;
 };
 

@@ -151,8 +151,9 @@ void AttachServer::AcceptOffer(HolderList::iterator holder, const proto::TunOffe
   const PortId port{offer.port()};
   const bool is_first_offer = offer.cluster_id().empty();
   holder->attach_time = is_first_offer && offer.attach_time() == 0 ? ReadAttachTime() : offer.attach_time();
-  // Only a first offer is reduced, because closing a queue discards its packets.
-  if (is_first_offer) queues.resize(std::min(queues.size(), ports_.reader_count()));
+  // Only a first offer is reduced, because closing a queue discards its packets. The external device's
+  // queues isolate floods, with any number of readers.
+  if (is_first_offer && port != datapath::kExternalPort) queues.resize(std::min(queues.size(), ports_.reader_count()));
   proto::TunStatus status;
   status.set_queue_count(queues.size());
   status.set_accepted_in_cluster(cluster_id_);
@@ -180,8 +181,7 @@ void AttachServer::ReceiveOverflow(HolderList::iterator holder) {
   const ReceiveResult result = ReceiveAttachMessage(holder->socket, overflow);
   if (result == ReceiveResult::kClosed) return Close(holder, nullptr);
   if (overflow.message_count() > 0) ports_.ReportOverflow(holder->port, overflow.message_count());
-  if (result == ReceiveResult::kReceived && holder->port == datapath::kExternalPort)
-    has_lost_uplink_ = overflow.has_lost_uplink();
+  if (overflow.has_has_lost_uplink() && on_uplink_report_) on_uplink_report_(!overflow.has_lost_uplink());
 }
 
 void AttachServer::SendStatus(PortId port, const proto::TunStatus& status) {

@@ -37,8 +37,8 @@ class AttachServer {
 
   // Does nothing if the port has no device.
   void SendStatus(PortId port, const proto::TunStatus& status);
-  // As the holder of the external device last reported.
-  bool has_lost_uplink() const { return has_lost_uplink_; }
+  // For each report from the holder of the external device.
+  void SetUplinkHandler(std::function<void(bool has_uplink)> handler) { on_uplink_report_ = std::move(handler); }
 
   void ExportState(proto::AttachmentState& state, DescriptorList& descriptors) const;
   void ImportHolders(const proto::AttachmentState& state, LocalMessage& message);
@@ -83,7 +83,7 @@ class AttachServer {
   Acceptor acceptor_;
   HolderList holders_;
   Timer notice_timer_{loop_};
-  bool has_lost_uplink_ = false;
+  std::function<void(bool)> on_uplink_report_;
   bool are_notices_scheduled_ = false;
   PortId last_notified_port_{};  // Of an unfinished round.
 };

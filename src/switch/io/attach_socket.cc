@@ -23,7 +23,7 @@ struct DescriptorControl {
     header.msg_controllen = CMSG_LEN(count * sizeof(int));
   }
 
-  alignas(cmsghdr) char bytes[CMSG_SPACE(kMaxTunQueueCount * sizeof(int))] = {};
+  alignas(cmsghdr) char bytes[CMSG_SPACE(kExternalQueueCount * sizeof(int))] = {};
 };
 
 }  // namespace
@@ -78,7 +78,7 @@ ReceiveResult ReceiveAttachMessage(const FileDescriptor& socket, google::protobu
   iovec buffer{bytes.data(), bytes.size()};
   DescriptorControl control;
   msghdr header{.msg_iov = &buffer, .msg_iovlen = 1};
-  control.AddTo(header, kMaxTunQueueCount);
+  control.AddTo(header, kExternalQueueCount);
   ssize_t size = 0;
   do {  // If the peer closed with unread messages, one ECONNRESET precedes the messages that it had sent.
     size = recvmsg(socket.get(), &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
@@ -87,7 +87,7 @@ ReceiveResult ReceiveAttachMessage(const FileDescriptor& socket, google::protobu
   std::vector<FileDescriptor> received;
   TakeReceivedDescriptors(header, received);
   // At RLIMIT_NOFILE. A refusal would be final, whereas the peer repeats an unanswered offer.
-  if ((header.msg_flags & MSG_CTRUNC) != 0 && received.size() < kMaxTunQueueCount) return ReceiveResult::kClosed;
+  if ((header.msg_flags & MSG_CTRUNC) != 0 && received.size() < kExternalQueueCount) return ReceiveResult::kClosed;
   if (descriptors != nullptr) *descriptors = std::move(received);
   const bool is_valid =
       size > 0 && (header.msg_flags & MSG_TRUNC) == 0 && message.ParseFromArray(bytes.data(), static_cast<int>(size));

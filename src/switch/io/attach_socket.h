@@ -18,6 +18,7 @@ namespace epochwall::vswitch {
 
 inline constexpr uint32_t kAttachFormatVersion = 1;
 inline constexpr size_t kMaxTunQueueCount = 8;
+inline constexpr size_t kExternalQueueCount = 64;
 inline constexpr Duration kGatewayHeartbeatInterval = 40ms;
 
 // Non-blocking. Throws if the name is taken.
@@ -32,7 +33,7 @@ void SendNotice(const std::string& cluster_id, PortId port, const proto::TunNoti
 uint64_t ReadAttachTime();
 std::optional<uid_t> GetPeerUser(const FileDescriptor& socket);
 
-// Passes up to kMaxTunQueueCount `descriptors` too. Never blocks, and returns false on failure.
+// Passes up to kExternalQueueCount `descriptors` too. Never blocks, and returns false on failure.
 bool SendAttachMessage(const FileDescriptor& socket, const google::protobuf::MessageLite& message,
                        std::span<const FileDescriptor> descriptors = {});
 

@@ -177,6 +177,8 @@ datapath::Output& PacketIo::GetWorkerOutput(size_t worker_index) {
 
 void PacketIo::UpdateReferences(PortId port, const Port& keys,
                                 void (SocketGroup::*update)(const SocketGroup::Reference&)) {
+  // A gateway has more tenants than queues, and its control thread must not be left with the rest.
+  if (port == datapath::kExternalPort) return (tunnel_.*update)({/*owner=*/0, kAnyVni, kAnyVni, keys.tenant});
   const auto update_vni = [&](uint32_t vni) { (tunnel_.*update)({ToNumber(keys.tenant), vni, vni, keys.tenant}); };
   update_vni(packet::GetVni(keys.tenant));
   if (keys.previous_network != NetworkId{}) update_vni(packet::GetPreviousVni(keys.previous_network));

@@ -186,6 +186,21 @@ TEST_F(TunnelGroupTest, TenantsBeyondTheLimitsShareOnlyTheDefaultQueue) {
     ASSERT_EQ(FindAccount(vni), vni <= owner_count ? TenantId{vni} : kSharedAccount) << vni;
 }
 
+TEST_F(TunnelGroupTest, AGatewaysTenantsWithoutAQueueHaveTheWorkersToo) {
+  HandOver(kThreadCount);
+  AddVni(kAnyVni, kNeighbour);
+  AddVni(10, kFlooder);
+  UpdateSteering();
+  UpdateSteering();
+  EXPECT_EQ(FindAccount(10), kFlooder);
+  std::vector<size_t> readers;
+  for (uint32_t flow_class = 0; flow_class < kFlowClassCount; ++flow_class) {
+    SendPacket(11, flow_class);
+    readers.push_back(DrainFirstQueue().first);
+  }
+  EXPECT_THAT(readers, testing::UnorderedElementsAre(1, 2, 3, 4));
+}
+
 TEST_F(VmLinkGroupTest, EachSourceAddressHasAQueue) {
   const uint16_t port = GetLocalEndpoint(client_).port;
   const FileDescriptor same_address = OpenUdpSocket(kLoopback);

@@ -94,7 +94,7 @@ SteeringProgram BuildTunnelProgram(const SteeringRules& rules, bool adds_flow_cl
   AddInstruction(program, BPF_LD | BPF_ABS, packet::kVniOffset);
   AddInstruction(program, BPF_ALU | BPF_RSH, 8);
   for (const auto& [vni, queue_index] : rules) {
-    AddInstruction(program, BPF_JMP | BPF_JEQ, vni, 0, adds_flow_class ? 3 : 1);
+    if (vni != kAnyVni) AddInstruction(program, BPF_JMP | BPF_JEQ, vni, 0, adds_flow_class ? 3 : 1);
     if (adds_flow_class) {
       AddInstruction(program, BPF_MISC | BPF_TXA);
       AddInstruction(program, BPF_ALU | BPF_ADD, queue_index);

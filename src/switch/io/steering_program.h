@@ -24,6 +24,8 @@ constexpr uint64_t GetSourceKey(Endpoint source) { return uint64_t{source.addres
 
 // The keys are those of GetSourceKey. `port_rules` has a source's exceptions, by the first frame's port number.
 SteeringProgram BuildVmLinkProgram(const SteeringRules& rules, const std::map<uint64_t, SteeringRules>& port_rules);
+// A key for every VNI without a rule of its own.
+inline constexpr uint32_t kAnyVni = UINT32_MAX;
 // The keys are VNIs. With `adds_flow_class`, a datagram's flow class is added to its rule's index.
 SteeringProgram BuildTunnelProgram(const SteeringRules& rules, bool adds_flow_class);
 

@@ -157,6 +157,43 @@ TEST(TunReaderTest, BytesThatTheKernelSkipsAreNotFromAnotherDevice) {
   EXPECT_THAT(receive_packet(PortId{2}, 0), testing::Each(0));
 }
 
+TEST_F(TunPortsTest, ExternalPacketsAreOldUntilTheirQueueHasBeenEmpty) {
+  const auto receive_arrival_time = [&] {
+    PollQueues();
+    frames_.clear();
+    readers_[0].Receive(readable_ids_[0].back(), frames_);
+    readers_[0].ResumeWatchers();
+    return Instant(frames_.at(0).min_arrival_time);
+  };
+  const Instant start_time = BootClock::now();
+  AttachDevice(datapath::kExternalPort, 1);
+  EXPECT_EQ(receive_arrival_time(), Instant());
+  WriteBurst(vm_sockets_[0], 2);
+  const Instant write_time = BootClock::now();
+  loop_.RunFor(250ms);
+  const Instant arrival_time = receive_arrival_time();
+  EXPECT_GE(arrival_time, start_time - 100ms);
+  EXPECT_LE(arrival_time, write_time);
+
+  const Instant idle_time = BootClock::now();
+  loop_.RunFor(250ms);
+  PollQueues();
+  WriteBurst(vm_sockets_[0], 2);
+  EXPECT_GT(receive_arrival_time(), idle_time);
+}
+
+TEST(ArrivalBoundTest, AQueueThatIsNeverEmptyIsBoundedByItsLength) {
+  ArrivalBound bound;
+  bound.RecordEmptyQueue(Instant(1s));
+  bound.RecordReads(Instant(2s), kTunQueueLength);
+  bound.RecordReads(Instant(200s), kTunQueueLength - 1);
+  EXPECT_EQ(bound.min_arrival_time(), Instant(1s));
+  bound.RecordReads(Instant(201s), 1);
+  EXPECT_EQ(bound.min_arrival_time(), Instant(2s));
+  bound.RecordReads(Instant(202s), kTunQueueLength);
+  EXPECT_EQ(bound.min_arrival_time(), Instant(201s));
+}
+
 TEST_F(TunPortsTest, DetachedDeviceIsNotReadAndThenClosed) {
   AttachDevice(PortId{1}, 3);
   PollQueues();

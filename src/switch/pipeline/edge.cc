@@ -13,6 +13,9 @@ using Kind = packet::TunnelDatagram::Kind;
 constexpr PacketDisposition kFirstFragmentWait{
     .reason = DropReason::kFragmentTimeout, .timeout = kAnswerTimeout, .retry_interval = 2ms};
 
+// For each port and worker. Its host admits fewer, so this only keeps a flood off that host's queues.
+constexpr uint32_t kMaxSynsPerSecond = 20'000;
+
 // An IPv6 assignment translates nothing.
 IpAddress GetPrivateAddress(const policy::Assignment& assignment, const IpAddress& address) {
   return address.family == IpFamily::kV4 ? assignment.private_address : address;
@@ -106,6 +109,7 @@ void Edge::SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacke
   }
   header.destination_port = port->id;
   header.destination_binding = port->binding;
+  if (ip.IsSyn() && !AdmitSyn(port->id)) return RecordDrop({DropReason::kOutsideOpenLimit}, header, &ip);
   if (core_.routes.HasUnsavedRoute(port->id, port->binding)) header.flags |= PacketHeader::kUnsavedRoute;
   if (state_.cut_off_hosts.Contains(context_.now, host) && !ip.HasInferredPorts() &&
       !GetClassifier(entry.tenant).IsThrottled(context_.now)) [[unlikely]] {
@@ -119,6 +123,14 @@ void Edge::SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacke
   header.flow_hash = packet::ComputeFlowHash(
       ip.fragment == FragmentKind::kNone ? ip.tuple : packet::Tuple{ip.tuple.source, ip.tuple.destination});
   context_.worker->QueueTunnelPacket(entry.tenant, host, header, ip.bytes, header.flow_hash, gso_size);
+}
+
+bool Edge::AdmitSyn(PortId port) {
+  if (context_.now >= syn_period_end_) {
+    syn_counts_.clear();
+    syn_period_end_ = context_.now + 1s;
+  }
+  return ++syn_counts_[port] <= kMaxSynsPerSecond;
 }
 
 void Edge::ProcessDatagram(const packet::TunnelDatagram& datagram) {

@@ -42,6 +42,8 @@ class Edge {
   void SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacket& ip, uint16_t gso_size,
                   Epoch hairpin_epoch);
 
+  bool AdmitSyn(PortId port);
+
   // To the outside.
   void ProcessDatagram(const packet::TunnelDatagram& datagram);
   void ProcessPacket(const PacketHeader& header, const IpPacket& ip, bool is_replay);
@@ -66,6 +68,9 @@ class Edge {
   Core& core_;
   Context& context_;
   EdgeState& state_;
+  // Of the current second.
+  absl::flat_hash_map<PortId, uint32_t> syn_counts_;
+  Instant syn_period_end_{};
 };
 
 }  // namespace epochwall::datapath

@@ -213,6 +213,18 @@ TEST_P(EdgeTest, DiscardsAPacketThatWaitedWhileItsAddressChangedTenant) {
   EXPECT_THAT(TakeHostPackets(), SizeIs(1));
 }
 
+TEST_P(EdgeTest, KeepsASynFloodOffItsHost) {
+  const Bytes syn = BuildSegment(kOutside, kPublicAddress, packet::kTcpSyn);
+  for (int count = 0; count < 21'000; ++count) SendFromOutside(syn);
+  EXPECT_EQ(TakeHostPackets().size(), 20'000);
+  EXPECT_EQ(CountDrops(DropReason::kOutsideOpenLimit, vm.tenant), 1000);
+  SendFromOutside(inbound);
+  SendFromOutside(BuildSegment(kOutside, kOtherPublicAddress, packet::kTcpSyn));
+  now += 1s;
+  SendFromOutside(syn);
+  EXPECT_THAT(TakeHostPackets(), SizeIs(3));
+}
+
 TEST_P(EdgeTest, FollowsAnAnnouncedMigration) {
   vm.host_index = 1;
   Commit(vm.tenant, {vm.PutPort()});

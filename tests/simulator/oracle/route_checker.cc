@@ -30,12 +30,16 @@ bool RouteChecker::MayHavePolicy(const Tuple& tuple, size_t host, RealTime since
 
 RouteChecker::Ports RouteChecker::ListActiveOwners(const Tuple& tuple, size_t host, RealTime since) const {
   Ports owners;
+  const Flow& flow = context_.vms.record().flows[tuple.flow];
+  const VmAddress local_end = GetLocalEnd(tuple);
+  std::optional<VmId> last_owner;
   MayHavePolicy(tuple, host, since, [&](const TenantPolicy& policy) {
-    const Flow& flow = context_.vms.record().flows[tuple.flow];
-    const std::optional<size_t> slot =
-        policy.FindSelectedSlot(GetLocalEnd(tuple), GetPeerAddress(tuple), flow.next_hop_slot);
-    owners.insert(slot ? context_.editor.FindPort({flow.tenant, *slot, policy.slots[*slot].port.generation})
-                       : PortId{});
+    const std::optional<size_t> slot = policy.FindSelectedSlot(local_end, GetPeerAddress(tuple), flow.next_hop_slot);
+    if (!slot) {
+      owners.insert(PortId{});
+    } else if (const VmId owner{flow.tenant, *slot, policy.slots[*slot].port.generation}; owner != last_owner) {
+      owners.insert(context_.editor.FindPort(last_owner.emplace(owner)));
+    }
     return false;
   });
   return owners;
@@ -43,8 +47,9 @@ RouteChecker::Ports RouteChecker::ListActiveOwners(const Tuple& tuple, size_t ho
 
 bool RouteChecker::MayBeUnreachable(const Tuple& tuple, PortId peer, size_t host, RealTime since) const {
   const VmAddress end{context_.editor.ports().at(peer), GetPeerAddress(tuple)};
+  const VmAddress local_end = GetLocalEnd(tuple);
   return MayHavePolicy(tuple, host, since,
-                       [&](const TenantPolicy& policy) { return !policy.CanReceiveFrom(GetLocalEnd(tuple), end); });
+                       [&](const TenantPolicy& policy) { return !policy.CanReceiveFrom(local_end, end); });
 }
 
 bool RouteChecker::MustUnpin(const Tuple& tuple, PortId peer, const SentPacket& sent) const {
@@ -72,19 +77,21 @@ RouteChecker::Ports RouteChecker::ListPins(const Tuple& tuple, RealTime since) {
 
 // Within one host, a packet may wait at either end.
 RealTime RouteChecker::GetHoldEnd(PortId port, const Input& input) const {
-  return std::max(replicas_.GetHoldEnd(port, input.time),
-                  replicas_.GetHoldEnd(context_.vms.record().sent[input.packet].port, input.time));
+  const RealTime end = replicas_.GetHoldEnd(port, input.time);
+  const PortId sender = context_.vms.record().sent[input.packet].port;
+  return sender == port ? end : std::max(end, replicas_.GetHoldEnd(sender, input.time));
 }
 
 RouteChecker::Tuple& RouteChecker::GetTuple(size_t flow, Side side, PortId port) {
   Tuple& tuple = tuples_[{port, flow}];
   std::tie(tuple.flow, tuple.side, tuple.port) = std::tuple(flow, side, port);
   AddLostPin(tuple);
+  for (Input& input : tuple.inputs) input.hold_end = GetHoldEnd(port, input);
   // The second pass adds what a packet may do after a later one.
   for (size_t pass = 0; pass < std::min<size_t>(2, tuple.inputs.size()); ++pass) {
     for (const Input& input : tuple.inputs) AddCandidates(tuple, input);
   }
-  std::erase_if(tuple.inputs, [&](const Input& input) { return GetHoldEnd(port, input) < context_.world.now(); });
+  std::erase_if(tuple.inputs, [&](const Input& input) { return input.hold_end < context_.world.now(); });
   return tuple;
 }
 
@@ -115,7 +122,7 @@ void RouteChecker::AddCandidates(Tuple& tuple, const Input& input) const {
   const SentPacket& sent = context_.vms.record().sent[input.packet];
   const Segment& segment = sent.segment;
   const bool is_outgoing = sent.side == tuple.side;
-  const RealTime end_time = std::min(GetHoldEnd(tuple.port, input), context_.world.now());
+  const RealTime end_time = std::min(input.hold_end, context_.world.now());
   const Ports pins = ListPins(tuple, input.time);
   const auto add = [&](PortId pin) {
     AddCandidate(tuple, pin, end_time);

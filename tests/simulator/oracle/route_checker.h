@@ -9,13 +9,16 @@
 // what the pin was, and rules out the values that no packet in progress can set again.
 #pragma once
 
+#include <boost/container/flat_set.hpp>
+#include <boost/container/small_vector.hpp>
+
 #include "replica_monitor.h"
 
 namespace epochwall::simulator {
 
 class RouteChecker {
  public:
-  using Ports = std::set<PortId>;
+  using Ports = boost::container::small_flat_set<PortId, 6>;
 
   RouteChecker(const OracleContext& context, const ReplicaMonitor& replicas) : context_(context), replicas_(replicas) {}
 
@@ -47,6 +50,7 @@ class RouteChecker {
     size_t packet = 0;
     size_t host = 0;
     RealTime time{};
+    RealTime hold_end{};  // As of the last GetTuple.
   };
   struct Tuple {
     size_t flow = 0;

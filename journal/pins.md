@@ -49,8 +49,8 @@ only cause of the limits in `docs/guarantees.md`: without it, 6,000,000 seeds re
 ## The upgrade
 
 Format 3 marks an entry that another owner has superseded, so every other TCP entry, and every responder's, becomes pinned. Rows keep their slots, and are converted in place.
-A kill during the conversion counts as a wipe. A connection of which 0.3.0 had only a hint has nothing to convert, and is pinned by its owner's next packet.
-That stays a known issue: the only fix is to keep the owner queries for this one case.
+A kill during the conversion counts as a wipe. A connection of which 0.3.0 had only a hint has nothing to convert, so
+[the switch asks its owners](bugs/upgrade-sends-replies-to-wrong-owner.md#again-from-030).
 
 A tester (a model) found that deleted connections returned in a mixed fleet. A holder served a pin without a connection as a deleted record, and 0.3.0 restores
 every record that it reads as a connection. Such pins are now served only at cluster version 4. `test_the_previous_release_restores_no_deleted_connection_from_its_pin` covers it.

@@ -11,3 +11,23 @@
 **Cost.** For 6 minutes after a switch's upgrade, a new UDP flow to a shared address waits for the owners: up to 250 ms if one's switch still runs 0.2.0.
 
 **Test.** `test_a_flow_deleted_at_one_end_keeps_its_owner_across_an_upgrade`.
+
+## Again, from 0.3.0
+
+[Pins](../pins.md) removed the owner queries, and the same test failed: 0.3.0 keeps such a flow's owner in private memory, and hands over only the table.
+The active owner's switch cannot tell either, because the reply looks like an allowed new flow. Only the real owner's entry records it.
+
+| Option | Result |
+| --- | --- |
+| Each owner announces its connections at the upgrade. | Not built. The owner may still run 0.3.0, and a packet would have to wait for the end of every announcement. |
+| The successor waits until `entry_loss_expiry` has passed. | Not built. Traffic on such a flow renews it. |
+| The old owner queries. | Rejected: they choose by sequence distances, clocks and a timeout. |
+| Ask every owner whether it has the connection, and act only on a complete and unambiguous result. | **Chosen** (`pipeline/pin_recovery.h`). It uses the messages of 0.3.0's traces. |
+
+**Cost.** While `entry_loss_expiry` lasts, a new UDP flow to a shared address waits for a dead owner's switch until that port is disabled. `trace` names the active owner until the flow's first packet.
+
+**Twins.** A TCP connection stalled in the same way. And a switch of 0.3.0 got no answer from an upgraded owner, so its timeout chose the active one. Upgraded switches now answer it for datagrams.
+
+**What remains.** A host that gets the port after the whole upgrade, before the flow's next packet, does not know of the loss. `docs/guarantees.md` lists that beside the other lost pin.
+
+**Tests.** The four of `test_upgrade_owners.py` that call `delete_server_entry`.

@@ -45,7 +45,8 @@ class PageStore {
     uint64_t start_count = 0;
     uint64_t tunnel_overflow_count = 0;
     Epoch last_update_epoch = 0;  // Of any process's last update that was not a watermark.
-    uint32_t reserved = 0;        // Any value in a table of release 0.3.0.
+    // Until this `clock`, a port may lack the pin of a datagram flow of release 0.3.0. See pipeline/pin_recovery.h.
+    Relaxed<uint32_t> entry_loss_expiry;
   };
 
   // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if

@@ -5,6 +5,7 @@
 #include "switch/pipeline/entry_queries.h"
 #include "switch/pipeline/packet_kinds.h"
 #include "switch/pipeline/peer_exchange.h"
+#include "switch/pipeline/pin_recovery.h"
 #include "switch/pipeline/pin_tracker.h"
 #include "switch/pipeline/shared_state.h"
 
@@ -37,6 +38,7 @@ struct Core {
   ClaimRequester& claims;
   Tracker tracker;
   PinTracker pins{context, tracker};
+  PinRecovery pin_recovery;
   DeletionLog deletions;
   DropLog drops;
   PendingDrops pending_drops{context, ports, drops};

@@ -7,7 +7,6 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, known_issue
 from support.packets import ACK, RST, SYN, build_icmp, build_tcp, build_udp
 from support.programs import BUILD_DIRECTORY
 from support.upgrade import wait_until_upgraded
@@ -63,9 +62,8 @@ def shared(start_cluster: Callable[..., Cluster], previous_build_directory: Path
     return SharedAddress(start_cluster(4, build_directory=previous_build_directory))
 
 
-@pytest.mark.parametrize("owner_sends_first", [True, pytest.param(False, marks=known_issue)])
-def test_a_flow_deleted_at_one_end_keeps_its_owner_across_an_upgrade(shared: SharedAddress,
-                                                                     owner_sends_first: bool) -> None:
+def delete_server_entry(shared: SharedAddress) -> None:
+    """The standby's switch misses the deletion."""
     def fetch_server_entry_count() -> float:
         return shared.cluster.fetch_metrics("switch-0")["epochwall_switch_connections"]
 
@@ -76,23 +74,57 @@ def test_a_flow_deleted_at_one_end_keeps_its_owner_across_an_upgrade(shared: Sha
             host["host_id"] == "host-0" for host in deletion["unanswered_hosts"])
         return fetch_server_entry_count() == 0
 
-    shared.upgrade_switches(1, 2)
-    request = build_udp(VIRTUAL_ADDRESS, shared.server.address, 4000, 53)
-    assert_delivered(shared.standby, shared.server, request)
     shared.cluster.wait_until_replicated()
     shared.cluster.kill_nodes("switch-2")
     assert fetch_server_entry_count() == 1
     wait_until(try_delete_server_entry, "switch-0 has deleted the server's entry")
     shared.cluster.start_nodes("switch-2")
     shared.cluster.wait_until_switches_recovered()
+
+
+@pytest.mark.parametrize("owner_sends_first", [True, False])
+def test_a_flow_deleted_at_one_end_keeps_its_owner_across_an_upgrade(shared: SharedAddress,
+                                                                     owner_sends_first: bool) -> None:
+    shared.upgrade_switches(1, 2)
+    request = build_udp(VIRTUAL_ADDRESS, shared.server.address, 4000, 53)
+    assert_delivered(shared.standby, shared.server, request)
+    delete_server_entry(shared)
     assert_delivered(shared.standby, shared.server, request)
 
     shared.upgrade_switches(0)
     if owner_sends_first:
         assert_delivered(shared.standby, shared.server, request)
+    assert_delivered(shared.server, shared.standby, build_udp(shared.server.address, VIRTUAL_ADDRESS, 53, 4000))
+    assert_delivered(shared.server, shared.preferred, build_udp(shared.server.address, VIRTUAL_ADDRESS, 53, 4001))
+
+
+def test_a_paused_owner_on_the_previous_release_keeps_a_flow_that_was_deleted_at_one_end(shared: SharedAddress) -> None:
+    assert_delivered(shared.standby, shared.server, build_udp(VIRTUAL_ADDRESS, shared.server.address, 4000, 53))
+    delete_server_entry(shared)
+    shared.upgrade_switches(0)
+
     reply = build_udp(shared.server.address, VIRTUAL_ADDRESS, 53, 4000)
+    shared.cluster.pause_nodes("switch-2")
     shared.server.send(reply)
-    check_promise(shared.standby.is_received(reply), "the reply did not reach the standby")
+    assert not shared.preferred.is_received(reply, 3), "a timeout gave the reply to the active owner"
+    shared.cluster.resume_nodes("switch-2")
+    shared.cluster.wait_until_switches_recovered()
+    assert_delivered(shared.server, shared.standby, reply)
+
+
+def test_a_connection_deleted_at_one_end_keeps_its_owner_after_the_whole_upgrade(shared: SharedAddress) -> None:
+    shared.open_connection(shared.standby, STANDBY_ISN)
+    delete_server_entry(shared)
+    shared.upgrade_switches(0, 1, 2, 3)
+    wait_until_upgraded(shared.cluster)
+    assert_delivered(shared.server, shared.standby, shared.build_reply(ACK, STANDBY_ISN + 1, STANDBY_ISN + 1))
+
+
+def test_the_previous_release_finds_an_upgraded_owner_of_a_flow_that_it_has_deleted(shared: SharedAddress) -> None:
+    shared.upgrade_switches(1, 2)
+    assert_delivered(shared.standby, shared.server, build_udp(VIRTUAL_ADDRESS, shared.server.address, 4000, 53))
+    delete_server_entry(shared)
+    assert_delivered(shared.server, shared.standby, build_udp(shared.server.address, VIRTUAL_ADDRESS, 53, 4000))
 
 
 def test_a_syn_ack_does_not_reach_a_previous_owner_on_the_previous_release(shared: SharedAddress) -> None:

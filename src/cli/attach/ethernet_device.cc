@@ -123,7 +123,7 @@ void EthernetDevice::Configure(uint64_t port_fingerprint) {
 void EthernetDevice::OpenQueues() {
   queues_.push_back(OpenPacketSocket(index_));
   // Without the program, only a single queue keeps flows in order. It sees a frame from its IP header on.
-  if (const FileDescriptor steering = LoadQueueSteeringProgram(); steering.is_open()) {
+  if (const FileDescriptor steering = LoadQueueSteeringProgram(/*is_external=*/false); steering.is_open()) {
     SetOption(queues_.front(), SOL_PACKET, PACKET_FANOUT, (PACKET_FANOUT_EBPF | PACKET_FANOUT_FLAG_UNIQUEID) << 16);
     SetOption(queues_.front(), SOL_PACKET, PACKET_FANOUT_DATA, steering.get());
     int group = 0;

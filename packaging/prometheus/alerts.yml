@@ -118,6 +118,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.peer }} does not answer {{ $value }} of the switches that send it packets."
+      - alert: EpochwallGatewayWithoutDevice
+        expr: epochwall_gateway_has_device == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} has no external device, so it carries no traffic."
       - alert: EpochwallReplicasMissing
         expr: epochwall_switch_missing_backups > 0
         for: 2m

@@ -57,12 +57,14 @@ def test_promtool_accepts_the_configuration_and_the_alerts_fire(cluster: Cluster
     run_checker("promtool", "test", "rules", *Path(__file__).parent.glob("*alerts_test.yml"))
 
 
-def test_alerts_use_only_exported_metrics_and_are_in_the_runbook(cluster: Cluster) -> None:
+def test_alerts_use_only_exported_metrics_and_are_in_the_runbook(cluster: Cluster,
+                                                                 start_cluster: Callable[..., Cluster]) -> None:
     rules = (PROMETHEUS_FILES / "alerts.yml").read_text()
     wait_until(lambda: "etcd_certificate_expiry" in cluster.fetch_monitoring_page("controller-0", "/metrics"),
                "controller-0 has seen a member's certificate")
     exported_names = {sample.partition("{")[0] for node in cluster.manifest["nodes"]
                       for sample in cluster.fetch_metrics(node["name"])}
+    exported_names.update(start_cluster(1, "--gateways", 1).fetch_metrics("gateway-0"))
     assert set(re.findall(r"\b(?:epochwall|etcd)_\w+", rules)) - exported_names == set()
     [reasons] = re.findall(r'reason=~"([^"]+)"', rules)
     drop_counts = cluster.fetch_metrics("switch-0")
@@ -74,10 +76,10 @@ def test_alerts_use_only_exported_metrics_and_are_in_the_runbook(cluster: Cluste
 @pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
 def test_systemd_accepts_the_units(tmp_path: Path) -> None:
     for unit in (REPOSITORY / "packaging" / "systemd").glob("epochwall*"):
-        (tmp_path / unit.name).write_text(unit.read_text().replace("=epochwall node",
-                                                                   f"={BUILD_DIRECTORY}/bin/epochwall node"))
+        (tmp_path / unit.name).write_text(unit.read_text().replace("=epochwall ", f"={BUILD_DIRECTORY}/bin/epochwall "))
     run_checker("systemd-analyze", "verify", "--recursive-errors=no", tmp_path / "epochwall@switch-0.service",
-                tmp_path / "epochwall.target")
+                tmp_path / "epochwall-external@gateway-0.service", tmp_path / "epochwall.target",
+                *([tmp_path / "epochwall-bird@gateway-0.service"] if shutil.which("bird") else []))
 
 
 def test_node_runs_in_the_foreground_as_the_unit_starts_it(start_cluster: Callable[..., Cluster]) -> None:

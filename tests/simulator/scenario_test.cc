@@ -574,6 +574,17 @@ TEST_P(DeferralTest, HandshakesPassAndTheOnlyCopiesReturn) {
   for (const size_t flow : {connection, datagram_flow, opened[0], opened[1]}) ExpectOpener(flow, kClient);
 }
 
+// The isolated switches have the only copies: switch 0 its former table, and switch 3 a replica.
+TEST_P(DeferralTest, HoldersThatMissTheirBindingsKeepUdpEntries) {
+  const size_t flow = Connect(Protocol::kUdp, 1, 0);
+  EvacuateWithoutReplicas();
+  vms.Open(vms.AddFlow(kTenant, Protocol::kTcp, {0, 2}, {}), kClient);
+  world.RunFor(2500ms);
+  for (const size_t host : {0, 3, 4}) Migrate(0, host);
+  world.RunFor(kOutageLength);
+  ExpectOpener(flow, kClient);
+}
+
 // Reverses a connection of which the isolated switches keep the old entry.
 class DeferredReversalTest : public DeferralTest {
  protected:
@@ -608,6 +619,15 @@ TEST_P(DeferredReversalTest, HolderThatBecomesTheHostUsesNoDeferredCopy) {
   const size_t flow = ReverseConnection();
   DamageSwitches({1, 2, 4});
   Migrate(0, 0);
+  world.RunFor(kOutageLength);
+  AllowOnlyFrom(1);
+  EXPECT_EQ(ExchangePackets(flow), 0);
+}
+
+TEST_P(DeferredReversalTest, HoldersThatMissTheirBindingsKeepNoTcpEntries) {
+  const size_t flow = ReverseConnection();
+  DamageSwitches({1, 2, 4});
+  for (const size_t host : {0, 3, 4}) Migrate(0, host);
   world.RunFor(kOutageLength);
   AllowOnlyFrom(1);
   EXPECT_EQ(ExchangePackets(flow), 0);

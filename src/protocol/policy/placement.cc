@@ -19,6 +19,20 @@ bool EraseListing(std::vector<Listing>& listings, HostNumber host) {
   return std::erase_if(listings, [&](const Listing& listing) { return listing.host == host; }) > 0;
 }
 
+// The oldest listing whose replica `listing` keeps whole.
+Epoch GetKeptSince(const Listing& listing) { return listing.kept_since != 0 ? listing.kept_since : listing.since; }
+
+// Lists the port's host as a holder of its table.
+void ListPreviousHost(PlacementRecord& record) {
+  const auto own_listing = std::ranges::find(record.exceptions, record.host, &Listing::host);
+  if (own_listing == record.exceptions.end()) return InsertIfAbsent(record.exceptions, {record.host, record.binding});
+  if (own_listing->deferred_by == 0) return;
+  // The table has no deferred entry. But a host that has missed its binding still has the deferred replica.
+  const Epoch since =
+      own_listing->non_tcp_kept_since != 0 ? own_listing->non_tcp_kept_since : GetKeptSince(*own_listing);
+  *own_listing = {.host = record.host, .since = record.binding, .non_tcp_kept_since = since};
+}
+
 }  // namespace
 
 Placement ResolvePlacement(const PlacementRecord& record, const HostPlacement& host_placement) {
@@ -38,12 +52,7 @@ PlacementRecord MakeFirstRecord(TenantId tenant, HostNumber host, Epoch epoch) {
 
 void ChangeHost(PlacementRecord& record, const HostPlacement& host_placement, HostNumber new_host, Epoch epoch) {
   record.exceptions = ResolvePlacement(record, host_placement).holders;
-  if (record.is_bound) {
-    // The host's table has no deferred entry. If it has missed its binding, it discards its replica.
-    const Listing* const own_listing = FindListing(record.exceptions, record.host);
-    if (own_listing && own_listing->deferred_by != 0) EraseListing(record.exceptions, record.host);
-    InsertIfAbsent(record.exceptions, {record.host, record.binding});
-  }
+  if (record.is_bound) ListPreviousHost(record);
   for (Listing& listing : record.exceptions) listing.is_exception = true;
   if (!record.is_bound || new_host != record.host) {
     record.first_binding = 0;
@@ -93,11 +102,11 @@ bool ApplyDelisting(PlacementRecord& record, const HostPlacement& host_placement
   EraseListing(record.exceptions, listing->host);
   const Listing* const host_listing = FindListing(host_placement.holders, listing->host);
   if (delisting.deferring_writer != 0) {
-    InsertIfAbsent(record.exceptions,
-                   {listing->host, listing->since, true, listing->kept_since, delisting.deferring_writer});
+    InsertIfAbsent(record.exceptions, {listing->host, listing->since, true, listing->kept_since,
+                                       delisting.deferring_writer, listing->non_tcp_kept_since});
   } else if (delisting.is_renewal) {
-    const Epoch kept_since = listing->kept_since != 0 ? listing->kept_since : listing->since;
-    InsertIfAbsent(record.exceptions, {listing->host, epoch, true, kept_since});
+    InsertIfAbsent(record.exceptions, {listing->host, epoch, true, GetKeptSince(*listing), /*deferred_by=*/0,
+                                       listing->non_tcp_kept_since});
   } else if (host_listing &&
              (std::max(host_listing->since, record.binding) < listing->since || listing->deferred_by != 0)) {
     // The listing from before a renewal or a deferral must not return, because its replica would count again.

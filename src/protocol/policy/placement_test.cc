@@ -98,7 +98,31 @@ TEST_F(PlacementTest, DeferredListingKeepsItsFirstWriterAndIsNeverUndone) {
   SetHost(kC);
   EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 3, true, 0, 71}));
   SetHost(kD);
-  EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 9, true}));
+  EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 9, true, 0, 0, 3}));
+}
+
+TEST_F(PlacementTest, DeferredHostKeepsNonTcpEntriesThroughRenewalsAndFurtherDeferrals) {
+  const auto change_listing = [&](bool is_renewal) {
+    const Placement placement = GetPlacement();
+    EXPECT_TRUE(ExecuteRequest(placement.host,
+                               {.delistings = {{.port = kPort,
+                                                .binding = placement.binding,
+                                                .listing = *std::ranges::find(placement.holders, kC, &Listing::host),
+                                                .is_restored = true,
+                                                .is_renewal = is_renewal,
+                                                .deferring_writer = is_renewal ? 0U : 71U}}}));
+  };
+  change_listing(/*is_renewal=*/true);
+  change_listing(/*is_renewal=*/false);
+  SetHost(kC);
+  SetHost(kA);
+  EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 6, true, 0, 0, 3}));
+  change_listing(/*is_renewal=*/true);
+  change_listing(/*is_renewal=*/false);
+  EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 8, true, 6, 71, 3}));
+  SetHost(kC);
+  SetHost({});
+  EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 10, true, 0, 0, 3}));
 }
 
 TEST_F(PlacementTest, OutdatedOrInvalidRequestsChangeNothing) {

@@ -12,10 +12,15 @@ Epoch FindListing(const policy::Placement& placement, HostNumber host) {
   return found == placement.holders.end() ? 0 : found->since;
 }
 
-// Whether the listing of `host` renews the one that began in `epoch`.
-bool RenewsListing(const policy::Placement& placement, HostNumber host, Epoch epoch) {
+enum class KeptEntries : uint8_t { kNone, kNonTcp, kAll };
+
+// What the listing of `host` keeps of an earlier listing or binding, which began in `epoch`.
+KeptEntries GetKeptEntries(const policy::Placement& placement, HostNumber host, Epoch epoch) {
   const auto found = std::ranges::find(placement.holders, host, &policy::Listing::host);
-  return found != placement.holders.end() && found->kept_since != 0 && found->kept_since <= epoch;
+  if (found == placement.holders.end()) return KeptEntries::kNone;
+  if (found->kept_since != 0 && found->kept_since <= epoch) return KeptEntries::kAll;
+  return found->non_tcp_kept_since != 0 && found->non_tcp_kept_since <= epoch ? KeptEntries::kNonTcp
+                                                                              : KeptEntries::kNone;
 }
 
 // Makes `partition` an incomplete replica under `listing`, without TCP entries.
@@ -137,9 +142,11 @@ void Replicator::ApplyPlacement(PortId id) {
       if (binding == 0 && DeferDelisting(*partition, placement)) return;
       GetShard(id).holder.EraseReplica(id);
       imported_records_.erase(id);
-      if (RenewsListing(placement, context_.host, old_listing)) {
+      if (const KeptEntries kept = GetKeptEntries(placement, context_.host, old_listing); kept != KeptEntries::kNone) {
         partition->header->is_complete = false;
         partition->header->source_writer = 0;
+        // The listing is raised afterwards, so that the successor of a killed process repeats this.
+        if (kept == KeptEntries::kNonTcp) DiscardTcpEntries(context_.table, *partition, old_listing);
         conntrack::OrderStores();
       } else {
         saved_placements_.ErasePlacement(id);

@@ -87,6 +87,8 @@ void PlacementLog::UpdatePlacement(PortId port) {
   for (const policy::Listing& listing : stored->holders) {
     placement.holders.set(GetSwitchIndex(listing.host));
     placement.listed_since[GetSwitchIndex(listing.host)] = listing.since;
+    placement.non_tcp_listed_since[GetSwitchIndex(listing.host)] =
+        listing.non_tcp_kept_since != 0 ? listing.non_tcp_kept_since : listing.since;
     placement.deferred_holders[GetSwitchIndex(listing.host)] = listing.deferred_by != 0;
     placement.deferred_by[GetSwitchIndex(listing.host)] = listing.deferred_by;
   }

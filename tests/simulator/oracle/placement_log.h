@@ -20,6 +20,7 @@ struct PortPlacement {
   RealTime changed_at{};
   SwitchSet holders;
   std::array<Epoch, kSwitchCount> listed_since{};
+  std::array<Epoch, kSwitchCount> non_tcp_listed_since{};  // The same for copies of other protocols than TCP.
   SwitchSet deferred_holders;
   std::array<uint64_t, kSwitchCount> deferred_by{};  // As policy::Listing.
   bool is_deleted = false;                           // The rest is then the port's last placement.

@@ -295,9 +295,11 @@ void RetentionTracker::UpdateListedCopies(Connection& connection, Side side) {
     const std::optional<TrackedCopy>& copy = end.copies[host];
     const bool is_void = placement.deferred_holders[host] && connection.protocol == Protocol::kTcp &&
                          (placement.deferred_by[host] != writer || end.last_writer == writer);
-    end.listed_copies[host] = copy && ((placement.host == host && placement.binding == copy->binding) ||
-                                       (placement.holders[host] && !is_void &&
-                                        placement.listed_since[host] <= std::max(copy->binding, copy->listing)));
+    const Epoch since =
+        connection.protocol == Protocol::kTcp ? placement.listed_since[host] : placement.non_tcp_listed_since[host];
+    end.listed_copies[host] =
+        copy && ((placement.host == host && placement.binding == copy->binding) ||
+                 (placement.holders[host] && !is_void && since <= std::max(copy->binding, copy->listing)));
     end.confirmed_copies[host] = end.listed_copies[host] && copy->is_confirmed;
   }
   end.confirmed_copy_history |= end.confirmed_copies;

@@ -1,5 +1,7 @@
-// The report's sections "evacuations" and "redundancy", and each fault's "edit_gap_ms".
+// The report's sections "evacuations", "redundancy" and "lease_lapses", and each fault's "edit_gap_ms".
 #include <fmt/format.h>
+
+#include <set>
 
 #include "bench/runner/report.h"
 #include "bench/workload/spec.h"
@@ -109,12 +111,35 @@ void AddRedundancy(const RunRecord& record, json::object& report, std::vector<st
                   ConvertToSeconds(longest_gap), gap_starts.size(), limit));
 }
 
+// The counters of a restarted switch already leave out its outage.
+void AddLeaseLapses(const RunRecord& record, json::object& report, std::vector<std::string>& failures) {
+  std::set<std::string> faulted_names;
+  for (const Fault& fault : record.faults) {
+    if (!fault.ExcusesLoss() || (!fault.UsesPacketFilter() && fault.spec->type() != proto::WorkloadFault::PAUSE))
+      continue;
+    for (const cluster::Node* node : fault.nodes) faulted_names.insert(node->name());
+  }
+  uint64_t faulted_count = 0;
+  uint64_t other_count = 0;
+  for (uint32_t host = 0; host < record.hosts.size(); ++host) {
+    const workload::CounterMap& counters = record.hosts[host].switch_counters;
+    if (const auto found = counters.find("lease_lapses"); found != counters.end())
+      (faulted_names.contains(GetSwitchName(host)) ? faulted_count : other_count) += found->second;
+  }
+  report["lease_lapses"] = {{"on_faulted_hosts", faulted_count}, {"on_other_hosts", other_count}};
+  const proto::Workload& workload = *record.scenario.workload;
+  if (!workload.has_max_lease_lapse_count() || other_count <= workload.max_lease_lapse_count()) return;
+  failures.push_back(fmt::format("{} leases lapsed on hosts without a fault; max_lease_lapse_count is {}", other_count,
+                                 workload.max_lease_lapse_count()));
+}
+
 }  // namespace
 
 void AddRecoverySections(const RunRecord& record, json::object& report, std::vector<std::string>& failures) {
   AddEditGaps(record, report.at("faults").as_array(), failures);
   AddEvacuations(record, report, failures);
   AddRedundancy(record, report, failures);
+  AddLeaseLapses(record, report, failures);
 }
 
 }  // namespace epochwall::bench

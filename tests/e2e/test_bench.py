@@ -170,7 +170,15 @@ def test_machine_check_counts_requests_to_a_silent_peer_as_lost() -> None:
 def test_passes_with_hosts_cut_off(tmp_path: Path) -> None:
     report = run_bench(tmp_path, CUT_OFF)
     assert report["failures"] == []
+    assert report["lease_lapses"]["on_faulted_hosts"] >= 2
     assert report["traffic"]["packets"]["must_refuse"] > 0
+
+
+def test_fails_if_leases_lapse_on_hosts_without_a_fault(tmp_path: Path) -> None:
+    report = run_bench(tmp_path, {"max_lease_lapse_count": 0, "events": [], "faults": [
+        {"type": "pause", "role": "relay", "count": 0, "at_s": 0.5, "duration_s": 3}]})
+    assert report["lease_lapses"]["on_other_hosts"] >= 4
+    assert any("max_lease_lapse_count is 0" in failure for failure in report["failures"])
 
 
 def test_leaves_a_running_cluster_as_it_found_it(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:

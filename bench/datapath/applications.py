@@ -39,7 +39,7 @@ def run_client(guest: Guest, command: str) -> str:
     return guest.namespace.run(*command.split()).stdout
 
 
-def measure_tcp_streams(pairs: Sequence[GuestPair], stream_count: int) -> Figures:
+def measure_tcp_streams(pairs: Sequence[GuestPair], stream_count: int, seconds: int = SECONDS) -> Figures:
     """Each stream has two processes of its own, because iperf3 has one thread."""
     streams = list(zip(SERVICE_PORTS[:stream_count], itertools.cycle(pairs)))
     with ExitStack() as stack:
@@ -47,7 +47,7 @@ def measure_tcp_streams(pairs: Sequence[GuestPair], stream_count: int) -> Figure
             stack.enter_context(run_server(server, f"iperf3 --server --port={port}", port, signal.SIGKILL))
         # The clients wait for the end of their input, so that they start together.
         clients = [client.namespace.start("sh", "-c", f"read _; exec iperf3 --json --client={server.address} "
-                                          f"--port={port} --time={SECONDS}") for port, (client, server) in streams]
+                                          f"--port={port} --time={seconds}") for port, (client, server) in streams]
         with ThreadPoolExecutor(stream_count) as executor:
             reports = list(executor.map(lambda client: json.loads(client.communicate(timeout=60)[0]), clients))
     assert not (errors := [report["error"] for report in reports if "error" in report]), errors
@@ -85,12 +85,13 @@ def measure_redis(client: Guest, server: Guest) -> Results:
             yield f"Redis x {count}", {"per second": float(re.findall(r'"SET","([\d.]+)"', output)[0])}
 
 
-def measure_http(client: Guest, server: Guest) -> Results:
+def measure_http(client: Guest, server: Guest, client_counts: Sequence[int] = (1, 64),
+                 seconds: int = SECONDS) -> Results:
     with tempfile.TemporaryDirectory() as directory:
         Path(directory, "nginx.conf").write_text(NGINX_CONFIG)
         with run_server(server, f"nginx -p {directory} -c nginx.conf"):
-            for count in (1, 64):
+            for count in client_counts:
                 output = run_client(client, f"wrk --connections {count} --threads {min(count, 4)} "
-                                            f"--duration {SECONDS} http://{server.address}:{PORT}/")
+                                            f"--duration {seconds} http://{server.address}:{PORT}/")
                 assert "Socket errors" not in output and "Non-2xx" not in output, output
                 yield f"HTTP x {count}", {"per second": float(re.findall(r"Requests/sec: +([\d.]+)", output)[0])}

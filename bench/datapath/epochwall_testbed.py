@@ -4,29 +4,40 @@ import ipaddress
 import itertools
 import json
 import random
+import socket
 import tempfile
 from collections.abc import Iterator, Mapping, Sequence
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from guests import SERVICE_PORTS, Guest, GuestPair, run_command
-from load_driver import Layout, Report, Testbed
+from load_driver import CHEAP_PEER_PORT, Layout, Report, Testbed
 from support.cluster import Cluster
 from support.namespace_vm import NamespaceVm
+from support.packets import SYN, build_tcp
 from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant
 
 BULK_SIZE = 250
 HOLDER_COUNT = 3
+FIRST_CHEAP_PEER_ADDRESS = "127.201.0.1"
 
 
 def split_into_batches(items: Sequence, size: int) -> list[Sequence]:
     return [items[start:start + size] for start in range(0, len(items), size)]
 
 
+def has_option(build_directory: Path, option: str) -> bool:
+    return option in run_command(f"{build_directory}/bin/epochwall up --help")
+
+
+def get_config_path(cluster: Cluster, name: str) -> Path:
+    return cluster.directory / "nodes" / name / "config.json"
+
+
 def restart_with_settings(cluster: Cluster, names: Sequence[str], fields: Mapping[str, int | None]) -> None:
     for name in names:
-        path = cluster.directory / "nodes" / name / "config.json"
+        path = get_config_path(cluster, name)
         config = json.loads(path.read_text())
         config["switch"].update(fields)
         path.write_text(json.dumps(config))
@@ -38,8 +49,7 @@ class EpochwallTestbed(Testbed):
     """Every VM is in one group, which allows TCP port 80 from an address group that covers them all."""
 
     def __init__(self, cluster: Cluster, layout: Layout) -> None:
-        super().__init__(cluster.directory, [], layout, lambda: cluster.get_process_id("switch-0"),
-                         [cluster.get_process_id(name) for name in cluster.get_node_names("switch")[1:]])
+        super().__init__(cluster.directory, [], layout, lambda: cluster.get_process_id("switch-0"))
         self.cluster = cluster
         self.tenant = Tenant(cluster)
         self.api = self.tenant.api
@@ -55,10 +65,12 @@ class EpochwallTestbed(Testbed):
         self.address_group_id = self.api.create_resource("address_group", addresses=["10.0.0.0/8"])["id"]
         self.tenant.create_rule(self.group_id, protocol="tcp", dst_port=80,
                                 remote_address_group_id=self.address_group_id)
-        switches = cluster.get_nodes("switch")[:layout.peer_count + 1]
+        switches = cluster.get_nodes("switch")[:1 if layout.has_cheap_peers else layout.peer_count + 1]
         self.hosts = [self._create_host(index, switch) for index, switch in enumerate(switches)]
         cluster.admin.wait_until_enforced()
         cluster.wait_until_switches_recovered()
+        if layout.has_cheap_peers:
+            self._add_cheap_peers()
 
     def enlarge_policy(self, rule_count: int, prefix_count: int) -> None:
         """Add rules that outrank the allowing one but match no connection, and prefixes that cannot be merged."""
@@ -88,12 +100,6 @@ class EpochwallTestbed(Testbed):
     def add_addresses(self, prefixes: Sequence[str]) -> None:
         self.api.call("PUT", f"/v2.0/address-groups/{self.address_group_id}/add_addresses", {"addresses": prefixes})
 
-    def configure_switches(self, **fields: int | None) -> None:
-        """Set `fields` of every switch's SwitchConfig, and restart them. None selects the default."""
-        names = self.cluster.get_node_names("switch")
-        restart_with_settings(self.cluster, names, fields)
-        self.peer_process_ids = [self.cluster.get_process_id(name) for name in names[1:]]
-
     def get_metric(self, name: str) -> float:
         return self.cluster.fetch_metrics("switch-0")[f"epochwall_{name}"]
 
@@ -102,6 +108,48 @@ class EpochwallTestbed(Testbed):
         stack.callback(vm.close)
         self.cluster.run_command("port", "attach", vm.id, "--netns", vm.name)
         return Guest(vm, vm.device, vm.address)
+
+    def _add_cheap_peers(self) -> None:
+        """Register hosts without a process. They are draining, so that the three real ones stay the holders."""
+        admin, vms = self.cluster.admin, self.layout.list_cheap_peers(FIRST_CHEAP_PEER_ADDRESS)
+        host_ids = [f"peer-{index}" for index in range(len(vms))]
+        admin.call("POST", "/v1/hosts", {"hosts": [
+            {"host_id": host_id, "tunnel_address": f"{vm['tunnel_address']}:{CHEAP_PEER_PORT}"}
+            for host_id, vm in zip(host_ids, vms)]})
+        ports = admin.call("POST", "/v2.0/ports", {"ports": [{
+            "project_id": self.api.project_id, "network_id": self.network_id, "security_groups": [self.group_id],
+            "fixed_ips": [{"ip_address": vm["address"]}], "binding:host_id": host_id,
+        } for host_id, vm in zip(host_ids, vms)]})["ports"]
+        for host_id in host_ids:
+            admin.call("PUT", f"/v1/hosts/{host_id}", {"host": {"draining": True}})
+        for vm, port in zip(vms, ports):
+            vm.update(port_number=int(port["binding:vif_details"]["port_number"]), binding=port["epoch"])
+        self.hosts += self.layout.group_cheap_peers(vms)
+        self.cluster.wait_until_switches_recovered()
+        config = json.loads(get_config_path(self.cluster, "switch-0").read_text())
+        self.peers = {
+            "format": "epochwall", "switch_address": config["switch"]["tunnel_address"], "port": CHEAP_PEER_PORT,
+            "cluster_id": config["cluster_id"], "key_file": config["switch"]["tunnel_key_file"],
+            "protection": config["switch"].get("tunnel_protection", ""), **self._fetch_tenant_and_stamp(vms[0])}
+
+    def _fetch_tenant_and_stamp(self, server: Report) -> dict[str, int]:
+        """The API does not show a tenant's number, but the VNI of a SYN to `server` does."""
+        def parse_endpoint(text: str) -> tuple[str, int]:
+            address, port = text.split(":")
+            return address, int(port)
+
+        client = self.hosts[0]["vms"][0]
+        with socket.socket(type=socket.SOCK_DGRAM) as hypervisor, socket.socket(type=socket.SOCK_DGRAM) as peer:
+            hypervisor.bind(parse_endpoint(self.layout.list_shard_addresses()[0]))
+            peer.bind((server["tunnel_address"], CHEAP_PEER_PORT))
+            peer.settimeout(1)
+            syn = client["port_number"].to_bytes(8) + build_tcp(client["address"], server["address"], 1, 80, SYN)
+            for _ in range(20):
+                hypervisor.sendto(syn, parse_endpoint(self.hosts[0]["vm_link"]))
+                with suppress(TimeoutError):
+                    if tenant := int.from_bytes((datagram := peer.recv(2000))[4:7]):
+                        return {"tenant": tenant, "stamp": int.from_bytes(datagram[26:32])}
+        raise TimeoutError(f"switch-0 sent no SYN to {server['tunnel_address']}")
 
     def _create_host(self, host_index: int, switch: Report) -> Report:
         addresses = self.layout.list_vm_addresses(host_index)
@@ -118,7 +166,8 @@ class EpochwallTestbed(Testbed):
         numbers = {address: int(port["binding:vif_details"]["port_number"])
                    for address, port in zip(udp_addresses, ports)}
         return {"vm_link": switch["vm_link"],
-                "vms": [{"address": address, "port_number": numbers[address]} for address in addresses]}
+                "vms": [{"address": address, "port_number": numbers[address], "binding": ports[0]["epoch"]}
+                        for address in addresses]}
 
 
 @contextmanager
@@ -127,9 +176,8 @@ def run_epochwall(layout: Layout, build_directory: Path = BUILD_DIRECTORY,
     with tempfile.TemporaryDirectory(prefix="epochwall-datapath-") as directory:
         cluster = Cluster(Path(directory), build_directory)
         try:
-            has_workers = "--workers" in run_command(f"{build_directory}/bin/epochwall up --help")
-            cluster.start("--hosts", max(layout.peer_count, HOLDER_COUNT) + 1,
-                          *(["--workers", layout.get_worker_count(1)] if has_workers else []))
+            cluster.start("--hosts", 1 + max(0 if layout.has_cheap_peers else layout.peer_count, HOLDER_COUNT),
+                          "--workers", layout.get_worker_count(1))
             if layout.worker_count != layout.get_worker_count(1):
                 restart_with_settings(cluster, ["switch-0"], {"workers": layout.worker_count})
             if is_polling:

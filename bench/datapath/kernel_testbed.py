@@ -1,16 +1,21 @@
-"""Linux's own overlay: two host namespaces that route over VXLAN, each with an nftables conntrack firewall.
+"""Linux's own overlays: two host namespaces that route over a tunnel, each with an nftables conntrack firewall.
 
-    guests --veth-- bridge, host 0, VXLAN ==veth== VXLAN, host 1, bridge --veth-- guests
+    guests --veth-- host 0, tunnel ==veth== tunnel, host 1 --veth-- guests
 
-It has no threads: a packet crosses both hosts on its sender's core.
+VXLAN has no threads: a packet crosses both hosts on its sender's core.
 """
 
+import enum
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from pathlib import Path
 
 from guests import SERVICE_PORTS, Guest, GuestPair, add_namespace, configure_guest, run_command
 from load_driver import get_vm_address
+from support.namespace_vm import Namespace
+from support.waiting import wait_until
 
+TUNNEL_PORT = 4789
 RULES = f"""
 table inet firewall {{
   chain forward {{
@@ -20,35 +25,72 @@ table inet firewall {{
   }}
 }}
 """
+NOTRACK_RULES = f"""
+table ip underlay {{
+  chain prerouting {{ type filter hook prerouting priority raw; iif uplink udp dport {TUNNEL_PORT} notrack; }}
+  chain output {{ type filter hook output priority raw; udp dport {TUNNEL_PORT} notrack; }}
+}}
+"""
 
 
-def configure_host(namespace_name: str, index: int) -> None:
-    run_command(f"ip -n {namespace_name} -batch -", f"""
-        address add 172.31.0.{1 + index}/24 dev uplink
-        link set uplink up
-        link add tunnel up type vxlan id 1 dstport 4789 local 172.31.0.{1 + index} remote 172.31.0.{2 - index}
-        address add 172.30.0.{1 + index}/24 dev tunnel
-        route add 10.0.{1 - index}.0/24 via 172.30.0.{2 - index}
-        link add guests up address 02:00:00:00:00:01 type bridge
-        address add 10.0.{index}.1/24 dev guests
-    """)
-    run_command(f"ip netns exec {namespace_name} tee /proc/sys/net/ipv4/ip_forward", "1")
-    run_command(f"ip netns exec {namespace_name} nft -f -", RULES)
+class Tunnel(enum.Enum):
+    BRIDGED_VXLAN = enum.auto()  # The guests are on a bridge, and conntrack also tracks the underlay.
+    TUNED_VXLAN = enum.auto()  # Neither.
+    WIREGUARD = enum.auto()  # Likewise, through wireguard-go.
+
+
+def start_wireguard(stack: ExitStack, host: Namespace, index: int, private_keys: list[str]) -> None:
+    """The control socket's path is outside the namespace, so the device starts with a unique name."""
+    name = f"wg{host.name[-12:]}"
+    socket_path = Path(f"/var/run/wireguard/{name}.sock")
+    stack.callback(socket_path.unlink, missing_ok=True)
+    host.start("sh", "-c", f"exec wireguard-go --foreground {name} > /dev/null 2>&1")
+    wait_until(socket_path.exists, "wireguard-go has created its control socket")
+    peer_key = run_command("wg pubkey", private_keys[1 - index]).strip()
+    run_command(f"wg set {name} private-key /dev/stdin listen-port {TUNNEL_PORT} peer {peer_key} "
+                f"endpoint 172.31.0.{2 - index}:{TUNNEL_PORT} allowed-ips 0.0.0.0/0", private_keys[index])
+    run_command(f"ip -n {host.name} -batch -", f"link property add dev {name} altname tunnel\nlink set {name} up\n")
+
+
+def configure_hosts(stack: ExitStack, tunnel: Tunnel) -> list[Namespace]:
+    hosts = [add_namespace(stack) for _ in range(2)]
+    run_command(f"ip link add uplink netns {hosts[0].name} type veth peer uplink netns {hosts[1].name}")
+    private_keys = [run_command("wg genkey") for _ in hosts] if tunnel == Tunnel.WIREGUARD else []
+    for index, host in enumerate(hosts):
+        run_command(f"ip -n {host.name} -batch -",
+                    f"address add 172.31.0.{1 + index}/24 dev uplink\nlink set uplink up\n")
+        if tunnel == Tunnel.WIREGUARD:
+            start_wireguard(stack, host, index, private_keys)
+        else:
+            run_command(f"ip -n {host.name} link add tunnel up type vxlan id 1 dstport {TUNNEL_PORT} "
+                        f"local 172.31.0.{1 + index} remote 172.31.0.{2 - index}")
+        run_command(f"ip -n {host.name} -batch -", f"""
+            address add 172.30.0.{1 + index}/24 dev tunnel
+            route add 10.0.{1 - index}.0/24 via 172.30.0.{2 - index}
+        """)
+        run_command(f"ip netns exec {host.name} tee /proc/sys/net/ipv4/ip_forward", "1")
+        is_bridged = tunnel == Tunnel.BRIDGED_VXLAN
+        run_command(f"ip netns exec {host.name} nft -f -", RULES + ("" if is_bridged else NOTRACK_RULES))
+        if is_bridged:
+            run_command(f"ip -n {host.name} -batch -", f"""
+                link add guests up address 02:00:00:00:00:01 type bridge
+                address add 10.0.{index}.1/24 dev guests
+            """)
+    return hosts
 
 
 @contextmanager
-def connect_kernel_guests(_worker_count: int, pair_count: int) -> Iterator[list[GuestPair]]:
+def connect_kernel_guests(tunnel: Tunnel, _worker_count: int, pair_count: int) -> Iterator[list[GuestPair]]:
     with ExitStack() as stack:
         def attach_guest(host_index: int, vm_index: int) -> Guest:
-            namespace = add_namespace(stack)
-            run_command(f"ip -n {host_names[host_index]} link add vm{vm_index} up master guests type veth "
-                        f"peer eth0 netns {namespace.name}")
+            host, namespace = hosts[host_index], add_namespace(stack)
+            run_command(f"ip -n {host.name} link add vm{vm_index} up type veth peer eth0 netns {namespace.name}")
             guest = configure_guest(namespace, get_vm_address(host_index, vm_index), prefix_length=24)
+            run_command(f"ip -n {host.name} " + (
+                f"link set vm{vm_index} master guests" if tunnel == Tunnel.BRIDGED_VXLAN
+                else f"address add 10.0.{host_index}.1 peer {guest.address} dev vm{vm_index}"))
             namespace.run("ip", "route", "add", "default", "via", f"10.0.{host_index}.1")
             return guest
 
-        host_names = [add_namespace(stack).name for _ in range(2)]
-        run_command(f"ip link add uplink netns {host_names[0]} type veth peer uplink netns {host_names[1]}")
-        for index, name in enumerate(host_names):
-            configure_host(name, index)
+        hosts = configure_hosts(stack, tunnel)
         yield [(attach_guest(0, index), attach_guest(1, index)) for index in range(pair_count)]

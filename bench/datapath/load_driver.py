@@ -1,5 +1,6 @@
 """Runs datapath-load against a testbed, and checks the verdicts."""
 
+import ipaddress
 import json
 import logging
 import math
@@ -19,6 +20,7 @@ Results = Iterator[tuple[str, Figures]]  # Each item is a case's name and its fi
 
 VMS_PER_HOST = 40
 FEW_PEER_COUNT = 3
+CHEAP_PEER_PORT = 7200
 MAX_LOSS_RATIO = 0.001
 RATE_FACTOR = math.sqrt(2)
 BISECTION_COUNT = 3
@@ -34,11 +36,13 @@ class Layout:
     has_one_vm: bool = False  # On host 0. All shards then share one UDP address.
     is_light_load: bool = False
     is_routed: bool = False  # Host 0's VMs are in a network of their own, so every packet crosses a router.
+    has_cheap_peers: bool = False  # The load generator stands in for their switches. Each has one VM.
 
     @property
     def shard_count(self) -> int:
-        """The load generator's threads."""
-        return 4 if self.worker_count <= 2 or self.is_light_load else 8
+        """The load generator's threads: a power of two, which takes at most half of the cores."""
+        count = 4 if self.worker_count <= 2 or self.is_light_load else 16 if self.has_cheap_peers else 8
+        return min(count, 2 ** int(math.log2(max(len(CORES) // 2, 1))))
 
     def get_worker_count(self, host_index: int) -> int:
         """Several peers together get at least 1.5 times the workers of host 0, so that it is the bottleneck."""
@@ -50,8 +54,20 @@ class Layout:
         """The last byte modulo `shard_count` is the VM's shard. A VM that all shards share is repeated."""
         if host_index == 0 and self.has_one_vm:
             return [get_vm_address(0, 0)] * self.shard_count
-        vm_count = VMS_PER_HOST if host_index == 0 or self.peer_count <= FEW_PEER_COUNT else self.shard_count
-        return [get_vm_address(host_index, index) for index in range(vm_count)]
+        vm_count = VMS_PER_HOST if host_index == 0 or self.peer_count <= FEW_PEER_COUNT else 1
+        return [get_vm_address(host_index, index) for index in range(vm_count + -vm_count % self.shard_count)]
+
+    def list_cheap_peers(self, first_address: str) -> list[Report]:
+        """Return each peer's VM. Peer 1 has the tunnel address `first_address`."""
+        return [{"address": get_vm_address(1 + index, 0), "port_number": 0,
+                 "tunnel_address": str(ipaddress.ip_address(first_address) + index)}
+                for index in range(self.peer_count)]
+
+    def group_cheap_peers(self, vms: list[Report], **host_fields: str) -> list[Report]:
+        """Return the plan's hosts after the first."""
+        assert len(vms) % self.shard_count == 0, f"peer_count must be a multiple of {self.shard_count}"
+        return [{**host_fields, "vms": vms[start:start + self.shard_count]}
+                for start in range(0, len(vms), self.shard_count)]
 
     def list_shard_addresses(self) -> list[str]:
         return [f"127.199.0.{1 if self.has_one_vm else 1 + index}:7100" for index in range(self.shard_count)]
@@ -59,10 +75,6 @@ class Layout:
 
 def get_vm_address(host_index: int, vm_index: int) -> str:
     return f"10.{host_index // 256}.{host_index % 256}.{vm_index + 16}"
-
-
-def list_thread_ids(process_id: int) -> list[int]:
-    return [int(name) for name in os.listdir(f"/proc/{process_id}/task")]
 
 
 def find_peak(run_step: Callable[[float], Report], first_rate: float, max_p99_us: float = math.inf) -> Report | None:
@@ -102,7 +114,7 @@ def find_peak(run_step: Callable[[float], Report], first_rate: float, max_p99_us
 @contextmanager
 def reserve_load_cores(layout: Layout) -> Iterator[None]:
     """Keep the processes that start in the `with` block off the cores of the load generator's threads."""
-    os.sched_setaffinity(0, CORES[layout.shard_count:])
+    os.sched_setaffinity(0, CORES[layout.shard_count:] or CORES)
     try:
         yield
     finally:
@@ -117,28 +129,16 @@ class Testbed:
     hosts: list[Report]
     layout: Layout
     get_process_id: Callable[[], int]
-    peer_process_ids: list[int] = field(default_factory=list)
+    peers: Report | None = None  # With cheap peers, their tunnel: see load/plan.h.
     default_options: Report = field(default_factory=dict)
     open_rate: float = 200_000
     connection_count: int = 0
 
-    def isolate_switch(self) -> None:
-        """Give the switch under test cores of its own, and keep its peers off those.
-
-        On loopback the sender pays for waking the receiver, which between machines it does not. Peers that share few
-        cores under SCHED_BATCH are woken without an interrupt, which removes most of that cost.
-        """
-        cores, worker_count = sorted(os.sched_getaffinity(0)), self.layout.worker_count
-        for thread_id in list_thread_ids(self.get_process_id()):
-            os.sched_setaffinity(thread_id, cores[-worker_count:])
-        for process_id in self.peer_process_ids:
-            os.sched_setaffinity(process_id, cores[:-worker_count])
-            os.sched_setscheduler(process_id, os.SCHED_BATCH, os.sched_param(0))
-
     def start_load(self, **options: object) -> subprocess.Popen[str]:
         """Return once the first packet is about to be sent. `options` are datapath-load's."""
         plan_file = self.directory / "plan.json"
-        plan_file.write_text(json.dumps({"shard_addresses": self.layout.list_shard_addresses(), "hosts": self.hosts}))
+        plan_file.write_text(json.dumps({"shard_addresses": self.layout.list_shard_addresses(), "hosts": self.hosts,
+                                         "peers": self.peers}))
         options = {"plan": plan_file, "process_id": self.get_process_id(), "connection_count": self.connection_count,
                    **self.default_options, **options}
         arguments = [f"--{name.replace('_', '-')}={value}" for name, value in options.items()]

@@ -3,6 +3,7 @@
     this namespace --veth-- switch 0 ==veth== switch 1 --veth-- this namespace
 
 Each has one PMD thread, and one queue on each port, for each worker. Switch 1 has the tunnel addresses of all peers.
+With cheap peers there is only switch 0, whose uplink ends in this namespace.
 """
 
 import os
@@ -14,7 +15,7 @@ from pathlib import Path
 
 from guests import (OVERLAY_MTU, SERVICE_PORTS, Guest, GuestPair, add_namespace, configure_guest, disable_offloads,
                     run_command)
-from load_driver import Layout, Testbed, get_vm_address
+from load_driver import Layout, Report, Testbed, get_vm_address
 from support.waiting import wait_until
 
 FLOWS = f"""
@@ -58,6 +59,7 @@ class OvsSwitch:
         self.run("ovs-vsctl add-port br-int tunnel -- set interface tunnel type=geneve options:key=1 "
                  "options:remote_ip=flow options:local_ip=flow")
         self.run(f"ip address add 172.31.0.{1 + self.index}/24 dev br-phy")
+        self.run(f"ovs-vsctl set bridge br-phy other_config:hwaddr=02:00:00:00:00:0{1 + self.index}")
         self.run("ip link set br-phy up")
         peer_indexes = range(1, peer_count + 1)
         if self.index == 0:
@@ -85,19 +87,26 @@ class OvsSwitch:
 def run_open_vswitch(layout: Layout) -> Iterator[Testbed]:
     with ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="epochwall-ovs-")))
-        switches = [OvsSwitch(stack, directory / str(index), index) for index in range(2)]
+        switches = [OvsSwitch(stack, directory / str(index), index) for index in range(2 - layout.has_cheap_peers)]
         queues = f"numtxqueues {layout.worker_count} numrxqueues {layout.worker_count}"
-        run_command(f"ip link add uplink netns {switches[0].namespace.name} {queues} type veth "
-                    f"peer uplink netns {switches[1].namespace.name} {queues}")
+        peer_interface = f"up{switches[0].namespace.name[-12:]}"
+        uplink_peer = f"{peer_interface} up" if layout.has_cheap_peers else f"uplink netns {switches[1].namespace.name}"
+        run_command(f"ip link add {uplink_peer} {queues} type veth "
+                    f"peer uplink netns {switches[0].namespace.name} {queues}")
         cores = sorted(os.sched_getaffinity(0))
         interfaces = [f"vm{switch.namespace.name[-12:]}" for switch in switches]
         for switch, interface in zip(switches, interfaces):
             run_command(f"ip link add {interface} up {queues} type veth peer vm netns {switch.namespace.name} {queues}")
             switch.start([cores.pop() for _ in range(layout.worker_count)], layout.peer_count)
-        hosts = [{"interface": interfaces[min(host_index, 1)],
-                  "vms": [{"address": address, "port_number": 0} for address in layout.list_vm_addresses(host_index)]}
-                 for host_index in range(layout.peer_count + 1)]
+        hosts: list[Report] = [
+            {"interface": interfaces[min(host_index, 1)],
+             "vms": [{"address": address, "port_number": 0} for address in layout.list_vm_addresses(host_index)]}
+            for host_index in range(1 if layout.has_cheap_peers else layout.peer_count + 1)]
         testbed = Testbed(directory, hosts, layout, lambda: switches[0].process_id, open_rate=30_000)
+        if layout.has_cheap_peers:
+            hosts += layout.group_cheap_peers(layout.list_cheap_peers(get_tunnel_address(1)), interface=peer_interface)
+            testbed.peers = {"format": "geneve", "switch_address": f"{get_tunnel_address(0)}:6081", "port": 6081}
+            switches[0].run("ovs-appctl tnl/neigh/set br-phy 172.31.0.2 02:00:00:00:00:02")
         time.sleep(1)
         # The first packets are lost while the tunnel's neighbour is resolved.
         wait_until(lambda: testbed.run_load(phase="handshake", connection_count=80, rate=1000)["lost"] == 0,

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures Epochwall's datapath beside its bounds, Open vSwitch and the kernel's VXLAN, with real sockets.
+"""Measures Epochwall's datapath beside its bounds, Open vSwitch, VXLAN and WireGuard, with real sockets.
 
 Needs root, `make build`, `tools/install_packages.sh test bench`, and 32 idle cores for 8 workers.
 Everything runs in private network namespaces. The systems alternate, and every repetition is reported.
@@ -13,26 +13,13 @@ import signal
 import statistics
 import sys
 from collections import defaultdict
-from functools import partial
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[2] / "tests" / "e2e"))
 
-from epochwall_testbed import connect_epochwall_guests, run_epochwall  # noqa: E402
-from kernel_testbed import connect_kernel_guests  # noqa: E402
-from null_testbed import run_null_forwarders, run_without_switch  # noqa: E402
-from ovs_testbed import connect_ovs_guests, run_open_vswitch  # noqa: E402
-from suites import SUITES, Setup, System  # noqa: E402
+from suites import SUITES, Setup  # noqa: E402
 from support.network import PrivateNetwork  # noqa: E402
-
-SYSTEMS = {
-    "epochwall": System(run_epochwall, connect_epochwall_guests),
-    "polling": System(partial(run_epochwall, is_polling=True), partial(connect_epochwall_guests, is_polling=True)),
-    "ovs": System(run_open_vswitch, connect_ovs_guests, first_rate=150_000),
-    "kernel": System(connect_guests=connect_kernel_guests, has_workers=False),
-    "null": System(run_null_forwarders, first_rate=4e6),
-    "loopback": System(run_without_switch, first_rate=8e6),
-}
+from systems import SYSTEMS, describe_epochwall  # noqa: E402
 
 
 def parse_arguments() -> argparse.Namespace:
@@ -40,7 +27,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--suites", nargs="+", choices=SUITES, default=list(SUITES))
     parser.add_argument("--systems", nargs="*", choices=SYSTEMS, default=list(SYSTEMS))
     parser.add_argument("--baseline", type=Path, metavar="BUILD_DIRECTORY",
-                        help="also measure this build of Epochwall, with one worker")
+                        help="also measure this build of Epochwall")
     parser.add_argument("--workers", nargs="+", type=int, choices=range(1, 9), default=[1, 8])
     parser.add_argument("--repetitions", type=int, default=3)
     parser.add_argument("--peer-count", type=int, help="default: 512 for the scattered suite, otherwise 3")
@@ -55,9 +42,7 @@ def list_runs(arguments: argparse.Namespace) -> list[tuple[str, str, Setup]]:
     """Return the suite, the system's label and the setup of each run in one repetition."""
     systems = {name: SYSTEMS[name] for name in arguments.systems}
     if arguments.baseline:
-        directory = arguments.baseline.resolve()
-        systems["baseline"] = System(partial(run_epochwall, build_directory=directory),
-                                     partial(connect_epochwall_guests, build_directory=directory), has_workers=False)
+        systems["baseline"] = describe_epochwall(arguments.baseline.resolve())
     return [(suite, f"{name} x {count}" if system.has_workers else name,
              Setup(system, count, arguments.peer_count, arguments.rate, arguments.seconds))
             for suite in arguments.suites for name, system in systems.items() if name in SUITES[suite][1]

@@ -30,9 +30,9 @@ class System:
 class Setup:
     system: System
     worker_count: int
-    peer_count: int | None  # Replaces the suite's.
-    rate: float | None  # Replaces the search for the peak.
-    seconds: float  # For `rate`.
+    peer_count: int | None = None  # Replaces the suite's.
+    rate: float | None = None  # Replaces the search for the peak.
+    seconds: float = 2  # For `rate`.
 
     @property
     def first_rate(self) -> float:
@@ -44,6 +44,9 @@ class Setup:
         layout = Layout(self.worker_count, self.peer_count or peer_count, **options)
         with reserve_load_cores(layout), self.system.start_testbed(layout) as testbed:
             yield testbed
+
+    def start_scattered_testbed(self) -> AbstractContextManager[Testbed]:
+        return self.start_testbed(SCATTERED_PEER_COUNT, has_cheap_peers=True)
 
     @contextmanager
     def start_epochwall(self, **options: bool) -> Iterator[EpochwallTestbed]:
@@ -88,12 +91,7 @@ def run_busy_vm_suite(setup: Setup) -> Results:
 
 def run_scattered_suite(setup: Setup) -> Results:
     """Batches by peer grow with the backlog, so a rate means little without the latency that it costs."""
-    with setup.start_testbed(SCATTERED_PEER_COUNT) as testbed:
-        if isinstance(testbed, EpochwallTestbed):
-            testbed.configure_switches(coalescing_microseconds=None)  # As on machines of their own.
-        if testbed.peer_process_ids:
-            testbed.isolate_switch()
-        testbed.open_rate = 30_000
+    with setup.start_scattered_testbed() as testbed:
         for rate in [setup.rate] if setup.rate else [1e5, 1e6]:
             yield f"{rate / 1e6:g} Mpps offered", cases.measure_at_rate(testbed, rate, setup.seconds)
         if not setup.rate:
@@ -102,8 +100,8 @@ def run_scattered_suite(setup: Setup) -> Results:
 
 def run_handshake_suite(setup: Setup) -> Results:
     run_step = partial(cases.run_handshakes, setup.start_testbed)
-    step = run_step(setup.rate) if setup.rate else find_peak(run_step, setup.first_rate / 7)
-    yield "peak", cases.summarize_step(step, "M/s")
+    step = run_step(setup.rate) if setup.rate else find_peak(run_step, setup.first_rate / 10, max_p99_us=5000)
+    yield "peak with p99 under 5 ms", cases.summarize_step(step, "M/s")
 
 
 def run_latency_suite(setup: Setup) -> Results:
@@ -122,6 +120,16 @@ def run_tcp_suite(setup: Setup) -> Results:
             for guest in pair:
                 disable_offloads(guest)
         yield f"{name}, no offloads", applications.measure_tcp_streams(pairs, STREAM_COUNT)
+
+
+def run_stream_suite(setup: Setup) -> Results:
+    with setup.connect_guests(8) as pairs:
+        yield f"{STREAM_COUNT} streams, {len(pairs)} pairs", applications.measure_tcp_streams(pairs, STREAM_COUNT)
+
+
+def run_http_suite(setup: Setup) -> Results:
+    with setup.connect_guests(1) as [pair]:
+        yield from applications.measure_http(*pair, client_counts=[64])
 
 
 def run_application_suite(setup: Setup) -> Results:
@@ -174,7 +182,7 @@ def run_flood_suite(setup: Setup) -> Results:
 
 EPOCHWALL_SYSTEMS = ["epochwall", "baseline"]
 PACKET_SYSTEMS = [*EPOCHWALL_SYSTEMS, "ovs", "null", "loopback"]
-GUEST_SYSTEMS = [*EPOCHWALL_SYSTEMS, "ovs", "kernel"]
+GUEST_SYSTEMS = [*EPOCHWALL_SYSTEMS, "ovs", "kernel", "tuned", "wireguard"]
 
 # Each suite, and the systems that it can measure.
 SUITES: dict[str, tuple[Callable[[Setup], Results], list[str]]] = {
@@ -187,6 +195,8 @@ SUITES: dict[str, tuple[Callable[[Setup], Results], list[str]]] = {
     "handshakes": (run_handshake_suite, PACKET_SYSTEMS),
     "latency": (run_latency_suite, [*PACKET_SYSTEMS, "polling"]),
     "tcp": (run_tcp_suite, GUEST_SYSTEMS),
+    "streams": (run_stream_suite, GUEST_SYSTEMS),
+    "http": (run_http_suite, GUEST_SYSTEMS),
     "applications": (run_application_suite, [*GUEST_SYSTEMS, "polling"]),
     "storm": (run_storm_suite, EPOCHWALL_SYSTEMS),
     "idle": (run_idle_suite, EPOCHWALL_SYSTEMS),

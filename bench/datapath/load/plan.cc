@@ -1,6 +1,7 @@
 #include "plan.h"
 
 #include <boost/json.hpp>
+#include <map>
 #include <span>
 
 #include "common/files.h"
@@ -24,6 +25,23 @@ std::vector<std::pair<Vm, Vm>> ListPairs(std::span<const Host> hosts, size_t sha
   return pairs;
 }
 
+uint32_t ParseAddress(const json::value& text) { return IpAddress::Parse(text.as_string()).value().low; }
+
+Peers ParsePeers(const json::value& description) {
+  const std::map<std::string, Peers::Format, std::less<>> formats{
+      {"epochwall", Peers::Format::kEpochwall}, {"null", Peers::Format::kNull}, {"geneve", Peers::Format::kGeneve}};
+  const auto get_text = [&](std::string_view name) { return std::string(description.at(name).as_string()); };
+  Peers peers{formats.at(get_text("format")), Endpoint::ParseField("switch_address", get_text("switch_address")),
+              description.at("port").to_number<uint16_t>()};
+  if (peers.format != Peers::Format::kEpochwall) return peers;
+  peers.cluster_id = get_text("cluster_id");
+  peers.keys = packet::ParseTunnelKeys(epochwall::ReadFile(get_text("key_file")), get_text("key_file"));
+  peers.protection = packet::ParseTunnelProtection("protection", get_text("protection"));
+  peers.tenant = TenantId{description.at("tenant").to_number<uint64_t>()};
+  peers.stamp = description.at("stamp").to_number<Epoch>();
+  return peers;
+}
+
 }  // namespace
 
 Plan Plan::ReadFile(const std::string& path) {
@@ -40,12 +58,16 @@ Plan Plan::ReadFile(const std::string& path) {
       host.vm_link = Endpoint::ParseField("vm_link", vm_link->as_string());
     }
     for (const json::value& vm : description.at("vms").as_array()) {
-      host.vms.push_back({vm.at("port_number").to_number<uint64_t>(),
-                          static_cast<uint32_t>(IpAddress::Parse(vm.at("address").as_string()).value().low),
-                          static_cast<uint32_t>(plan.hosts.size())});
+      Vm& added = host.vms.emplace_back(Vm{vm.at("port_number").to_number<uint64_t>(), ParseAddress(vm.at("address")),
+                                           static_cast<uint32_t>(plan.hosts.size())});
+      if (const json::value* address = vm.as_object().if_contains("tunnel_address"))
+        added.tunnel_address = ParseAddress(*address);
+      if (const json::value* binding = vm.as_object().if_contains("binding"))
+        added.binding = binding->to_number<Epoch>();
     }
     plan.hosts.push_back(std::move(host));
   }
+  if (!root.at("peers").is_null()) plan.peers = ParsePeers(root.at("peers"));
   plan.pairs = ListPairs(plan.hosts, plan.shard_addresses.size());
   return plan;
 }

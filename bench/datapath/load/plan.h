@@ -8,7 +8,9 @@
 #include <string>
 #include <vector>
 
+#include "common/ids.h"
 #include "common/ip_address.h"
+#include "switch/packet/tunnel_key.h"
 
 namespace epochwall::load {
 
@@ -19,6 +21,28 @@ struct Vm {
   uint64_t port_number = 0;
   uint32_t address = 0;
   uint32_t host_index = 0;
+  // These two are only for Peers.
+  uint32_t tunnel_address = 0;
+  Epoch binding = 0;
+};
+
+// The load generator stands in for the peers' switches. Each VM after host 0 then has a tunnel address of its own, one
+// above the previous VM's, and such a Host is only a group of one peer for each shard.
+struct Peers {
+  enum class Format : uint8_t {
+    kEpochwall,
+    kNull,    // The same, but the switch does not seal its datagrams.
+    kGeneve,  // Ethernet in Geneve without options, on the Hosts' `interface`.
+  };
+
+  Format format = Format::kEpochwall;
+  Endpoint switch_address;  // Host 0's tunnel endpoint.
+  uint16_t port = 0;        // Of every peer's tunnel endpoint.
+  std::string cluster_id;
+  std::vector<packet::TunnelKey> keys{1};
+  packet::TunnelProtection protection = packet::TunnelProtection::kHeader;
+  TenantId tenant{1};
+  Epoch stamp = 0;
 };
 
 struct Host {
@@ -47,6 +71,7 @@ struct Plan {
 
   std::vector<Endpoint> shard_addresses;
   std::vector<Host> hosts;
+  std::optional<Peers> peers;
   std::vector<std::pair<Vm, Vm>> pairs;  // Every client with every server of its shard.
 };
 

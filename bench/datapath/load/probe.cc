@@ -32,7 +32,7 @@ uint32_t GetSequence(const Probe& probe) {
 void SendProbe(const Plan& plan, const Probe& probe, size_t size, Transport& transport) {
   Connection ends = plan.GetConnection(probe.connection_index, probe.is_denied);
   if (!probe.is_from_client) ends = {ends.server, ends.client, ends.dst_port, ends.src_port};
-  uint8_t* const bytes = transport.Reserve(*ends.client, size, probe.connection_index);
+  uint8_t* const bytes = transport.Reserve(*ends.client, *ends.server, size, probe.connection_index);
   packet::Writer writer(bytes);
   writer.Write<uint64_t>((uint64_t{0x4500} << 16 | size) << 32 | packet::kIpv4DontFragment);
   writer.Write<uint32_t>(64 << 24 | IPPROTO_TCP << 16);

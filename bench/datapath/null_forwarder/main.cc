@@ -19,8 +19,8 @@ constexpr TenantId kTenant{1};
 // One worker's.
 class NullForwarder final : public vswitch::PacketProcessor {
  public:
-  NullForwarder(uint32_t first_address, std::vector<Endpoint> vm_addresses)
-      : first_address_(first_address), vm_addresses_(std::move(vm_addresses)) {}
+  NullForwarder(Endpoint first_peer, std::vector<Endpoint> vm_addresses)
+      : first_peer_(first_peer), vm_addresses_(std::move(vm_addresses)) {}
 
   void SetOutput(datapath::Output& output) { output_ = &output; }
 
@@ -37,7 +37,8 @@ class NullForwarder final : public vswitch::PacketProcessor {
     for (const datapath::Datagram& frame : frames) {
       const packet::ByteSpan ip_packet = GetIpPacket(frame.bytes, packet::kVmLinkHeaderSize);
       if (ip_packet.size() < kDestinationOffset + sizeof(uint64_t)) continue;
-      const Endpoint peer{first_address_ + packet::Load<uint16_t>(&ip_packet[kDestinationOffset + 1]), kTunnelPort};
+      const Endpoint peer{first_peer_.address + packet::Load<uint16_t>(&ip_packet[kDestinationOffset + 1]),
+                          first_peer_.port};
       uint8_t* const output =
           output_->ReserveTunnel(kTenant, peer, packet::kPacketHeaderSize + ip_packet.size(), HashFlow(ip_packet));
       std::memset(output, 0, packet::kPacketHeaderSize);
@@ -62,7 +63,7 @@ class NullForwarder final : public vswitch::PacketProcessor {
 
   void FinishPass() override {}
 
-  const uint32_t first_address_;
+  const Endpoint first_peer_;
   const std::vector<Endpoint> vm_addresses_;
   datapath::Output* output_ = nullptr;
 };
@@ -76,10 +77,12 @@ int main(int argc, char** argv) {
   std::string first_address;
   uint32_t host_index = 0;
   size_t worker_count = 1;
+  uint16_t peer_port = kTunnelPort;
   std::vector<std::string> vm_address_texts;
   application.add_option("--first-address", first_address, "Host 0's address")->required()->check(CLI::ValidIPV4);
   application.add_option("--host-index", host_index)->required();
   application.add_option("--workers", worker_count)->check(CLI::Range(1, 8));
+  application.add_option("--peer-port", peer_port, "The UDP port of the peers' tunnel endpoints");
   application.add_option("--vm-address", vm_address_texts, "IP:PORT of each load shard")->required();
   CLI11_PARSE(application, argc, argv);
 
@@ -88,7 +91,7 @@ int main(int argc, char** argv) {
   for (const std::string& text : vm_address_texts) vm_addresses.push_back(Endpoint::ParseField("--vm-address", text));
   const uint32_t first_number = IpAddress::Parse(first_address)->low;
   const size_t thread_count = worker_count == 1 ? 1 : worker_count + 1;
-  std::vector forwarders(thread_count, NullForwarder(first_number, vm_addresses));
+  std::vector forwarders(thread_count, NullForwarder({first_number, peer_port}, vm_addresses));
   std::vector<vswitch::PacketProcessor*> processors(thread_count);
   std::ranges::transform(forwarders, processors.begin(), [](NullForwarder& forwarder) { return &forwarder; });
   EventLoop loop;

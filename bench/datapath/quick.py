@@ -37,9 +37,7 @@ def measure_build(directory: Path, worker_count: int, has_cheap_peers: bool) -> 
         for name, result in applications.measure_http(*pairs[0], client_counts=[64], seconds=SECONDS):
             figures[f"{name}, thousands/s"] = result["per second"] / 1e3
     with setup.start_testbed() as testbed:
-        testbed.open_connections(cases.CONNECTION_COUNT)
-        step = testbed.run_load(rate=3 * setup.first_rate, seconds=0.5)
-        figures["3 peers, overloaded, Mpps"] = step["packets_per_second"] / 1e6
+        figures["3 peers, Mpps"] = cases.measure_peak(testbed, setup.first_rate / 2, seconds=0.5)["Mpps"]
     if has_cheap_peers:
         with setup.start_scattered_testbed() as testbed:
             testbed.open_connections(cases.CONNECTION_COUNT)
@@ -66,7 +64,7 @@ def main() -> int:
             samples[case][index].append(value)
 
     print(f"| Case, {arguments.workers} workers | Baseline | This build | Ratio of the best |\n|---|---|---|---|")
-    ratios = {case: max(current) / max(baseline) for case, (baseline, current) in samples.items()}
+    ratios = {case: max(current) / max(*baseline, 1e-9) for case, (baseline, current) in samples.items()}
     for case, runs in samples.items():
         columns = " | ".join(" ".join(f"{value:.3g}" for value in values) for values in runs)
         print(f"| {case} | {columns} | {ratios[case]:.2f} |")

@@ -34,6 +34,7 @@ e2e-test: build
 
 lint: configure
 	@tools/install_packages.sh lint
+	@tools/install_clang_tidy.sh
 	tools/lint.sh $(BUILD_DIR) $(JOBS)
 
 format:

@@ -54,3 +54,9 @@ send, which is quadratic.
 A file takes 7 to 15 s to compile, and `-fsyntax-only` 55 to 75% of that, so a precompiled header of the standard library, Abseil, protobuf and fmt looked like a
 halving. It saved 13, 19 and 44% on three files, and 16% on a test with GoogleTest in it too: the rest is the instantiation of containers that the project's own
 headers declare, spread over many types. `-O1` saved at most 13%. Neither was kept.
+
+## clang-tidy 22
+
+Lint had grown to about 450 of a run's 1,100 core-minutes. Version 19 runs every matcher over Boost, protobuf and the standard library, and then discards the findings;
+version 22 skips system headers. Two typical files took 12.5 s instead of 42.5, and all files take 72 core-minutes. Debian 12 lacks it, so it comes from conda-forge. Six of its new `bugprone` checks are off,
+because they flag only intended code: `Enum{}` for "none", unions that a flag selects, constant seeds and `system` in tests, a checked `sscanf`, and tables of static storage duration.

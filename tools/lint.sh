@@ -30,7 +30,7 @@ tests/mutants/run.py check || failed_checks+=(tests/mutants/run.py)
 
 # clang-tidy needs the generated headers.
 cmake --build "$build_directory" --parallel "$job_count" --target epochwall_proto > /dev/null || exit
-check_files '*.cc' -- -P "$job_count" -n 1 clang-tidy-19 -p "$build_directory" --quiet \
+check_files '*.cc' -- -P "$job_count" -n 1 build-tidy/bin/clang-tidy -p "$build_directory" --quiet \
   --extra-arg=-Wno-unknown-warning-option --extra-arg=-fno-caret-diagnostics
 
 for check in "${failed_checks[@]}"; do echo "Failed: $check" >&2; done

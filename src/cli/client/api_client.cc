@@ -204,7 +204,8 @@ std::vector<HttpResponse> ApiClient::GetFromEach(const std::string& target, Dura
 }
 
 json::array ApiClient::List(const Collection& collection, Parameters parameters) {
-  return ListUnfiltered(collection, collection.path == kProjects.path ? parameters : AddProject(std::move(parameters)));
+  if (collection.path != kProjects.path) parameters = AddProject(std::move(parameters));
+  return ListUnfiltered(collection, parameters);
 }
 
 json::array ApiClient::ListUnfiltered(const Collection& collection, const Parameters& parameters) {

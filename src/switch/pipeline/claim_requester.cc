@@ -156,6 +156,7 @@ ClaimRequester::Messages ClaimRequester::Poll(Instant now, const policy::Store& 
   const std::lock_guard lock(mutex_);
   if (store.GetClusterVersion() < policy::kClusterVersion) ports_.clear();
   std::vector<std::pair<Instant, PortId>> port_order;
+  port_order.reserve(ports_.size());
   for (const auto& [id, state] : ports_) port_order.emplace_back(state.last_send_time, id);
   std::ranges::sort(port_order);
   Messages messages{TakeArrivalRequests(now)};

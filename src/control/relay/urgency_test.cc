@@ -120,7 +120,11 @@ TEST(PolicyHistoryTest, ListsTheHostsThatAnEarlierEpochAffected) {
       {PutHosts(3), {1, 2, 3}},
       {host_deletion, {1, 2, 3}},
       {PutRelaySet(MakeRelays(0, 1)), {2, 3}}};
-  for (Epoch epoch = 0; const auto& [delta, hosts] : steps) history.Append(++epoch, {delta});
+  for (Epoch epoch = 0; const auto& [delta, hosts] : steps) {
+    policy::Deltas deltas;
+    *deltas.Add() = delta;
+    history.Append(++epoch, deltas);
+  }
   for (Epoch epoch = 0; const auto& [delta, expected] : steps) {
     std::vector<uint64_t> hosts;
     for (const HostNumber host : history.ListAffectedHosts(++epoch)) hosts.push_back(ToNumber(host));

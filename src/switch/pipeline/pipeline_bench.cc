@@ -147,6 +147,7 @@ void OpenConnections(benchmark::State& state) {
   for (auto _ : state) {
     Testbed testbed({static_cast<size_t>(state.range(0))});
     state.SetIterationTime(testbed.TakeMeasuredSeconds());
+    state.counters["longest_call_us"] = ToSeconds(testbed.longest_call()) * 1e6;
     if (testbed.GetDatapath(1).GetStatus().entry_count != static_cast<size_t>(state.range(0)))
       state.SkipWithError("an open was refused");
   }

@@ -19,7 +19,7 @@ void ReleaseWholePages(void* start, size_t size) {
   if (std::align(page_size, page_size, start, size) != nullptr) madvise(start, size - size % page_size, MADV_DONTNEED);
 }
 
-// Zeroed. It consists of ordinary pages if the kernel has no huge one.
+// Zeroed and present. It consists of ordinary pages if the kernel has no huge one.
 void* MapHugePage() {
   size_t size = 2 * kHugePageSize;
   void* const mapping = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
@@ -29,6 +29,7 @@ void* MapHugePage() {
   munmap(mapping, 2 * kHugePageSize - size);
   munmap(static_cast<char*>(page) + kHugePageSize, size - kHugePageSize);
   madvise(page, kHugePageSize, MADV_HUGEPAGE);
+  for (size_t offset = 0; offset < kHugePageSize; offset += 4096) static_cast<volatile char*>(page)[offset] = 0;
   return page;
 }
 
@@ -49,25 +50,40 @@ Index::Cell Index::Bucket::Remove(uint32_t index) {
   return {std::exchange(hashes[last], 0), std::exchange(slots[last], kNoSlot)};
 }
 
+// The fault of a huge page can take tens of milliseconds, while the kernel compacts memory or a hypervisor backs it.
+void Index::PrepareHugePage() {
+  if (next_huge_page_.valid()) return;
+  next_huge_page_ = std::async([] {
+    return std::shared_ptr<Bucket[]>(static_cast<Bucket*>(MapHugePage()),
+                                     [](Bucket* start) { munmap(start, kHugePageSize); });
+  });
+}
+
 // In a large index nearly every lookup would miss the TLB. Shards resize at about the same time, so those that share a
 // huge page soon free it together.
-std::shared_ptr<Index::Bucket[]> Index::AllocateBuckets(size_t count) {
+std::shared_ptr<Index::Bucket[]> Index::AllocateBuckets(size_t count, bool may_wait) {
   constexpr size_t kCapacity = kHugePageSize / sizeof(Bucket);
+  const auto is_next_page_ready = [&] {
+    return next_huge_page_.valid() && next_huge_page_.wait_for(std::chrono::seconds(0)) != std::future_status::timeout;
+  };
+  if (count < kCapacity / shards_.size() / 4 && is_next_page_ready()) next_huge_page_ = {};
   if (count < kCapacity / shards_.size() || count > kCapacity) return std::make_unique<Bucket[]>(count);
   std::shared_ptr<Bucket[]> page = huge_page_.lock();
   if (!page || used_huge_page_bucket_count_ + count > kCapacity) {
-    page.reset(static_cast<Bucket*>(MapHugePage()), [](Bucket* start) { munmap(start, kHugePageSize); });
-    huge_page_ = page;
+    PrepareHugePage();
+    if (!may_wait && !is_next_page_ready()) return std::make_unique<Bucket[]>(count);
+    huge_page_ = page = next_huge_page_.get();
     used_huge_page_bucket_count_ = 0;
+    if (!may_wait) PrepareHugePage();
   }
   used_huge_page_bucket_count_ += count;
   return {page, page.get() + used_huge_page_bucket_count_ - count};
 }
 
 // To half full. A shard grows at three quarters full, so in a growing table an entry costs 11 to 16 bytes.
-void Index::ResizeShard(Shard& shard, size_t cell_count) {
+void Index::ResizeShard(Shard& shard, size_t cell_count, bool may_wait) {
   const uint32_t old_bucket_count = std::exchange(shard.bucket_count, 2 * cell_count / kBucketSize + 1);
-  const auto old_buckets = std::exchange(shard.buckets, AllocateBuckets(shard.bucket_count));
+  const auto old_buckets = std::exchange(shard.buckets, AllocateBuckets(shard.bucket_count, may_wait));
   // Counting a bucket's cells just after a store to it would stall on store forwarding.
   std::vector<uint8_t> cell_counts(shard.bucket_count);
   for (const Bucket& bucket : std::span(old_buckets.get(), old_bucket_count)) {
@@ -88,7 +104,7 @@ void Index::Shard::Place(Cell cell) {
 }
 
 void Index::Reserve(size_t entry_count) {
-  for (Shard& shard : shards_) ResizeShard(shard, entry_count / shards_.size());
+  for (Shard& shard : shards_) ResizeShard(shard, entry_count / shards_.size(), /*may_wait=*/true);
 }
 
 void Index::Insert(uint64_t hash, Slot slot) {

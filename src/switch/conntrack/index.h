@@ -11,6 +11,7 @@
 #include <array>
 #include <bit>
 #include <cstdint>
+#include <future>
 #include <memory>
 
 #include "common/prefetch_list.h"
@@ -91,12 +92,14 @@ class Index {
 
   const Shard& GetShard(uint64_t hash) const { return shards_[hash >> (64 - kShardBits)]; }
   Shard& GetShard(uint64_t hash) { return shards_[hash >> (64 - kShardBits)]; }
-  void ResizeShard(Shard& shard, size_t cell_count);
-  std::shared_ptr<Bucket[]> AllocateBuckets(size_t count);
+  void ResizeShard(Shard& shard, size_t cell_count, bool may_wait = false);
+  std::shared_ptr<Bucket[]> AllocateBuckets(size_t count, bool may_wait);
+  void PrepareHugePage();
 
   std::array<Shard, 1 << kShardBits> shards_;
   std::weak_ptr<Bucket[]> huge_page_;  // From which large shards are allocated.
   size_t used_huge_page_bucket_count_ = 0;
+  std::future<std::shared_ptr<Bucket[]>> next_huge_page_;
 };
 
 }  // namespace epochwall::conntrack

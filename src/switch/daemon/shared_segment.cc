@@ -29,6 +29,12 @@ constexpr size_t kMaxPrivateMappingCount = 8192;
 constexpr size_t kMaxReserveSize = size_t{1} << 20;
 constexpr size_t kReserveDivisor = 8;
 
+// An eighth of the table's size is prepared, within these bounds.
+constexpr size_t kMinPreparedSize = size_t{1} << 20;
+constexpr size_t kMaxPreparedSize = size_t{4} << 20;
+// Each step locks the file and the process's mappings.
+constexpr size_t kPreparationStepSize = size_t{64} << 10;
+
 struct Header {
   std::array<char, 8> magic = {'E', 'W', 'S', 'E', 'G', 'M', 'T', '\n'};
   uint32_t version = 1;
@@ -116,16 +122,17 @@ SharedSegment::SharedSegment(fs::path path, const fs::path& token_path, size_t m
   mapping_ = MapMemory(file_);
 }
 
-SharedSegment::~SharedSegment() { munmap(mapping_, kHeaderSize + max_size_); }
+SharedSegment::~SharedSegment() {
+  FinishPreparation();
+  munmap(mapping_, kHeaderSize + max_size_);
+}
 
 bool SharedSegment::Allocate(size_t offset, size_t size) {
   if (offset + size > max_size_) return false;
-  if (struct stat status{};
-      IsPersistent() && fstat(file_.get(), &status) == 0 && std::cmp_less(status.st_size, kHeaderSize + size_)) {
-    // Extending the file would replace the lost pages by zeros, which the next start would take for a current table.
-    std::raise(SIGBUS);
-  }
-  if (IsPersistent() && !CallFallocate(file_, 0, kHeaderSize + offset, size)) {
+  // Extending the file would replace the lost pages by zeros, which the next start would take for a current table.
+  if (IsTruncated()) std::raise(SIGBUS);
+  const bool is_prepared = offset >= size_ && offset + size <= prepared_end_;
+  if (IsPersistent() && !is_prepared && !CallFallocate(file_, 0, kHeaderSize + offset, size)) {
     if (offset < size_ && size_ + size <= reserve_end_) return false;  // The caller takes a new page instead.
     Invalidate(std::generic_category().message(errno));
     has_abandoned_file_ = true;
@@ -138,15 +145,50 @@ bool SharedSegment::Allocate(size_t offset, size_t size) {
   }
   // The rest is zero already. Its page faults then happen outside the caller's lock, which all workers share.
   if (offset < size_) std::ranges::fill(GetBytes().subspan(offset, std::min(size, size_ - offset)), 0);
-  size_ = std::max(size_.load(), offset + size);
+  if (offset + size <= size_) return true;
+  size_ = offset + size;
+  if (size_ >= next_preparation_size_) StartPreparation();
   return true;
+}
+
+bool SharedSegment::IsTruncated() const {
+  const size_t min_size = kHeaderSize + std::max(size_.load(), prepared_end_.load());
+  struct stat status{};
+  return IsPersistent() && fstat(file_.get(), &status) == 0 && std::cmp_less(status.st_size, min_size);
+}
+
+void SharedSegment::StartPreparation() {
+  const size_t size = std::min(size_ / 8 / kPageSize * kPageSize, kMaxPreparedSize);
+  if (size < kMinPreparedSize || (preparation_.valid() && preparation_.wait_for(0s) == std::future_status::timeout))
+    return;
+  next_preparation_size_ = size_ + size / 4;
+  preparation_ = std::async([this, start = std::max(size_.load(), prepared_end_.load()),
+                             end = std::min(size_ + size, max_size_)] { PreparePages(start, end); });
+}
+
+void SharedSegment::PreparePages(size_t start, size_t end) {
+  if (!HasSpareRoom(2 * kMaxPreparedSize)) return;
+  // Pages below `size_` may have been released again.
+  while ((start = std::max(start, size_.load())) < end) {
+    const size_t size = std::min(kPreparationStepSize, end - start);
+    if (IsTruncated() || !CallFallocate(file_, 0, kHeaderSize + start, size)) return;
+    prepared_end_ = start + size;
+    madvise(mapping_ + kHeaderSize + start, size, MADV_POPULATE_WRITE);  // Linux has it since 5.14.
+    start += size;
+  }
+}
+
+void SharedSegment::FinishPreparation() {
+  if (preparation_.valid()) preparation_.wait();
+  prepared_end_ = 0;
 }
 
 bool SharedSegment::HasSpareRoom(size_t size) const {
   struct statvfs status{};
   return IsPersistent() && fstatvfs(file_.get(), &status) == 0 &&
-         (status.f_blocks == 0 || status.f_bavail * status.f_frsize >=
-                                      std::min(status.f_blocks / 2 * status.f_frsize + size, size * segment_count_));
+         (status.f_blocks == 0 ||
+          status.f_bavail * status.f_frsize >=
+              std::min(status.f_blocks / 2 * status.f_frsize + size, size * segment_count_.load()));
 }
 
 void SharedSegment::RefillReserve(size_t segment_count) {
@@ -178,6 +220,7 @@ bool SharedSegment::IsLinked() const {
 }
 
 bool SharedSegment::Recreate(PageFilter is_allocated) {
+  FinishPreparation();
   size_t byte_count = kHeaderSize;
   for (size_t page = 0; page < size_ / kPageSize; ++page) byte_count += is_allocated(page) ? kPageSize : 0;
   bool has_new_file = false;

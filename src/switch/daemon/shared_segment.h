@@ -10,10 +10,13 @@
 // reserve of them follows the file's end, so another program that fills the file system does not end the table at once.
 // If that is used up or anything else fails, the segment and the token are deleted and the table grows in private
 // memory until Recreate succeeds. See journal/shared-segment.md.
+//
+// A thread allocates and maps the next pages of a large table, which takes longer than filling them.
 #pragma once
 
 #include <atomic>
 #include <filesystem>
+#include <future>
 
 #include "absl/functional/function_ref.h"
 #include "common/clock.h"
@@ -61,6 +64,10 @@ class SharedSegment final : public conntrack::Storage {
 
   FileDescriptor LockFile(Duration timeout) const;
   void CheckToken();
+  bool IsTruncated() const;
+  void StartPreparation();
+  void PreparePages(size_t start, size_t end);
+  void FinishPreparation();
   // Maps private memory if `file` is not open.
   uint8_t* MapMemory(const FileDescriptor& file) const;
   void MovePages(FileDescriptor file, PageFilter is_allocated);
@@ -72,8 +79,11 @@ class SharedSegment final : public conntrack::Storage {
   std::atomic<bool> has_abandoned_file_ = false;  // It is deleted, but still mapped.
   size_t private_mapping_count_ = 0;              // An upper bound on those that split the abandoned file's mapping.
   std::atomic<size_t> size_ = 0;
-  std::atomic<size_t> reserve_end_ = 0;  // The pages from `size_` to this offset are allocated.
-  size_t segment_count_ = 1;
+  std::atomic<size_t> reserve_end_ = 0;   // The pages from `size_` to this offset are allocated.
+  std::atomic<size_t> prepared_end_ = 0;  // The file has the pages from `size_` to this offset.
+  size_t next_preparation_size_ = 0;
+  std::future<void> preparation_;
+  std::atomic<size_t> segment_count_ = 1;
   size_t max_size_;
   uint8_t* mapping_ = nullptr;
 };

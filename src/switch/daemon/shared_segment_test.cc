@@ -245,5 +245,21 @@ TEST_F(SharedSegmentTest, SignalsDoNotFailAnAllocation) {
   EXPECT_TRUE(segment.IsPersistent());
 }
 
+TEST_F(SharedSegmentTest, PreparesThePagesAfterALargeTable) {
+  constexpr size_t kSize = size_t{8} << 20;
+  {
+    SharedSegment segment = Open(token_path_, 2 * kSize);
+    for (size_t offset = kPageSize; offset < kSize; offset += kPageSize) {
+      ASSERT_TRUE(segment.Allocate(offset, kPageSize));
+      ASSERT_EQ(std::exchange(segment.GetBytes()[offset], 1), 0);
+    }
+    EXPECT_EQ(segment.GetBytes().size(), kSize);
+  }
+  SharedSegment segment = Open(token_path_, 2 * kSize);
+  const std::span<uint8_t> bytes = segment.GetBytes();
+  EXPECT_EQ(std::ranges::count(bytes, 1), kSize / kPageSize - 1);
+  EXPECT_EQ(bytes.size(), kSize + kSize / 8);
+}
+
 }  // namespace
 }  // namespace epochwall::vswitch

@@ -217,7 +217,8 @@ void SwitchDaemon::RecreateSegmentIfLost() {
   if (segment_->IsLinked()) return;
   const datapath::Datapath::ExclusiveAccess access(core_->datapath());
   const conntrack::PageStore& pages = core_->datapath().GetTable().pages();
-  segment_->Recreate([&](size_t page) { return pages.IsAllocated(page); });
+  // A predecessor may have prepared pages beyond the table's last.
+  segment_->Recreate([&](size_t page) { return page >= pages.page_count() || pages.IsAllocated(page); });
   is_offered_segment_current_ = false;
 }
 

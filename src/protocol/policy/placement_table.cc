@@ -43,7 +43,16 @@ bool PlacementTable::DecodeDelta(const proto::ScopeDelta& delta, PlacementEdits&
 }
 
 void PlacementTable::ApplyEdits(PlacementEdits& edits, Subscriptions* subscriptions, CommitResult& result) {
-  for (auto& [host, edit] : edits) ApplyEdit(host, edit, subscriptions, result);
+  // Sorted, because a snapshot lists its ports by host, and each would miss the cache in `port_index_`.
+  std::vector<std::pair<PortId, HostNumber>> put_ports;
+  for (auto& [host, edit] : edits) {
+    for (const auto& [port, record] : edit.records) {
+      if (record) put_ports.emplace_back(port, host);
+    }
+    ApplyEdit(host, edit, subscriptions, result);
+  }
+  std::ranges::sort(put_ports);
+  port_index_.insert(put_ports.begin(), put_ports.end());
   std::vector<PortId>& ports = result.placement_changes;
   std::ranges::sort(ports);
   ports.erase(std::unique(ports.begin(), ports.end()), ports.end());
@@ -72,7 +81,6 @@ void PlacementTable::ApplyEdit(HostNumber host, PlacementEdit& edit, Subscriptio
     }
     count_listings(record->exceptions, 1);
     scope.records.emplace(port, *std::move(record));
-    port_index_.emplace(port, host);
   }
   if (edit.host_placement && *edit.host_placement != scope.host_placement) {
     if (scope.host_placement.epoch != 0) count_listings(scope.host_placement.holders, -1);

@@ -1,5 +1,6 @@
 #include "protocol/policy/subscriptions.h"
 
+#include <algorithm>
 #include <type_traits>
 
 namespace epochwall::policy {
@@ -64,9 +65,22 @@ void Subscriptions::SetGateways(std::vector<HostNumber> gateways) {
   gateways_ = std::move(gateways);
 }
 
+// A snapshot's subscriptions arrive by scope. Inserted in that order, each would miss the cache in `by_host_`.
 void Subscriptions::TakeChanges(std::vector<Subscription>& added, std::vector<Subscription>& removed) {
-  for (const auto& [subscription, difference] : changes_) (difference > 0 ? added : removed).push_back(subscription);
-  changes_.clear();
+  std::vector<std::pair<Subscription, int>> changes = std::exchange(changes_, {});
+  std::ranges::sort(changes);
+  for (auto change = changes.begin(); change != changes.end();) {
+    const Subscription subscription = change->first;
+    int difference = 0;
+    for (; change != changes.end() && change->first == subscription; ++change) difference += change->second;
+    if (difference > 0) {
+      by_host_.emplace_hint(by_host_.end(), subscription.host, subscription.scope);
+      added.push_back(subscription);
+    } else if (difference < 0) {
+      by_host_.erase({subscription.host, subscription.scope});
+      removed.push_back(subscription);
+    }
+  }
 }
 
 std::vector<ScopeId> Subscriptions::ListScopes(HostNumber host) const { return ListSeconds(by_host_, host); }
@@ -74,13 +88,7 @@ std::vector<ScopeId> Subscriptions::ListScopes(HostNumber host) const { return L
 std::vector<HostNumber> Subscriptions::ListHosts(ScopeId scope) const { return ListSeconds(by_scope_, scope); }
 
 void Subscriptions::CountSubscription(HostNumber host, ScopeId scope, int difference) {
-  if (!AdjustCount(by_scope_, {scope, host}, difference)) return;
-  if (difference > 0) {
-    by_host_.emplace(host, scope);
-  } else {
-    by_host_.erase({host, scope});
-  }
-  AdjustCount(changes_, {host, scope}, difference);
+  if (AdjustCount(by_scope_, {scope, host}, difference)) changes_.push_back({{host, scope}, difference});
 }
 
 }  // namespace epochwall::policy

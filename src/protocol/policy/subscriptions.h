@@ -28,7 +28,7 @@ class Subscriptions {
   // Both may repeat the current state.
   void SetHasAssignments(TenantId tenant, bool has_assignments);
   void SetGateways(std::vector<HostNumber> gateways);
-  // The net changes since the last call, sorted.
+  // The net changes since the last call, sorted. ListScopes shows them only afterwards.
   void TakeChanges(std::vector<Subscription>& added, std::vector<Subscription>& removed);
 
   std::vector<ScopeId> ListScopes(HostNumber host) const;
@@ -39,7 +39,7 @@ class Subscriptions {
   absl::btree_set<std::pair<TenantId, ScopeId>> shared_groups_;
   absl::btree_map<std::pair<ScopeId, HostNumber>, int> by_scope_;  // The number of references.
   absl::btree_set<std::pair<HostNumber, ScopeId>> by_host_;
-  absl::btree_map<Subscription, int> changes_;
+  std::vector<std::pair<Subscription, int>> changes_;
   absl::btree_set<TenantId> tenants_with_assignments_;
   std::vector<HostNumber> gateways_;
 };

@@ -153,6 +153,20 @@ void Catalog::LoadRow(std::string_view key, std::string_view value) {
   state_->store.Set(key, std::string(value));
 }
 
+void Catalog::LoadRowWithoutIndexes(std::string_view key, std::string value) {
+  if (GetRowType(key) != RowType::kResource) return LoadRow(key, value);
+  state_->database.tables().LoadResource(ReadNumber(key, 1), std::move(value));
+}
+
+void Catalog::BuildIndexes(replication::Worker* worker, absl::FunctionRef<void()> meanwhile) {
+  RowTables& tables = state_->database.tables();
+  if (!tables.LacksIndexes()) return meanwhile();
+  if (worker != nullptr) worker->Post([state = state_] { state->database.tables().BuildIndexes(); });
+  meanwhile();
+  worker != nullptr ? worker->WaitUntilIdle() : tables.BuildIndexes();
+  tables.FinishIndexes();
+}
+
 void Catalog::FinishLoading(Epoch head_epoch) {
   ReadCounter(state_->store);  // Checks the format version.
   state_->head_epoch = head_epoch;

@@ -31,6 +31,7 @@
 #include "control/api/store/caller.h"
 #include "proto/catalog.pb.h"
 #include "proto/log.pb.h"
+#include "protocol/replication/worker.h"
 
 namespace epochwall::api {
 
@@ -144,6 +145,10 @@ class Catalog {
   // Rows are independent, so a checkpoint may mix epochs if the records after the oldest of them are then applied.
   void LoadRow(std::string_view key, std::string_view value);
   void FinishLoading(Epoch head_epoch);
+  // As LoadRow(), but only FinishLoading() and ExportSnapshots() may follow until BuildIndexes().
+  void LoadRowWithoutIndexes(std::string_view key, std::string value);
+  // Does nothing but call `meanwhile` if they are built. With a `worker`, the two run in parallel.
+  void BuildIndexes(replication::Worker* worker = nullptr, absl::FunctionRef<void()> meanwhile = [] {});
   // Visits the rows as of the head, confirmed or not, in key order, until `visit` returns false.
   void VisitRowsFrom(std::string_view first_key,
                      absl::FunctionRef<bool(std::string_view key, std::string_view value)> visit) const;

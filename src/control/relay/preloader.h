@@ -38,6 +38,10 @@ class Preloader {
   bool IsIdle() const { return pending_scopes_.empty() && lagging_tenants_.empty(); }
   // Whether a held scope is worth a transfer if it lacks deltas of `delta_size` bytes, or else needs its snapshot.
   bool IsWorthLagging(const policy::Store& store, ScopeId scope, std::optional<size_t> delta_size) const;
+  // Whether `scope` is a shared group that has changed so much after `epoch` that the switch should load it again.
+  bool IsWorthReloading(const replication::PolicyHistory& policy, ScopeId scope, Epoch epoch) const;
+  // Whether `scope` is a shared group that large deltas of `delta_size` bytes have left smaller than themselves.
+  bool IsSnapshotSmaller(const replication::PolicyHistory& policy, ScopeId scope, size_t delta_size) const;
   // In bytes. Smaller deltas never lag.
   size_t min_lag_size() const { return min_lag_size_; }
 

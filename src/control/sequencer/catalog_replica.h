@@ -26,7 +26,8 @@ class CatalogReplica {
   // What GetNextRange() will return after `read_count` successful reads, if all of those keys exist already.
   std::optional<KeyRange> FindLaterRange(size_t read_count) const;
   // `result` answers a read of GetNextRange(), with no other call in between.
-  // With `defers_rows`, the catalog is current only once ApplyRows() has returned false.
+  // With `defers_rows`, the catalog is current only once ApplyRows() has returned false, and after a checkpoint
+  // the caller must call its BuildIndexes().
   Progress ConsumeRead(StoreReadResult result, bool defers_rows = false);
   // Does a bounded amount of work, and returns HasDeferredRows().
   bool ApplyRows();

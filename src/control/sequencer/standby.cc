@@ -16,13 +16,15 @@ constexpr Duration kDamagedStoreRetryInterval = 500ms;
 }  // namespace
 
 Standby::Standby(std::string controller_name, SilenceCheck is_controller_silent, LogStore& store,
-                 StoreHealth& store_health, CatalogReplica& replica, replication::Replicator& replicator)
+                 StoreHealth& store_health, CatalogReplica& replica, replication::Replicator& replicator,
+                 replication::Worker* worker)
     : controller_name_(std::move(controller_name)),
       is_controller_silent_(std::move(is_controller_silent)),
       store_(store),
       store_health_(store_health),
       replica_(replica),
-      replicator_(replicator) {}
+      replicator_(replicator),
+      worker_(worker) {}
 
 Instant Standby::Poll(Instant now) {
   if (replica_.HasDeferredRows()) {
@@ -116,9 +118,11 @@ void Standby::HandleRead(Instant now, StoreReadResult result) {
 
 void Standby::UpdateReplicator(Instant now, CatalogReplica::Progress progress) {
   if (progress.has_loaded_checkpoint) {
-    policy::Deltas snapshots;
-    for (proto::ScopeDelta& snapshot : replica_.catalog().ExportSnapshots()) snapshots.Add(std::move(snapshot));
-    replicator_.Reset(now, replica_.position(), snapshots);
+    replica_.catalog().BuildIndexes(worker_, [&] {
+      policy::Deltas snapshots;
+      for (proto::ScopeDelta& snapshot : replica_.catalog().ExportSnapshots()) snapshots.Add(std::move(snapshot));
+      replicator_.Reset(now, replica_.position(), snapshots);
+    });
   }
   for (ParsedLogEntry& entry : progress.entries) {
     replicator_.Append(now, std::move(entry.records), {.parts = std::move(entry.parts)});

@@ -27,9 +27,10 @@ class Standby {
   // Whether the named controller has stopped answering this one directly.
   using SilenceCheck = std::function<bool(const std::string& controller_name)>;
 
-  // Passes the records that it reads to `replica` and `replicator`. `is_controller_silent` may be empty.
+  // Passes the records that it reads to `replica` and `replicator`. `is_controller_silent` may be empty, and
+  // `worker` null.
   Standby(std::string controller_name, SilenceCheck is_controller_silent, LogStore& store, StoreHealth& store_health,
-          CatalogReplica& replica, replication::Replicator& replicator);
+          CatalogReplica& replica, replication::Replicator& replicator, replication::Worker* worker);
 
   // If there is a cause, the owner should write the head now, in place of calling Poll.
   std::optional<TakeoverCause> FindDueTakeover(Instant now) const {
@@ -68,6 +69,7 @@ class Standby {
   StoreHealth& store_health_;
   CatalogReplica& replica_;
   replication::Replicator& replicator_;
+  replication::Worker* worker_;
   FailureDetector failure_detector_;
   ReadAhead reads_{store_, replica_};
   bool has_outstanding_barrier_ = false;

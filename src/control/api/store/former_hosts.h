@@ -8,7 +8,7 @@
 
 namespace epochwall::api {
 
-// Ascending. A deleted host stays until the project's next new one.
+// Ascending. A deleted host stays until its row gets a new one.
 std::vector<uint64_t> ReadFormerHosts(const RowStore& store, uint64_t project);
 // Adds the hosts that ports leave in `changes`, and forgets those of `changed_projects` that no longer exist.
 void UpdateFormerHosts(Edit& edit, std::span<const proto::ResourceChange> changes,

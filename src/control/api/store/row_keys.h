@@ -27,7 +27,7 @@ enum class RowType : char {
   kCounter = 'c',              // No more key. Value: CatalogCounter.
   kRemovedProject = 'd',       // Index. Value: Resource, with the tokens of a project that a restore removed.
   kReservedIds = 'a',          // Project, epoch. Value: fingerprints of IDs. See reserved_ids.h.
-  kFormerHosts = 'b',          // Project. Value: host numbers, ascending. See former_hosts.h.
+  kFormerHosts = 'b',          // Project, optional index. Value: host numbers, ascending. See former_hosts.h.
   kHistoryFloor = 'f',         // Project. Value: the epoch of its newest expired history entry.
   kRestoreRecord = 'g',        // No more key. Value: RestoreRecord.
   kHistory = 'h',              // RetainedKey. Value: HistoryEntry.

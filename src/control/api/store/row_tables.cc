@@ -67,6 +67,21 @@ RowValue RowTables::SetResource(RowUpdate& update) {
   return resources_.Set(number, std::move(update.value));
 }
 
+void RowTables::LoadResource(uint64_t number, std::string value) {
+  lacks_indexes_ = true;
+  resources_.Set(number, std::move(value));
+}
+
+void RowTables::BuildIndexes() {
+  resources_.VisitFrom({}, [&](std::string_view key, std::string_view value) {
+    auto resource = ParseRow<Resource>(value);
+    index_.Replace(nullptr, &resource);
+    if (resource.has_project_settings())
+      projects_[ReadNumber(key, 1)] = std::make_shared<Resource>(std::move(resource));
+    return true;
+  });
+}
+
 void RowTables::PatchResource(uint64_t number, absl::FunctionRef<void(std::string&)> patch) {
   std::string* value = resources_.Find(number);
   if (value == nullptr) return;

@@ -48,6 +48,13 @@ class RowTables {
   // Lets `patch` change fields that no index covers, in place, if the resource exists.
   void PatchResource(uint64_t number, absl::FunctionRef<void(std::string&)> patch);
 
+  // Adds a resource that is new. Its indexes and parsed project are missing until BuildIndexes() and FinishIndexes().
+  void LoadResource(uint64_t number, std::string value);
+  bool LacksIndexes() const { return lacks_indexes_; }
+  // May run on any thread, while another reads rows.
+  void BuildIndexes();
+  void FinishIndexes() { lacks_indexes_ = false; }
+
   // Pointers and references are valid until the next Apply().
   const std::string* Find(std::string_view key) const;
   std::shared_ptr<const Resource> GetProject(uint64_t number) const { return projects_.at(number); }
@@ -59,7 +66,10 @@ class RowTables {
     return type == RowType::kHistory ? history_ : idempotency_;
   }
   const PlacementRows& GetPlacements() const { return placements_; }
-  const ResourceIndex& GetIndex() const { return index_; }
+  const ResourceIndex& GetIndex() const {
+    if (lacks_indexes_) throw std::logic_error("the catalog's indexes are not built yet");
+    return index_;
+  }
   // Each project whose kReservedIds rows have `fingerprint`, with the epoch of the newest such row.
   std::vector<std::pair<uint64_t, Epoch>> ListReservations(uint64_t fingerprint) const;
   size_t GetRowCount() const;
@@ -83,6 +93,7 @@ class RowTables {
   RetainedRows idempotency_;
   RetainedRows generated_keys_;  // The idempotency rows for which RetainedKey::IsGeneratedKey() holds.
   std::optional<DeferredHistory> deferred_history_;
+  bool lacks_indexes_ = false;
   ResourceIndex index_;
   absl::btree_set<std::tuple<uint64_t, uint64_t, Epoch>> reservations_;  // Fingerprint, project, epoch.
   // Each request reads its project several times.

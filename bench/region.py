@@ -127,7 +127,7 @@ def main() -> None:
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS, metavar="SCENARIO", help=" ".join(SCENARIOS))
     parser.add_argument("--hosts", type=int, default=REGION_HOST_COUNT, help="a multiple of 2,000")
     parser.add_argument("--relays", type=int, default=5)
-    parser.add_argument("--threads", type=int, default=12, help="for the leaves and subscribers")
+    parser.add_argument("--threads", type=int, default=12, help="for the leaves and subscribers; 0 runs none")
     parser.add_argument("--seconds", type=float, default=10, help="of a phase")
     parser.add_argument("--cluster-build", type=Path, default=BUILD_DIRECTORY,
                         help="the build directory of the controllers and relays, such as another release's")

@@ -47,15 +47,20 @@ void RunBenchmark(const Options& options) {
   const std::vector<Tenant> tenants =
       CreateFleetPolicy(api, admin_token, options.host_count, options.large_tenant_port_count);
   EditLoad load(loop, api, admin_token, tenants);
-  Swarm swarm(directory, options.thread_count, options.has_hedging, std::bind_front(&EditLoad::ObserveUpdate, &load));
+  std::optional<Swarm> swarm;
+  if (options.thread_count > 0)
+    swarm.emplace(directory, options.thread_count, options.has_hedging,
+                  std::bind_front(&EditLoad::ObserveUpdate, &load));
   api.OpenConnections();
   std::cout << "ready\n" << std::flush;
   for (std::string line; std::getline(std::cin, line);) {
     const json::value fields = json::parse(line);
-    swarm.TakeTotals();
-    swarm.SetZoneRunning(fields.at("runs_first_zone").as_bool());
+    if (swarm) {
+      swarm->TakeTotals();
+      swarm->SetZoneRunning(fields.at("runs_first_zone").as_bool());
+    }
     json::object result = load.RunPhase(ParsePhase(fields));
-    result["zones"] = swarm.TakeTotals();
+    result["zones"] = swarm ? swarm->TakeTotals() : json::object();
     std::cout << json::serialize(result) << '\n' << std::flush;
   }
 }
@@ -71,7 +76,7 @@ int main(int argc, char** argv) try {
   app.add_option("--hosts", options.host_count, "A multiple of 2,000")->check(CLI::Range(2000, 40'000));
   app.add_option("--large-tenant-ports", options.large_tenant_port_count, "At least one on each host")
       ->check(CLI::Range(2000, 500'000));
-  app.add_option("--threads", options.thread_count, "For the leaves and subscribers")->check(CLI::PositiveNumber);
+  app.add_option("--threads", options.thread_count, "For the leaves and subscribers; 0 runs none");
   app.add_option("--hedging", options.has_hedging, "Whether leaves also take urgent edits from a second relay");
   CLI11_PARSE(app, argc, argv);
   if (options.host_count % epochwall::scale::kHostsPerUnit != 0) {

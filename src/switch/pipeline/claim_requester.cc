@@ -16,6 +16,8 @@ constexpr Duration kVrrpRecoveryMargin = 500ms;
 constexpr int kVrrpExpiryIntervalCount = 3;
 // It only ends the probing: a later answer still counts.
 constexpr int kMaxUnansweredProbeCount = 15;
+// For a restarted switch to load a port's tenant, and for the port's device to return.
+constexpr Duration kMaxStartDuration = 30s;
 constexpr Duration kCleanupInterval = 10s;
 constexpr size_t kMaxArrivalsPerMessage = 64;
 
@@ -78,6 +80,36 @@ void ClaimRequester::HandleNeighborMessage(Instant now, const policy::Port& port
   } else {
     claim->needs_renewal = claim->is_requested;
   }
+  SaveAnnouncement(port.id, address, *claim);
+}
+
+void ClaimRequester::SaveAnnouncement(PortId port, const IpAddress& address, const PendingClaim& claim) {
+  const bool may_be_granted = claim.is_requested && !claim.needs_renewal;
+  saved_.PutRow({port, claim.binding, may_be_granted ? claim.replaced_epoch : UINT64_MAX, address});
+}
+
+void ClaimRequester::ResumeInheritedAnnouncements(Instant now, const policy::Store& store) {
+  const std::lock_guard lock(mutex_);
+  std::erase_if(inherited_rows_, [&](const SavedAnnouncements::Row& row) {
+    const policy::Port* const port = store.FindPort(row.port);
+    if (port == nullptr || port->binding < row.binding) return now >= lease_start_time_ + kMaxStartDuration;
+    if (port->binding != row.binding || HasClaimAfter(*port, row.address, row.max_pending_epoch)) return true;
+    PendingClaim* const claim =
+        AddClaim(*port, row.address, port->tenant->FindLatestClaim(port->network, row.address).epoch);
+    if (claim != nullptr) claim->unanswered_probe_count = -static_cast<int>(kMaxStartDuration / kRetryInterval);
+    return true;
+  });
+  if (inherited_rows_.empty() || !ports_.empty()) deadline_ = std::min(GetNextDeadline(), now + kMessageInterval);
+}
+
+void ClaimRequester::EraseFinishedAnnouncements() {
+  if (!inherited_rows_.empty()) return;
+  saved_.EraseRowsIf([&](const SavedAnnouncements::Row& row) {
+    const auto state = ports_.find(row.port);
+    if (state == ports_.end()) return true;
+    const auto claim = state->second.claims.find(row.address);
+    return claim == state->second.claims.end() || claim->second.advertisement;
+  });
 }
 
 ClaimRequester::PendingClaim* ClaimRequester::AddClaim(const policy::Port& port, const IpAddress& address,
@@ -134,6 +166,7 @@ size_t ClaimRequester::AddDueMessages(Instant now, const policy::Port& port, Por
       ++claim.unanswered_probe_count;
       messages.probes.push_back({port.id, address, GetProbeNonce(claim.replaced_epoch)});
     }
+    if (!claim.advertisement) SaveAnnouncement(port.id, address, claim);
   }
   const size_t address_count = request.replaced_claims.size() + messages.probes.size() - old_probe_count;
   if (address_count != 0) state.last_send_time = now;
@@ -152,6 +185,7 @@ void ClaimRequester::EraseExpiredVrrpAddresses(Instant now) {
 ClaimRequester::Messages ClaimRequester::Poll(Instant now, const policy::Store& store, bool has_relay_lease) {
   lease_start_time_ = has_relay_lease ? std::min(lease_start_time_, now) : Instant::max();
   if (now >= next_cleanup_time_) EraseExpiredVrrpAddresses(now);
+  if (has_relay_lease && !inherited_rows_.empty()) ResumeInheritedAnnouncements(now, store);
   if (now < GetNextDeadline()) return {};
   const std::lock_guard lock(mutex_);
   if (store.GetClusterVersion() < policy::kClusterVersion) ports_.clear();
@@ -175,6 +209,7 @@ ClaimRequester::Messages ClaimRequester::Poll(Instant now, const policy::Store& 
       address_count += AddDueMessages(now, *port, ports_.at(id), messages);
     }
   }
+  EraseFinishedAnnouncements();
   deadline_ = ports_.empty() && arrivals_.empty() ? Instant::max() : now + kMessageInterval;
   return messages;
 }

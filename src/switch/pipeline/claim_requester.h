@@ -17,6 +17,7 @@
 #include "common/clock.h"
 #include "protocol/policy/claim_request.h"
 #include "switch/packet/announcement.h"
+#include "switch/pipeline/saved_announcements.h"
 
 namespace epochwall::policy {
 class Store;
@@ -37,6 +38,8 @@ class ClaimRequester {
     std::vector<policy::ClaimRequest> requests;
     std::vector<Probe> probes;
   };
+
+  explicit ClaimRequester(conntrack::PageStore& pages) : saved_(pages) {}
 
   // For any worker, and any kind of link. Ignores the addresses that no claim by `port` can move.
   void HandleAnnouncement(Instant now, const policy::Scope& tenant, const policy::Port& port,
@@ -80,11 +83,16 @@ class ClaimRequester {
   // Returns whether the claim is still pending.
   bool RefreshClaim(Instant now, const policy::Port& port, const IpAddress& address, PendingClaim& claim) const;
   // Returns how many addresses it has added.
-  static size_t AddDueMessages(Instant now, const policy::Port& port, PortState& state, Messages& messages);
+  size_t AddDueMessages(Instant now, const policy::Port& port, PortState& state, Messages& messages);
   std::vector<policy::ClaimRequest> TakeArrivalRequests(Instant now);
   void EraseExpiredVrrpAddresses(Instant now);
+  void SaveAnnouncement(PortId port, const IpAddress& address, const PendingClaim& claim);
+  void ResumeInheritedAnnouncements(Instant now, const policy::Store& store);
+  void EraseFinishedAnnouncements();
 
-  // These two are worker 0's.
+  SavedAnnouncements saved_;
+  // These three are worker 0's.
+  std::vector<SavedAnnouncements::Row> inherited_rows_ = saved_.ListRows();
   Instant lease_start_time_ = Instant::max();
   Instant next_cleanup_time_ = Instant::min();
   std::mutex mutex_;

@@ -49,7 +49,7 @@ class ClaimRequesterTest : public ::testing::Test {
     Apply(kTenant, change);
   }
   void HandleMessage(PortId id, const packet::AddressAnnouncement& announcement) {
-    requester_.HandleAnnouncement(now_, *store_.FindPort(id)->tenant, *store_.FindPort(id), announcement);
+    requester_->HandleAnnouncement(now_, *store_.FindPort(id)->tenant, *store_.FindPort(id), announcement);
   }
   // With VRRP.
   void Advertise(PortId id, const IpAddress& address, bool is_withdrawal = false) {
@@ -57,7 +57,7 @@ class ClaimRequesterTest : public ::testing::Test {
   }
   void Announce(PortId id) { HandleMessage(id, {{address_}}); }
   void AnswerProbe(PortId id, uint32_t nonce) { HandleMessage(id, {.addresses = {address_}, .probe_nonce = nonce}); }
-  ClaimRequester::Messages PollAfter(Duration delay) { return requester_.Poll(now_ += delay, store_, has_lease_); }
+  ClaimRequester::Messages PollAfter(Duration delay) { return requester_->Poll(now_ += delay, store_, has_lease_); }
   std::vector<ClaimRequest> TakeRequestsAfter(Duration delay) { return PollAfter(delay).requests; }
   void ExpectProbeAndRequest(PortId id, uint32_t claim_epoch) {
     const ClaimRequester::Messages messages = PollAfter(200ms);
@@ -68,13 +68,15 @@ class ClaimRequesterTest : public ::testing::Test {
   }
   void ExpectIdle() {
     EXPECT_THAT(TakeRequestsAfter(200ms), IsEmpty());
-    EXPECT_EQ(requester_.GetNextDeadline(), Instant::max());
+    EXPECT_EQ(requester_->GetNextDeadline(), Instant::max());
   }
 
   const IpAddress address_ = ParseAddress("10.0.0.10");
   bool has_lease_ = true;
   policy::Store store_;
-  ClaimRequester requester_;
+  conntrack::MemoryStorage storage_;
+  conntrack::PageStore pages_{storage_, "host"};
+  std::optional<ClaimRequester> requester_{std::in_place, pages_};
   Instant now_;
 };
 
@@ -89,14 +91,14 @@ TEST_F(ClaimRequesterTest, RepeatsARequestUntilThePolicyHasTheClaim) {
   PutPort(kStandby, 6);
   EXPECT_THAT(TakeRequestsAfter(200ms), IsEmpty());
   Advertise(kStandby, address_);
-  EXPECT_EQ(requester_.GetNextDeadline(), Instant::max());
+  EXPECT_EQ(requester_->GetNextDeadline(), Instant::max());
 }
 
 TEST_F(ClaimRequesterTest, IgnoresAnAddressThatAClaimCannotMove) {
   Advertise(kStandby, ParseAddress("10.1.0.1"));    // Not its own.
   Advertise(kAppliance, ParseAddress("10.1.0.1"));  // Its own alone.
   Advertise(kAppliance, address_);                  // Others have a longer prefix.
-  EXPECT_EQ(requester_.GetNextDeadline(), Instant::max());
+  EXPECT_EQ(requester_->GetNextDeadline(), Instant::max());
 }
 
 TEST_F(ClaimRequesterTest, DiscardsAnOutdatedAnnouncement) {
@@ -174,6 +176,23 @@ TEST_F(ClaimRequesterTest, ALateAnswerCountsAfterTheProbingHasEnded) {
   ExpectIdle();
   AnswerProbe(kStandby, 0);
   EXPECT_THAT(TakeRequestsAfter(0s), SizeIs(1));
+}
+
+TEST_F(ClaimRequesterTest, AnAnnouncementSurvivesRestartsUntilItsClaim) {
+  const auto restart = [&] {
+    requester_.emplace(pages_);
+    PollAfter(0s);
+  };
+  Announce(kStandby);
+  for (int round = 0; round < 2; ++round) {
+    restart();
+    ExpectProbeAndRequest(kStandby, 0);
+  }
+  PutPort(kStandby, 6);
+  PutPort(kPrimary, 7);
+  restart();
+  ExpectIdle();
+  EXPECT_THAT(SavedAnnouncements(pages_).ListRows(), IsEmpty());
 }
 
 TEST_F(ClaimRequesterTest, RequestsNothingDuringAnUpgrade) {

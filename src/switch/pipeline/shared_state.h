@@ -49,7 +49,7 @@ struct SharedState {
   Routes routes;
   PeerOutages outages{contexts.back()};
   replica::Replicator replicator;
-  ClaimRequester claims;
+  ClaimRequester claims{pages};
   const std::unique_ptr<EdgeState> edge;  // Null except on a gateway.
 
  private:

@@ -1,5 +1,6 @@
 """The command line. Run `python3 -m tests.audit --help` from the repository's root."""
 import argparse
+import dataclasses
 import json
 import os
 import shlex
@@ -61,6 +62,8 @@ def parse_arguments() -> argparse.Namespace:
     variants.add_argument("--upgrade-from", type=resolve_path, metavar="PROGRAM",
                           help="the released `epochwall`, whose cluster is upgraded under load before the faults")
     local.add_argument("--hosts", type=int, default=6)
+    local.add_argument("--ethernet-share", type=float, default=0,
+                       help="of the VMs that use Ethernet ports, from 0 to 1; needs root")
     local.add_argument("--faults", choices=PROFILES, default="failures", help="the profile of the rounds of faults")
     local.add_argument("--up-options", type=shlex.split, default=[], metavar="OPTIONS",
                        help="of `epochwall up`, as in --up-options='--leaves 2'")
@@ -108,9 +111,10 @@ def main() -> int:
         return 0
     if arguments.command == "local":
         enter_network_namespace()
-        record_local_run(arguments.program.resolve(), arguments.directory.resolve(),
-                         make_parameters(arguments, arguments.hosts), arguments.clock_library, arguments.upgrade_from,
-                         arguments.faults, arguments.up_options)
+        parameters = dataclasses.replace(make_parameters(arguments, arguments.hosts),
+                                         ethernet_share=arguments.ethernet_share)
+        record_local_run(arguments.program.resolve(), arguments.directory.resolve(), parameters,
+                         arguments.clock_library, arguments.upgrade_from, arguments.faults, arguments.up_options)
     allowances = Allowances(arguments.clock_error, arguments.recovery_limit, arguments.failover_limit)
     report = check_record(read_record(arguments.directory), allowances)
     print(report.format_text())

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from .api import read_cluster
 from .clients import ApiWorkload
+from .ethernet import attach_devices, delete_devices
 from .faults import FaultInjector
 from .neighbour import run_neighbour
 from .plan import Parameters, Plan
@@ -18,6 +19,7 @@ from .scheduling_log import log_scheduling
 from .vms import Recorder
 
 SETUP_SECONDS = 5
+DEVICE_SETUP_SECONDS = 20  # If every VM has an Ethernet port.
 
 
 def parse_address(text: str) -> tuple[str, int]:
@@ -51,9 +53,12 @@ def record_local_run(program: Path, output_directory: Path, parameters: Paramete
         injector = FaultInjector(first_program, state_directory, cluster.nodes, clock_library)
         injector.prepare_nodes()
         subprocess.run(up_command, check=True, stdout=subprocess.DEVNULL)  # Waits until all are healthy.
-        plan = Plan(dataclasses.replace(parameters, start_time=time.time() + SETUP_SECONDS,
-                                        has_routers=released_program is None))
+        start_time = time.time() + SETUP_SECONDS + DEVICE_SETUP_SECONDS * parameters.ethernet_share
+        plan = Plan(dataclasses.replace(parameters, start_time=start_time, has_routers=released_program is None))
         workload = ApiWorkload(cluster, plan, output_directory)
+        attach_devices(program, state_directory, plan)
+        if time.time() > start_time:
+            raise TimeoutError(f"the devices were attached {time.time() - start_time:.1f} s after start_time")
         recorder_process = multiprocessing.Process(
             target=record_vms, args=(plan, list_vm_links(cluster.nodes), workload.port_numbers, output_directory))
         recorder_process.start()
@@ -69,6 +74,7 @@ def record_local_run(program: Path, output_directory: Path, parameters: Paramete
         if exited_nodes := injector.list_exited_nodes():
             raise RuntimeError(f"nodes {exited_nodes} exited by themselves: see {output_directory / 'logs'}")
     finally:
+        delete_devices()
         subprocess.run([program, "down", "--drop-connections", "--state-dir", state_directory], check=False,
                        stdout=subprocess.DEVNULL)
         shutil.move(state_directory / "logs", output_directory / "logs")

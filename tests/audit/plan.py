@@ -90,6 +90,7 @@ class Parameters:
     neighbour_packet_rate: int = 50_000
     packet_interval: float = 0.2
     has_routers: bool = True  # The previous release has none.
+    ethernet_share: float = 0  # Of the VMs that do not migrate. The others use the VM link.
 
 
 @dataclass(frozen=True)
@@ -97,6 +98,11 @@ class Vm:
     port_id: str
     address: str
     hosts: tuple[int, ...]  # The first is the initial binding. A VM that migrates runs on all of them.
+    is_ethernet: bool = False
+
+    @property
+    def mac_address(self) -> bytes:
+        return b"\x02" + uuid.UUID(self.port_id).bytes[:5]
 
 
 @dataclass(frozen=True)
@@ -207,6 +213,12 @@ class Plan:
     def make_id(self, *parts: object) -> str:
         return str(uuid.uuid5(uuid.NAMESPACE_OID, f"{self.name}/{parts}"))
 
+    def _make_vm(self, pair_index: int, side: int, address: str, hosts: tuple[int, ...]) -> Vm:
+        # A switch holds the frames of a migration's destination device for 2 s, so the idle replica's would pass late.
+        draw = random.Random(f"{self.parameters.seed}/ethernet/{pair_index}/{side}").random()
+        return Vm(self.make_id("port", pair_index, side), address, hosts,
+                  len(hosts) == 1 and draw < self.parameters.ethernet_share)
+
     def _add_tenant(self, tenant: int, placement: random.Random, generator: random.Random) -> None:
         host_count = self.parameters.host_count
         hosts = placement.sample(range(host_count), min(host_count, TENANT_HOST_COUNT))
@@ -219,8 +231,8 @@ class Plan:
             is_same_host = placement.random() < 0.2
             server_hosts = client_hosts if is_same_host else tuple(placement.sample(hosts, replica_count))
             client, server = (
-                Vm(self.make_id("port", index, side),
-                   f"fd00::{number}:{side + 2}" if is_ipv6 else f"10.0.{number}.{side + 2}", vm_hosts)
+                self._make_vm(index, side,
+                              f"fd00::{number}:{side + 2}" if is_ipv6 else f"10.0.{number}.{side + 2}", vm_hosts)
                 for side, vm_hosts in enumerate((client_hosts, server_hosts)))
             allows_opposite_direction = (mechanism in (Mechanism.MIGRATION_AND_RULE, Mechanism.LONG_DENIAL)
                                          or (mechanism is not Mechanism.MIGRATION and generator.random() < 0.5))
@@ -229,7 +241,7 @@ class Plan:
     def _add_shared_address(self, tenant: int, generator: random.Random) -> None:
         hosts = sorted({vm.hosts[0] for pair in self.pairs if pair.tenant == tenant for vm in pair.vms})
         index = len(self.pairs)
-        client, server, standby = (Vm(self.make_id("port", index, side), address, (generator.choice(hosts),))
+        client, server, standby = (self._make_vm(index, side, address, (generator.choice(hosts),))
                                    for side, address in enumerate(("10.0.100.2", "10.0.100.3", "10.0.100.3")))
         self.pairs.append(Pair(index, tenant, Mechanism.CLAIM, (client, server), False, standby))
         self._add_flows(self.pairs[-1], generator)
@@ -238,7 +250,7 @@ class Plan:
         hosts = sorted({vm.hosts[0] for pair in self.pairs if pair.tenant == tenant for vm in pair.vms})
         index = len(self.pairs)
         addresses = ("fd00::101:2", "fd01::3") if is_ipv6 else ("10.0.101.2", "10.1.0.3")
-        client, server = (Vm(self.make_id("port", index, side), address, (generator.choice(hosts),))
+        client, server = (self._make_vm(index, side, address, (generator.choice(hosts),))
                           for side, address in enumerate(addresses))
         self.pairs.append(Pair(index, tenant, mechanism, (client, server), generator.random() < 0.5))
         self._add_flows(self.pairs[-1], generator)

@@ -31,6 +31,11 @@ def make_binding(host: int, link_address: tuple[str, int] | None = None) -> Json
             "binding:profile": {"udp_address": "%s:%d" % (link_address or get_link_address(host))}}
 
 
+def make_vm_fields(vm: Vm) -> Json:
+    binding = {"binding:host_id": f"host-{vm.hosts[0]}"} if vm.is_ethernet else make_binding(vm.hosts[0])
+    return {"id": vm.port_id, "mac_address": vm.mac_address.hex(":"), **binding}
+
+
 def get_prefix(pair: Pair, side: int) -> str:
     return pair.vms[side].address + ("/128" if pair.is_ipv6 else "/32")
 
@@ -106,8 +111,8 @@ def make_pair_operations(plan: Plan, pair: Pair, project_id: str) -> list[Json]:
     if pair.allows_opposite_direction:
         operations += [make_rule(plan, pair, CLIENT, "ingress"), make_rule(plan, pair, SERVER, "egress")]
     common = {"network_id": plan.make_id("network", pair.tenant), "device_owner": plan.name}
-    ports = [{"id": vm.port_id, "fixed_ips": [{"ip_address": vm.address}], "security_groups": groups, **common,
-              **make_binding(vm.hosts[0])} for vm, groups in zip(pair.vms, (group_ids[:2], group_ids[2:]))]
+    ports = [{"fixed_ips": [{"ip_address": vm.address}], "security_groups": groups, **common, **make_vm_fields(vm)}
+             for vm, groups in zip(pair.vms, (group_ids[:2], group_ids[2:]))]
     if pair.is_routed:
         router_operations, server_fields = make_router_operations(plan, pair, project_id)
         operations += router_operations
@@ -115,9 +120,9 @@ def make_pair_operations(plan: Plan, pair: Pair, project_id: str) -> list[Json]:
     # Either side may have the lower port number.
     operations += [make_create("port", **fields) for fields in (reversed(ports) if pair.tenant % 2 else ports)]
     if standby := pair.standby:
-        operations.append(make_create("port", id=standby.port_id, fixed_ips=[], security_groups=group_ids[2:],
+        operations.append(make_create("port", fixed_ips=[], security_groups=group_ids[2:],
                                       allowed_address_pairs=[{"ip_address": standby.address}], **common,
-                                      **make_binding(standby.hosts[0])))
+                                      **make_vm_fields(standby)))
     if pair.mechanism is Mechanism.REPLACEMENT:
         operations.append(make_create("port", id=plan.make_id("replacement", pair.index), security_groups=[],
                                       fixed_ips=[{"ip_address": "10.0.200.2"}], **common,

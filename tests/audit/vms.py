@@ -2,15 +2,20 @@
 import contextlib
 import hashlib
 import heapq
+import selectors
 import socket
 import struct
 import time
 import zlib
+from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from pathlib import Path
 
+from .ethernet import build_frame, extract_packet, list_ethernet_vms, open_packet_socket
 from .packets import Kind, Marker, ParsedPacket, build_packet, decrement_hop_limit, parse_packet
-from .plan import CLIENT, ICMP, SEGMENT_BYTES, SEQUENCE_MASK, SERVER, TCP, Ending, Flow, Plan, Variant, get_link_address
+from .plan import (CLIENT, ICMP, SEGMENT_BYTES, SEQUENCE_MASK, SERVER, TCP, Ending, Flow, Plan, Variant, Vm,
+                   get_link_address)
 from .record import NO_MARKER, EntryType, pack_entry
 
 SO_RCVBUFFORCE, SO_TIMESTAMPNS, SO_RXQ_OVFL = 33, 35, 40
@@ -90,12 +95,19 @@ class Recorder:
         self._plan = plan
         self._clock_origin = clock_origin or time.time() - time.monotonic()
         self._vm_links = vm_links
+        self._selector = selectors.DefaultSelector()
         self._port_numbers = port_numbers
-        self._sockets = {host: self._open_socket(host) for host in vm_links}
+        self._sockets = {host: socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for host in vm_links}
+        for host, link in self._sockets.items():
+            self._register_socket(link, host, None)
+            link.bind(get_link_address(host))
+        self._packet_sockets = {vm: open_packet_socket(vm) for vm in list_ethernet_vms(plan)}
+        for vm, link in self._packet_sockets.items():
+            self._register_socket(link, vm.hosts[0], vm)
         self._endpoints: dict[tuple[int, int, int], Endpoint] = {}
         self._timers: list[tuple[float, tuple[int, int, int]]] = []
         self._entries = [pack_entry(EntryType.HOST, self._get_time(), host) for host in vm_links]
-        self._datagrams: list[tuple[int, bytes]] = []
+        self._sends: list[Callable[[], int]] = []
         for flow in plan.flows:
             for side in (CLIENT, SERVER):
                 for host in flow.pair.vms[side].hosts:
@@ -109,15 +121,16 @@ class Recorder:
         with path.open("wb", buffering=0) as log:
             while (now := self._get_time()) < self._plan.end_time + DRAIN_SECONDS:
                 self._entries.append(pack_entry(EntryType.TICK, now))
-                for host in self._sockets:
-                    self._drain_socket(host, previous_tick)
+                for key, _ in self._selector.select(0):
+                    link, host, ethernet_vm = key.data
+                    self._drain_socket(link, host, ethernet_vm, previous_tick)
                 previous_tick = now
                 self._run_timers(now)
                 log.write(b"".join(self._entries))
                 self._entries.clear()
-                for host, datagram in self._datagrams:
-                    self._sockets[host].sendto(datagram, self._vm_links[host])
-                self._datagrams.clear()
+                for send in self._sends:
+                    send()
+                self._sends.clear()
                 time.sleep(LOOP_INTERVAL)
 
     def _get_time(self) -> float:
@@ -131,15 +144,12 @@ class Recorder:
             if self._get_time() - start_time < MAX_CLOCK_READ_SECONDS:
                 return start_time - wall_time
 
-    @staticmethod
-    def _open_socket(host: int) -> socket.socket:
-        link = socket.socket(socket.AF_INET, socket.SOCK_DGRAM)
+    def _register_socket(self, link: socket.socket, host: int, ethernet_vm: Vm | None) -> None:
         for option, value in ((socket.SO_RCVBUF, 4 << 20), (SO_TIMESTAMPNS, 1), (SO_RXQ_OVFL, 1)):
             link.setsockopt(socket.SOL_SOCKET, option, value)
         with contextlib.suppress(PermissionError):  # Without CAP_NET_ADMIN, net.core.rmem_max limits the size.
             link.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 4 << 20)
-        link.bind(get_link_address(host))
-        return link
+        self._selector.register(link, selectors.EVENT_READ, (link, host, ethernet_vm))
 
     def _add_endpoint(self, flow: Flow, side: int, host: int) -> None:
         # A replica cannot see the handshake of a VM that began on another machine. It presumes that a long flow is open
@@ -188,9 +198,9 @@ class Recorder:
         pairs = self._plan.pairs
         for vm in pairs[(endpoint.flow.index + int(self._get_time())) % len(pairs)].vms:
             if vm.hosts[0] == endpoint.host and vm.address != address:
-                self._queue_packet(endpoint, Kind.SPOOFED, vm.port_id)
+                self._queue_packet(endpoint, Kind.SPOOFED, vm)
 
-    def _queue_packet(self, endpoint: Endpoint, kind: Kind | None, port_id: str = "") -> None:
+    def _queue_packet(self, endpoint: Endpoint, kind: Kind | None, sender: Vm | None = None) -> None:
         if kind is None:
             return
         flow = endpoint.flow
@@ -201,16 +211,22 @@ class Recorder:
         if kind is STRAY_KINDS.get(flow.variant):
             sequence ^= STRAY_SEQUENCE_MASKS[flow.index % len(STRAY_SEQUENCE_MASKS)]
         packet = build_packet(flow, marker, sequence, endpoint.acknowledgement)
-        port_number = self._port_numbers[port_id or flow.pair.vms[endpoint.side].port_id]
+        sender = sender or flow.pair.vms[endpoint.side]
+        port_number = self._port_numbers[sender.port_id]
         expected_crc = zlib.crc32(decrement_hop_limit(packet) if flow.pair.is_routed else packet)
         self._entries.append(
             pack_entry(EntryType.SENT, marker.send_time, endpoint.host, port_number, expected_crc, marker))
-        self._datagrams.append((endpoint.host, port_number.to_bytes(8, "big") + packet))
+        if sender.is_ethernet:
+            self._sends.append(partial(self._packet_sockets[sender].send,
+                                       build_frame(sender, flow.pair.vms[1 - endpoint.side], packet)))
+        else:
+            self._sends.append(partial(self._sockets[endpoint.host].sendto, port_number.to_bytes(8, "big") + packet,
+                                       self._vm_links[endpoint.host]))
 
-    def _drain_socket(self, host: int, previous_tick: float) -> None:
+    def _drain_socket(self, link: socket.socket, host: int, ethernet_vm: Vm | None, previous_tick: float) -> None:
         while True:
             try:
-                datagram, control_messages, _, _ = self._sockets[host].recvmsg(2048, 128, socket.MSG_DONTWAIT)
+                datagram, control_messages, _, _ = link.recvmsg(2048, 128, socket.MSG_DONTWAIT)
             except BlockingIOError:
                 return
             controls = {control_type: data for _, control_type, data in control_messages}
@@ -221,14 +237,16 @@ class Recorder:
                 receive_time = previous_tick
             if SO_RXQ_OVFL in controls:
                 self._entries.append(pack_entry(EntryType.OVERFLOW, receive_time, host))
-            self._handle_datagram(host, datagram, receive_time)
+            if not ethernet_vm:
+                self._handle_packet(host, int.from_bytes(datagram[:8], "big"), datagram[8:], receive_time)
+            elif (content := extract_packet(datagram, ethernet_vm)) is not None:
+                self._handle_packet(host, self._port_numbers[ethernet_vm.port_id], content, receive_time)
 
-    def _handle_datagram(self, host: int, datagram: bytes, receive_time: float) -> None:
-        port_number = int.from_bytes(datagram[:8], "big")
+    def _handle_packet(self, host: int, port_number: int, content: bytes, receive_time: float) -> None:
         try:
-            packet = parse_packet(datagram[8:])
+            packet = parse_packet(content)
         except struct.error:
-            packet = ParsedPacket(datagram[8:], NO_MARKER, 0, 0)
+            packet = ParsedPacket(content, NO_MARKER, 0, 0)
         marker = packet.marker
         self._entries.append(
             pack_entry(EntryType.RECEIVED, receive_time, host, port_number, zlib.crc32(packet.content), marker))

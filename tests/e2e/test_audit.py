@@ -21,7 +21,7 @@ def run_audit(output_directory: Path, *options: str | Path) -> None:
 
 
 def test_promises_hold_under_seeded_faults(tmp_path: Path) -> None:
-    run_audit(tmp_path, "--duration", "40")
+    run_audit(tmp_path, "--duration", "40", "--ethernet-share", "0" if os.geteuid() else "0.4")
 
 
 def test_promises_hold_during_a_rolling_upgrade(tmp_path: Path, previous_build_directory: Path) -> None:

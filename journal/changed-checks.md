@@ -180,9 +180,28 @@ By another reader (a model) who wrote none of them, from the code alone: no test
 
 The profile gives a switch's preload up to 6 s while it completes a partial group, "if no tenant can wait for it". Since tenants can lag, the simulator also gave that
 time to the build of a lagging tenant's 108 bytes, which fenced the tenant (seed 28). A build is now short while any tenant lags. So the profile no longer covers a tenant that
-lags during a slow build. The relay is meant to avoid that (`Preloader::IsWorthLagging`). This change has had no second reader.
+lags during a slow build. The relay is meant to avoid that (`Preloader::IsWorthLagging`).
 
 ## Two mutants that stopped being caught
 
 `no_admission_gate` no longer reached the check, which had moved to the port; it now mutates that too. `snapshot_not_a_change` survives 500 seeds of `leases`, probably because catch-up by scope
-sends few snapshots. `shared-groups` catches it at seed 50, but as a lost packet, and `StoreTest.SnapshotIsAChange` fails with it. Neither change has had a second reader.
+sends few snapshots. `shared-groups` catches it at seed 50, but as a lost packet, and `StoreTest.SnapshotIsAChange` fails with it.
+
+## Lagging tenants, announcements and gateways
+
+By a reader (a model) who wrote none of them, from the code.
+
+| Change | Verdict |
+| --- | --- |
+| The simulator's small limits let every edit lag and every tenant defer its port edits. | **Stricter.** Only seeds with small limits get them, so the others still run the defaults. |
+| d0c3762c: a build is short while any tenant lags. | **Corrected.** The 6 s had broken the profile's own condition. A tenant that begins to lag during a slow build is still simulated, and a slow build that begins while one lags is not. |
+| c4ad0217: `no_admission_gate` has a second edit. | **As strict.** It breaks the one check that admits a connection. |
+| 3bfc7599: `snapshot_not_a_change` runs in `shared-groups`. | **Weaker in kind:** the simulator now shows a lost packet, and no longer a denied one that passes. `StoreTest.SnapshotIsAChange` asserts the invalidation itself. |
+| 0cf91b89: the route check computes each hold's end once. | **As strict.** Nothing that it depends on changes between the two passes. |
+| c4225a3a: a frame's MAC address selects the owner in the oracle. | **As strict** without Ethernet ports. With them it follows the manual, except that any claim counts, also the sender's own. |
+| aa7e5d3b: the test of a paused switch's advertisement. | **Stricter:** it lost its mark, and traces for 2.5 s instead of once. The other test's VM must now answer a probe, which the manual says. |
+| 1142b947: a flow that one end deleted under 0.3.0 keeps its owner. | **Stricter,** with three more cases. A wipe or migration before that flow's first packet became a documented limit, without a test. |
+| 09477f13: the oracle counts a holder's UDP copies from an earlier epoch than its TCP copies. | **Stricter:** more copies count, so more packets must arrive. The epoch is the product's own field, so the oracle would miss one that is too late; the new scenario test would not. |
+| dcf51152: the benchmark's capture reads arrivals first. | **As strict.** A missed arrival still voids the capture. |
+| 9f7732d3: `region.json` has a nineteenth of its packets, a twentieth of its opens, and 56 kills instead of 296. | **Lighter,** so its figures are not comparable with earlier ones. It gains two faults of a zone and a limit of no lapsed lease. That limit exempts a paused or filtered host for the whole run. |
+| The short audit gives 40% of its VMs Ethernet ports. | **New,** by this reader. Its rules are unchanged, and the upgrade's audit keeps all VMs on the VM link. |

@@ -26,6 +26,18 @@ void ApplyChange(FleetState& state, uint64_t scope, const proto::Change& change)
     case proto::Change::kDeleteHost:
       state.hosts.erase(change.delete_host());
       return;
+    case proto::Change::kPutAssignment:
+      state.assignments[change.put_assignment().number()] = {scope, change.put_assignment().SerializeAsString()};
+      return;
+    case proto::Change::kDeleteAssignment:
+      state.assignments.erase(change.delete_assignment());
+      return;
+    case proto::Change::kPutPublicPrefix:
+      state.public_prefixes.insert(change.put_public_prefix().number());
+      return;
+    case proto::Change::kDeletePublicPrefix:
+      state.public_prefixes.erase(change.delete_public_prefix());
+      return;
     case proto::Change::kPutRelaySet:
       state.relays = change.put_relay_set();
       return;

@@ -5,6 +5,7 @@
 
 #include <map>
 #include <optional>
+#include <set>
 #include <vector>
 
 #include "control/api/catalog.h"
@@ -27,6 +28,11 @@ struct FleetState {
     bool is_udp_address_outdated = false;
   };
 
+  struct Assignment {
+    uint64_t tenant = 0;
+    std::string encoded;
+  };
+
   static FleetState FromCatalog(const api::Catalog& catalog);
 
   // `delta` is incremental, or the first snapshot of its scope.
@@ -41,6 +47,8 @@ struct FleetState {
   std::map<uint64_t, PortBinding> ports;
   std::map<uint64_t, proto::HostPlacement> host_placements;
   std::map<uint64_t, proto::PlacementRecord> port_placements;
+  std::map<uint64_t, Assignment> assignments;
+  std::set<uint64_t> public_prefixes;
   std::vector<uint64_t> pending_delistings;  // Only a catalog has these.
 };
 

@@ -1,6 +1,7 @@
 #include "cli/backup/restored_catalog.h"
 
 #include "cli/backup/catalog_rows.h"
+#include "cli/backup/restored_assignments.h"
 #include "cli/backup/restored_fleet.h"
 #include "cli/backup/restored_history.h"
 #include "cli/backup/restored_keys.h"
@@ -34,6 +35,7 @@ class CatalogBuilder {
     if (IsForeign()) RecordImport();
     VisitBackupRows(&CatalogBuilder::LoadSavedRow);
     fleet_.LoadResources(result_.catalog);
+    QuarantineAssignments(live_.fleet, IsFleetCurrent() && !IsForeign(), epoch_, result_.catalog, result_.notes);
     UpdateTimestamps();
     PublishLinkSettings();  // Afterwards, because it changes no field that the API shows.
     if (live_.catalog != nullptr) AddKeyTombstones(*live_.catalog, result_.catalog);

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "control/api/resources/quarantine.h"
 #include "control/sequencer/store_format.h"
 #include "tests/fixtures/api/catalog_client.h"
 
@@ -116,6 +117,61 @@ TEST(RestoredCatalogTest, ForeignPortNeverGetsTheNumberOfALiveOrDeletedPort) {
     cluster.Restore(other.CreateBackup());
     EXPECT_EQ(cluster.GetPort().number(), new_number);
   }
+}
+
+// The project's port $21 has a SNAT block and floating IP $31.
+class RestoredAssignmentsTest : public ::testing::Test {
+ protected:
+  RestoredAssignmentsTest() {
+    cluster.Call(R"(POST /v2.0/networks {"network": {"id": "$11", "router:external": true}})");
+    cluster.Call(R"(POST /v2.0/subnets {"subnet": {"network_id": "$11", "cidr": "203.0.113.0/24"}})");
+    for (const char* request :
+         {R"(POST /v2.0/subnets {"subnet": {"id": "$12", "network_id": "$1", "cidr": "10.0.0.0/24"}})",
+          R"(POST /v2.0/routers {"router": {"id": "$9", "external_gateway_info": {"network_id": "$11"}}})",
+          R"(PUT /v2.0/routers/$9/add_router_interface {"subnet_id": "$12"})",
+          R"(POST /v2.0/ports {"port": {"id": "$21", "network_id": "$1"}})",
+          R"(POST /v2.0/floatingips {"floatingip": {"id": "$31", "floating_network_id": "$11", "port_id": "$21"}})"})
+      EXPECT_LT(cluster.Send(cluster.token, request).status, 300) << request;
+  }
+
+  size_t CountAssignments() const { return FleetState::FromCatalog(cluster.catalog).assignments.size(); }
+  // Returns how many changes that sends to switches.
+  int EndQuarantines() {
+    const proto::LogRecord record =
+        cluster.catalog.EndQuarantines(api::ListQuarantines(cluster.catalog.GetRows())).value();
+    return record.deltas().empty() ? 0 : record.deltas(0).changes_size();
+  }
+  int AllocateAddress() {
+    return cluster
+        .Send(api::kTestAdminToken, R"(POST /v2.0/floatingips {"floatingip": {"floating_network_id": "$11"}})")
+        .status;
+  }
+
+  TestCluster cluster{"own"};
+};
+
+TEST_F(RestoredAssignmentsTest, OnlyAnAssignmentThatHasEndedSinceTheBackupWaits) {
+  const proto::Backup backup = cluster.CreateBackup();
+  cluster.Call("DELETE /v2.0/floatingips/$31");
+  cluster.Restore(backup);
+  EXPECT_EQ(CountAssignments(), 1);
+  EXPECT_EQ(AllocateAddress(), 409);
+  cluster.Call(R"(PUT /v2.0/floatingips/$31 {"floatingip": {"port_id": null}})");
+  cluster.Call(R"(PUT /v2.0/floatingips/$31 {"floatingip": {"port_id": "$21"}})");
+  EXPECT_EQ(CountAssignments(), 1);
+  EXPECT_EQ(EndQuarantines(), 1);
+  EXPECT_EQ(api::ReadResponseText(cluster.Call("GET /v2.0/floatingips/$31"), "/floatingip/status"), "ACTIVE");
+  EXPECT_EQ(AllocateAddress(), 201);
+}
+
+TEST_F(RestoredAssignmentsTest, EveryAssignmentWaitsIfLaterEpochsMayBeLost) {
+  const proto::Backup backup = cluster.CreateBackup();
+  LiveCluster live = cluster.Inspect();
+  live.is_fleet_proved = false;
+  cluster.Restore(backup, live);
+  EXPECT_EQ(CountAssignments(), 0);
+  EXPECT_EQ(EndQuarantines(), 2);
+  EXPECT_EQ(CountAssignments(), 2);
 }
 
 TEST(RestoredCatalogTest, RollbackDoesNotOverwriteAHostWithTheNumberOfADeletedGroup) {

@@ -2,6 +2,7 @@
 
 #include "control/api/catalog_state.h"
 #include "control/api/delta_builder.h"
+#include "control/api/history/changes.h"
 #include "control/api/history/record_projects.h"
 #include "control/api/history/restore_record.h"
 #include "control/api/history/retention.h"
@@ -86,8 +87,18 @@ std::optional<proto::LogRecord> Catalog::EndQuarantines(const std::vector<Quaran
   if (state_->database.HasWrites()) return std::nullopt;
   const Caller caller{kOperatorTenant};
   Edit edit(state_->store, caller, state_->random, {.epoch = state_->head_epoch + 1});
-  for (const Quarantine& quarantine : quarantines) EndQuarantine(edit, quarantine);
+  // The end of a restore's quarantine rewrites a project's ports. The caller repeats those that remain.
+  constexpr uint64_t kMaxAccessedBytes = 1 << 20;
+  const uint64_t max_accessed_bytes = state_->store.GetAccessedBytes() + kMaxAccessedBytes;
+  edit.RemoveAccessLimit();
+  for (const Quarantine& quarantine : quarantines) {
+    if (state_->store.GetAccessedBytes() < max_accessed_bytes) EndQuarantine(edit, quarantine);
+  }
+  DeltaBuilder builder;
+  for (const proto::ResourceChange& change : ListResourceChanges(state_->store, edit.Settle())) builder.Add(change);
+  edit.WriteCounter();
   proto::LogRecord record;
+  for (proto::ScopeDelta& delta : builder.Finish()) *record.add_deltas() = std::move(delta);
   CompleteRecord(edit, 0, record);
   state_->Keep(edit);
   return record;

@@ -57,9 +57,6 @@ struct CatalogOptions {
   uint32_t max_network_mtu = kDefaultNetworkMtu;
   size_t record_part_bytes = 32 << 10;  // See Job::TakeRecordParts().
   bool uses_keystone = false;           // Keystone defines the projects, and Nova gets events about ports.
-  // Allows external networks, which routers' gateways and floating IPs need. Off because no gateway carries their
-  // packets yet; remove it once one does (journal/floating-ips.md).
-  bool serves_gateways = false;
 };
 
 struct RequestTime {

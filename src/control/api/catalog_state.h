@@ -26,7 +26,6 @@ struct CatalogState {
       : router(options.admin_token, std::move(options.initial_relays)),
         max_network_mtu(options.max_network_mtu),
         record_part_bytes(options.record_part_bytes),
-        serves_gateways(options.serves_gateways),
         random(std::move(options.random_seed)),
         database(options.uses_keystone) {}
 
@@ -38,7 +37,6 @@ struct CatalogState {
                       : router.GetAuthority().Authenticate(store, request.token_digest(), ToUnixSeconds(now));
     if (caller) caller->max_network_mtu = max_network_mtu;
     if (caller) caller->client = IdentifyClientLibrary(request);
-    if (caller) caller->may_use_gateways = serves_gateways;
     return caller;
   }
 
@@ -50,7 +48,6 @@ struct CatalogState {
   const Router router;
   const uint32_t max_network_mtu;
   const size_t record_part_bytes;
-  const bool serves_gateways;
   RandomSource random;
   Database database;
   RowStore store{database, {}};  // The rows at `head_epoch`.

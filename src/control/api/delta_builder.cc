@@ -23,10 +23,23 @@ proto::Router CompileRouter(const Resource& resource) {
   return router;
 }
 
-// Its number is 0 if switches have none for the floating IP.
-const proto::Assignment& GetAssignment(const Resource& resource) {
-  const proto::FloatingIpResource::Association& association = resource.floating_ip().association();
-  return association.is_suspended() ? proto::Assignment::default_instance() : association.assignment();
+// Those that switches have, by number. None ever changes under its number.
+std::map<uint64_t, const proto::Assignment*> CompileAssignments(const Resource& resource) {
+  std::map<uint64_t, const proto::Assignment*> assignments;
+  const auto add = [&](const proto::Assignment& assignment) {
+    if (assignment.number() != 0) assignments[assignment.number()] = &assignment;
+  };
+  add(resource.floating_ip().association().assignment());
+  add(resource.subnet().assignment());
+  for (const auto& block : resource.port().snat_blocks()) add(block.assignment());
+  return assignments;
+}
+
+std::map<uint64_t, std::string> CompilePublicPrefixes(const Resource& resource) {
+  std::map<uint64_t, std::string> prefixes;
+  if (resource.subnet().is_external()) prefixes[resource.number()] = resource.subnet().cidr();
+  for (const proto::PublicPrefix& each : resource.subnet_pool().prefixes()) prefixes[each.number()] = each.prefix();
+  return prefixes;
 }
 
 template <typename Message>
@@ -79,9 +92,6 @@ void DeltaBuilder::Add(const proto::ResourceChange& change) {
         }
       }
       break;
-    case Resource::kFloatingIp:
-      AddFloatingIp(change);
-      break;
     case Resource::kRule:
       if (!change.has_after()) AddChange(subject, kDeletions).set_delete_rule(subject.number());
       if (is_new) *AddChange(subject, kPuts).mutable_put_rule() = subject.rule().rule();
@@ -96,6 +106,8 @@ void DeltaBuilder::Add(const proto::ResourceChange& change) {
     default:
       break;
   }
+  AddAssignments(change);
+  AddPublicPrefixes(change);
 }
 
 void DeltaBuilder::AddProject(const proto::ResourceChange& change) {
@@ -106,12 +118,32 @@ void DeltaBuilder::AddProject(const proto::ResourceChange& change) {
   }
 }
 
-void DeltaBuilder::AddFloatingIp(const proto::ResourceChange& change) {
-  const uint64_t old_number = GetAssignment(change.before()).number();
-  const proto::Assignment& assignment = GetAssignment(change.after());
-  if (assignment.number() == old_number) return;
-  if (old_number != 0) AddChange(change.before(), kDeletions).set_delete_assignment(old_number);
-  if (assignment.number() != 0) *AddChange(change.after(), kPuts).mutable_put_assignment() = assignment;
+void DeltaBuilder::AddAssignments(const proto::ResourceChange& change) {
+  const auto before = CompileAssignments(change.before());
+  const auto after = CompileAssignments(change.after());
+  for (const auto& [number, assignment] : before) {
+    if (!after.contains(number)) AddChange(change.before(), kDeletions).set_delete_assignment(number);
+  }
+  for (const auto& [number, assignment] : after) {
+    if (!before.contains(number)) *AddChange(change.after(), kPuts).mutable_put_assignment() = *assignment;
+  }
+}
+
+void DeltaBuilder::AddPublicPrefixes(const proto::ResourceChange& change) {
+  const auto before = CompilePublicPrefixes(change.before());
+  const auto after = CompilePublicPrefixes(change.after());
+  const auto add_change = [&](Phase phase) -> proto::Change& {
+    return scopes_[{ScopeOrder::kCluster, 0}].phases[phase].emplace_back();
+  };
+  for (const auto& [number, prefix] : before) {
+    if (!after.contains(number)) add_change(kDeletions).set_delete_public_prefix(number);
+  }
+  for (const auto& [number, prefix] : after) {
+    if (before.contains(number)) continue;
+    proto::PublicPrefix& added = *add_change(kPuts).mutable_put_public_prefix();
+    added.set_number(number);
+    added.set_prefix(prefix);
+  }
 }
 
 void DeltaBuilder::AddAddressGroup(const proto::ResourceChange& change) {

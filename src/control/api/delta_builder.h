@@ -27,7 +27,8 @@ class DeltaBuilder {
   };
 
   void AddProject(const proto::ResourceChange& change);
-  void AddFloatingIp(const proto::ResourceChange& change);
+  void AddAssignments(const proto::ResourceChange& change);
+  void AddPublicPrefixes(const proto::ResourceChange& change);
   void AddAddressGroup(const proto::ResourceChange& change);
   PendingScope& GetScope(const Resource& resource);
   proto::Change& AddChange(const Resource& resource, Phase phase);

@@ -4,6 +4,7 @@ namespace epochwall::sequencer {
 namespace {
 
 constexpr Duration kCheckInterval = 2s;
+constexpr Duration kBacklogCheckInterval = 100ms;
 constexpr size_t kMaxQuarantinesPerEpoch = 1'000;
 
 }  // namespace
@@ -25,6 +26,7 @@ Instant QuarantineTimer::Poll(Instant now) {
       timer.end_time = std::min(timer.end_time, now + api::kQuarantineDuration);
     if (timer.end_time <= now && expired.size() < kMaxQuarantinesPerEpoch) expired.push_back(quarantine);
   }
+  if (!expired.empty()) next_check_time_ = now + kBacklogCheckInterval;
   if (!expired.empty() && log_.CanExecute(now) && !log_.IsOutOfSpace() && log_.replicator().CanCommit(now)) {
     if (std::optional<proto::LogRecord> record = catalog.EndQuarantines(expired)) log_.Append(now, *std::move(record));
   }

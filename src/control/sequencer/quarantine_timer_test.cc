@@ -16,7 +16,6 @@ class QuarantineTimerTest : public VirtualControlPlane {
          fmt::format(R"({{"network": {{"id": "{}", "router:external": true}}}})", kNetworkId));
     Call("POST", "/v2.0/subnets",
          fmt::format(R"({{"subnet": {{"network_id": "{}", "cidr": "203.0.113.0/30"}}}})", kNetworkId));
-    Call("PUT", "/v2.0/quotas/operator", R"({"quota": {"floatingip": 1}})");
     AllocateAndRelease();
   }
 

@@ -9,7 +9,9 @@
 #include "control/api/request/api_error.h"
 #include "control/api/resources/floating_ips.h"
 #include "control/api/resources/ports.h"
+#include "control/api/resources/public_addresses.h"
 #include "control/api/resources/router_interfaces.h"
+#include "control/api/resources/snat.h"
 
 namespace epochwall::api {
 namespace {
@@ -25,6 +27,7 @@ class RouterReverter {
   RouterReverter(Edit& edit, const NetChanges& changes) : edit_(edit), store_(edit.GetStore()), changes_(changes) {}
 
   std::vector<const proto::ResourceChange*> RevertChanges() && {
+    const std::vector<const proto::ResourceChange*> floating_ip_changes = DisassociateChangedFloatingIps();
     // All ports give up their addresses first, because an interface may have replaced another.
     std::vector<Resource> restored_ports;
     for (const auto& [key, net] : changes_) {
@@ -32,7 +35,10 @@ class RouterReverter {
       if (change.before().has_router() && change.after().has_router()) router_numbers_.insert(change.after().number());
       if (!IsRevertedPortChange(change)) continue;
       if (change.has_before()) restored_ports.push_back(MakeRestoredPort(net));
-      if (change.has_after()) edit_.Delete(change.after().number());
+      if (change.has_after()) {
+        ReleaseSnatBlocks(edit_, store_.GetResource(change.after().number()));
+        edit_.Delete(change.after().number());
+      }
       reverted_.push_back(&change);
     }
     for (Resource& port : restored_ports) {
@@ -41,6 +47,7 @@ class RouterReverter {
       edit_.Put(port);
     }
     for (const uint64_t number : router_numbers_) RestoreRouter(changes_.at({number, ""}).change);
+    for (const proto::ResourceChange* change : floating_ip_changes) RestoreAssociation(*change);
     return std::move(reverted_);
   }
 
@@ -48,6 +55,45 @@ class RouterReverter {
   bool ExistsThenAndNow(uint64_t number) const {
     const auto found = changes_.find({number, ""});
     return found == changes_.end() || (found->second.change.has_before() && found->second.change.has_after());
+  }
+
+  bool IsLastingPort(const std::string& id) const {
+    const std::optional<Resource> port = store_.FindResource(Resource::kPort, id);
+    return port && ExistsThenAndNow(port->number());
+  }
+
+  // Returns the changes of the floating IPs that are now free for their former ports. No address is allocated or
+  // released.
+  std::vector<const proto::ResourceChange*> DisassociateChangedFloatingIps() {
+    std::vector<const proto::ResourceChange*> result;
+    for (const auto& [key, net] : changes_) {
+      if (!net.change.before().has_floating_ip() || !net.change.after().has_floating_ip()) continue;
+      const auto& before = net.change.before().floating_ip().association();
+      const auto& after = net.change.after().floating_ip().association();
+      if ((before.port_id() == after.port_id() &&
+           before.assignment().private_address() == after.assignment().private_address()) ||
+          !IsLastingPort(after.port_id().empty() ? before.port_id() : after.port_id()))
+        continue;
+      Resource floating_ip = store_.GetResource(net.change.after().number());
+      floating_ip.mutable_floating_ip()->clear_association();
+      edit_.Put(floating_ip);
+      result.push_back(&net.change);
+    }
+    return result;
+  }
+
+  void RestoreAssociation(const proto::ResourceChange& change) {
+    reverted_.push_back(&change);
+    const auto& association = change.before().floating_ip().association();
+    if (!IsLastingPort(association.port_id())) return;
+    Resource floating_ip = store_.GetResource(change.after().number());
+    try {
+      AssociatePort(edit_, association.port_id(), IpAddress::Decode(association.assignment().private_address()),
+                    floating_ip);
+    } catch (const ApiError& error) {
+      ThrowRollbackConflict(floating_ip, fmt::format("cannot get its port back: {}", error.what()));
+    }
+    edit_.Put(floating_ip);
   }
 
   bool IsRevertedPortChange(const proto::ResourceChange& change) const {
@@ -74,6 +120,7 @@ class RouterReverter {
     port.set_device_id(before.port().device_id());
     port.set_device_owner(before.port().device_owner());
     port.clear_router();
+    port.clear_snat_blocks();
     if (before.port().has_router()) {
       *port.mutable_router() = before.port().router();
       *port.mutable_fixed_ips() = before.port().fixed_ips();
@@ -99,8 +146,9 @@ class RouterReverter {
   void RestoreRouter(const proto::ResourceChange& change) {
     Resource router = store_.GetResource(change.after().number());
     try {
+      const Resource old_router = router;
       RebuildInterfaces(edit_, router);
-      UpdateFloatingIpsOfRouter(edit_, router);
+      UpdateAssignmentsOfRouter(edit_, old_router, router);
     } catch (const ApiError& error) {
       ThrowRollbackConflict(router, fmt::format("cannot get its interfaces back: {}", error.what()));
     }

@@ -18,9 +18,12 @@ constexpr Extension kExtensions[] = {
     {"allowed-address-pairs", "Further prefixes that a port may use."},
     {"binding", "The host of a port."},
     {"binding-extended", "An inactive binding, for a live migration."},
+    {"default-subnetpools", "use_default_subnetpool."},
     {"empty-string-filtering", "Filters on empty values."},
     {"epochwall-epochs", "Epochs, transactions and idempotency keys."},
     {"epochwall-rule-action", "The action and priority of a rule."},
+    {"ext-gw-mode", "enable_snat on a router's gateway."},
+    {"external-net", "Networks of public addresses."},
     {"extra_dhcp_opt", "DHCP options for each port."},
     {"extraroute", "The routes of a router."},
     {"extraroute-atomic", "add_extraroutes and remove_extraroutes."},
@@ -45,6 +48,7 @@ constexpr Extension kExtensions[] = {
     {"standard-attr-revisions", "Revision numbers."},
     {"standard-attr-tag", "Tags."},
     {"standard-attr-timestamp", "created_at, updated_at and changed_since."},
+    {"subnet_allocation", "Public IPv6 subnets from the operator's pools."},
     {"tag-ports-during-bulk-creation", "Tags in a bulk create of ports."},
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/api/request/api_error.h"
+#include "control/api/resources/snat.h"
 #include "control/api/resources/subnets.h"
 #include "control/api/store/cluster_version_row.h"
 
@@ -18,8 +19,7 @@ std::vector<uint64_t> ListSubnets(const View& view, uint64_t network) {
 
 }  // namespace
 
-void ReadExternalFlag(const Edit& edit, FieldReader& fields, Resource& network) {
-  if (!edit.GetCaller().may_use_gateways) return fields.TakeConstant("router:external", false);
+void ReadExternalFlag(Edit& edit, FieldReader& fields, Resource& network) {
   const std::optional<bool> is_external = fields.TakeBoolean("router:external");
   if (!is_external || *is_external == network.network().is_external()) return;
   edit.RequireOperator("change router:external");
@@ -27,13 +27,16 @@ void ReadExternalFlag(const Edit& edit, FieldReader& fields, Resource& network) 
   RefuseIfUsed(edit, network, edit.GetIndex().FindFirst(Index::kReference, network.number(), Resource::kPort));
   RefuseIfExternalUsed(edit, network);
   network.mutable_network()->set_is_external(*is_external);
-  if (!*is_external) return;
   edit.GetStore().Lock(kClusterLock);  // Excludes another write that adds an external network.
-  if (edit.ListExternalNetworks().size() >= kMaxExternalNetworkCount) {
+  if (*is_external && edit.ListExternalNetworks().size() >= kMaxExternalNetworkCount) {
     throw ApiError(409, "OverQuota", fmt::format("There are at most {} external networks.", kMaxExternalNetworkCount));
   }
-  for (const uint64_t subnet : ListSubnets(edit, network.number()))
-    CheckPublicPrefix(edit, network.number(), GetCidr(edit.GetStore().GetResource(subnet)));
+  for (const uint64_t number : ListSubnets(edit, network.number())) {
+    Resource subnet = edit.GetStore().GetResource(number);
+    if (*is_external) CheckPublicPrefix(edit, network.number(), GetCidr(subnet));
+    subnet.mutable_subnet()->set_is_external(*is_external);
+    edit.Put(subnet);
+  }
 }
 
 void RefuseIfExternalUsed(const View& view, const Resource& network) {
@@ -41,10 +44,17 @@ void RefuseIfExternalUsed(const View& view, const Resource& network) {
     RefuseIfUsed(view, network, view.GetIndex().FindFirst(Index::kReference, network.number(), kind));
 }
 
-void CheckPublicPrefix(const View& view, uint64_t network, const IpPrefix& cidr) {
+void CheckPublicPrefix(const View& view, uint64_t owner, const IpPrefix& cidr) {
   view.GetStore().Lock(kClusterLock);
+  for (const uint64_t number : view.List(Resource::kSubnetPool)) {
+    const Resource pool = view.GetStore().GetResource(number);
+    for (const proto::PublicPrefix& prefix : pool.subnet_pool().prefixes()) {
+      if (number != owner && DoOverlap(cidr, IpPrefix::Decode(prefix.prefix()).value()))
+        ThrowInvalidInput("cidr", cidr.ToString(), "overlaps subnet pool " + pool.id());
+    }
+  }
   for (const uint64_t other_network : view.ListExternalNetworks()) {
-    if (other_network == network) continue;
+    if (other_network == owner) continue;
     for (const uint64_t number : ListSubnets(view, other_network)) {
       const Resource subnet = view.GetStore().GetResource(number);
       if (DoOverlap(cidr, GetCidr(subnet)))
@@ -60,25 +70,28 @@ Resource GetExternalNetwork(const View& view, std::string_view id, std::string_v
   return network;
 }
 
-void ReadGatewayInfo(const View& view, FieldReader& fields, proto::RouterResource& router) {
+void ReadGatewayInfo(Edit& edit, FieldReader& fields, Resource& router) {
   const json::value* const info = fields.Take("external_gateway_info");
   if (info == nullptr) return;
-  router.clear_external_network();
-  if (info->is_null() || *info == json::object()) return;
+  const uint64_t old_network = router.router().external_network().number();
+  if (info->is_null() || *info == json::object()) {
+    ReleaseSnatAddresses(edit, old_network, router);
+    router.mutable_router()->clear_external_network();
+    return router.mutable_router()->clear_enable_snat();
+  }
   FieldReader gateway("external_gateway_info", *info);
   constexpr std::string_view kField = "external_gateway_info.network_id";
-  *router.mutable_external_network() =
-      MakeReference(GetExternalNetwork(view, ReadText(kField, gateway.TakeRequired("network_id")), kField));
-  // Only SNAT would need an address of the router's own.
-  gateway.TakeConstant("enable_snat", false);
-  gateway.TakeConstant("external_fixed_ips", json::array());
+  *router.mutable_router()->mutable_external_network() =
+      MakeReference(GetExternalNetwork(edit, ReadText(kField, gateway.TakeRequired("network_id")), kField));
+  ReadSnatSettings(edit, gateway, old_network, router);
   gateway.Finish();
 }
 
 json::value RenderGatewayInfo(const proto::RouterResource& router) {
   if (!router.has_external_network()) return nullptr;
-  return json::object{
-      {"network_id", router.external_network().id()}, {"enable_snat", false}, {"external_fixed_ips", json::array()}};
+  json::object gateway{{"network_id", router.external_network().id()}};
+  RenderSnatSettings(router, gateway);
+  return gateway;
 }
 
 }  // namespace epochwall::api

@@ -4,11 +4,9 @@
 
 #include "control/api/request/api_error.h"
 #include "control/api/resources/external_networks.h"
-#include "control/api/resources/quarantine.h"
+#include "control/api/resources/public_addresses.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/router_interfaces.h"
-#include "control/api/resources/subnets.h"
-#include "protocol/policy/assignment_number.h"
 
 namespace epochwall::api {
 namespace {
@@ -27,63 +25,18 @@ std::vector<Resource> ListFloatingIpsOfPort(const View& view, const Resource& po
   return floating_ips;
 }
 
-std::optional<IpAddress> FindUnquarantinedAddress(const View& view, const Resource& subnet, uint64_t project) {
-  for (const proto::SubnetResource::Pool& pool : subnet.subnet().allocation_pools()) {
-    const IpAddress last = DecodeAddress(pool.end());
-    for (IpAddress first = DecodeAddress(pool.start()); first <= last;) {
-      const auto address = view.GetIndex().FindFreeAddress(subnet.subnet().network().number(), first, last);
-      if (!address) break;
-      if (!IsQuarantinedFor(view.GetStore(), *address, project)) return address;
-      first = OffsetAddress(*address, 1);
-    }
-  }
-  return std::nullopt;
-}
-
-void CheckRequestedAddress(const View& view, const Resource& subnet, const IpAddress& address, uint64_t project) {
-  if (view.GetIndex().FindAddressOwner(subnet.subnet().network().number(), address) != 0 ||
-      subnet.subnet().gateway_ip() == address.Encode()) {
-    throw ApiError(409, "IpAddressAlreadyAllocated",
-                   fmt::format("floating_ip_address {} is already allocated.", address.ToString()));
-  }
-  if (IsQuarantinedFor(view.GetStore(), address, project)) {
-    throw ApiError(
-        409, "IpAddressQuarantined",
-        fmt::format("Another project has just released floating_ip_address {}; it is available within about {} s.",
-                    address.ToString(), ToSeconds(kQuarantineDuration)));
-  }
-}
-
 void AllocateAddress(const View& view, FieldReader& fields, Resource& resource) {
   const Resource network = GetExternalNetwork(
       view, ReadText("floating_network_id", fields.TakeRequired("floating_network_id")), "floating_network_id");
-  const std::optional<std::string> subnet_id = fields.TakeNonEmptyText("subnet_id");
-  std::optional<IpAddress> requested;
-  if (const json::value* text = fields.TakeUnlessNull("floating_ip_address")) {
-    // A project could otherwise put the whole pool into quarantine.
-    view.RequireOperator("choose floating_ip_address");
-    requested = ReadAddress("floating_ip_address", *text);
-  }
-  bool has_subnet = false;
-  for (const uint64_t number : view.GetIndex().List(Index::kReference, network.number(), Resource::kSubnet)) {
-    const Resource subnet = view.GetStore().GetResource(number);
-    if (GetCidr(subnet).address.family != IpFamily::kV4 || subnet.id() != subnet_id.value_or(subnet.id()) ||
-        (requested && !IsHostAddress(subnet, *requested)))
-      continue;
-    has_subnet = true;
-    if (requested) CheckRequestedAddress(view, subnet, *requested, resource.project().number());
-    const auto address = requested ? requested : FindUnquarantinedAddress(view, subnet, resource.project().number());
-    if (!address) continue;
-    proto::FloatingIpResource& floating_ip = *resource.mutable_floating_ip();
-    *floating_ip.mutable_network() = MakeReference(network);
-    *floating_ip.mutable_subnet() = MakeReference(subnet);
-    return floating_ip.set_address(address->Encode());
-  }
-  if (!has_subnet)
+  const auto address = FindFreePublicAddress(view, resource.project().number(), network.number(),
+                                             ReadAddressRequest(view, fields, "floating_ip_address"));
+  if (!address)
     ThrowInvalidInput("floating_network_id", network.id(),
                       "has no IPv4 subnet that matches subnet_id and floating_ip_address");
-  throw ApiError(409, "IpAddressGenerationFailure",
-                 fmt::format("No more IP addresses available on network {}.", network.id()));
+  proto::FloatingIpResource& floating_ip = *resource.mutable_floating_ip();
+  *floating_ip.mutable_network() = MakeReference(network);
+  *floating_ip.mutable_subnet() = address->subnet();
+  floating_ip.set_address(address->address());
 }
 
 const proto::PortResource::FixedIp& SelectFixedIp(const Resource& port, const std::optional<IpAddress>& requested) {
@@ -107,25 +60,24 @@ const RouterInterface* FindAssignedInterface(const Resource& router, const proto
   return interface != nullptr && interface->policy().network() == assignment.network() ? interface : nullptr;
 }
 
-bool IsDown(const Resource& router, const RouterInterface& interface) {
-  return router.router().admin_state_down() || interface.admin_state_down();
-}
-
 // Takes the oldest router that joins the two networks.
-void SelectRouter(const View& view, const Resource& resource, Association& association) {
-  for (const uint64_t number : view.GetIndex().List(Index::kProject, Resource::kRouter, resource.project().number())) {
-    const Resource router = view.GetStore().GetResource(number);
+void SelectRouter(Edit& edit, const Resource& resource, Association& association) {
+  for (const Resource& router : ListGatewayRouters(edit, resource.project().number())) {
     const RouterInterface* const interface = FindAssignedInterface(router, association.assignment());
     if (interface == nullptr ||
         router.router().external_network().number() != resource.floating_ip().network().number())
       continue;
     *association.mutable_router() = MakeReference(router);
-    return association.set_is_suspended(IsDown(router, *interface));
+    SetAssignmentActive(edit, resource.project().number(), IsInterfaceUp(router, *interface),
+                        *association.mutable_assignment());
+    return;
   }
   throw ApiError(404, "ExternalGatewayForFloatingIPNotFound",
                  fmt::format("No router joins external network {} to the subnet of port {}.",
                              resource.floating_ip().network().id(), association.port_id()));
 }
+
+}  // namespace
 
 void AssociatePort(Edit& edit, const std::string& port_id, const std::optional<IpAddress>& fixed_address,
                    Resource& resource) {
@@ -142,13 +94,14 @@ void AssociatePort(Edit& edit, const std::string& port_id, const std::optional<I
   Association association;
   association.set_port_id(port_id);
   proto::Assignment& assignment = *association.mutable_assignment();
-  assignment.set_number(policy::MakeAssignmentNumber(edit.AllocateNumber()));
   assignment.set_network(port.port().network().number());
   assignment.set_private_address(address);
   assignment.set_public_address(resource.floating_ip().address());
   SelectRouter(edit, resource, association);
   *resource.mutable_floating_ip()->mutable_association() = std::move(association);
 }
+
+namespace {
 
 void UpdateFloatingIp(Edit& edit, FieldReader& fields, Resource& resource) {
   std::optional<IpAddress> fixed_address;
@@ -167,9 +120,8 @@ void CreateFloatingIp(Edit& edit, FieldReader& fields, Resource& resource) {
 }
 
 void PrepareFloatingIpDelete(Edit& edit, const Resource& resource) {
-  edit.GetStore().GetResource(resource.floating_ip().network().number());  // Locks its addresses.
-  StartQuarantine(edit,
-                  {DecodeAddress(resource.floating_ip().address()), resource.project().number(), resource.number()});
+  ReleasePublicAddress(edit, resource.project().number(), resource.floating_ip().network().number(),
+                       resource.floating_ip().address());
 }
 
 void RenderFloatingIp(const Resource& resource, FieldWriter& fields) {
@@ -180,7 +132,7 @@ void RenderFloatingIp(const Resource& resource, FieldWriter& fields) {
   fields.SetTextOrNull("port_id", association.port_id());
   fields.SetTextOrNull("fixed_ip_address", FormatAddress(association.assignment().private_address()));
   fields.SetTextOrNull("router_id", association.router().id());
-  fields.Set("status", floating_ip.has_association() && !association.is_suspended() ? "ACTIVE" : "DOWN");
+  fields.Set("status", association.assignment().number() != 0 ? "ACTIVE" : "DOWN");
 }
 
 }  // namespace
@@ -215,12 +167,9 @@ void UpdateFloatingIpsOfRouter(Edit& edit, const Resource& router) {
                      fmt::format("Floating IP {} uses the {} of router {}; disassociate it first.", resource.id(),
                                  has_gateway ? "interface" : "gateway", router.id()));
     }
-    if (association.is_suspended() == IsDown(router, *interface)) continue;
-    association.set_is_suspended(!association.is_suspended());
-    // Switches have ended the connections of the deleted assignment, and must never see its number again.
-    if (!association.is_suspended())
-      association.mutable_assignment()->set_number(policy::MakeAssignmentNumber(edit.AllocateNumber()));
-    edit.Put(resource);
+    if (SetAssignmentActive(edit, resource.project().number(), IsInterfaceUp(router, *interface),
+                            *association.mutable_assignment()))
+      edit.Put(resource);
   }
 }
 

@@ -8,6 +8,9 @@ namespace epochwall::api {
 
 extern const ResourceType kFloatingIpType;
 
+// Changes `resource`, a floating IP, without storing it.
+void AssociatePort(Edit& edit, const std::string& port_id, const std::optional<IpAddress>& fixed_address,
+                   Resource& resource);
 // Throws a 409 if `port` has lost a fixed IP that has a floating IP.
 void CheckFloatingIpsOfPort(const View& view, const Resource& port);
 void DisassociateFloatingIps(Edit& edit, const Resource& port);

@@ -10,9 +10,7 @@ class FloatingIpsTest : public CatalogTest {
   FloatingIpsTest() {
     Call(admin_, FormatCreate("network", R"("id": "$11", "name": "public", "router:external": true)"));
     Call(admin_, FormatCreate("subnet", R"("id": "$12", "network_id": "$11", "cidr": "203.0.113.0/29")"));
-    for (const Project& project : {tenant_, neighbour_})
-      Call(admin_, "PUT /v2.0/quotas/" + project.id + R"( {"quota": {"floatingip": 10}})");
-    Create("router", R"("id": "$9", "external_gateway_info": {"network_id": "$11"})");
+    Create("router", R"("id": "$9", "external_gateway_info": {"network_id": "$11", "enable_snat": false})");
     Call(R"(PUT /v2.0/routers/$9/add_router_interface {"subnet_id": "$2"})");
     for (const char* id : {"$21", "$22"}) Create("port", fmt::format(R"("id": "{}", "network_id": "$1")", id));
     Create("floatingip", R"("id": "$31", "floating_network_id": "$11", "port_id": "$21")");
@@ -41,18 +39,6 @@ class FloatingIpsTest : public CatalogTest {
   }
   json::value GetFloatingIp() { return Call("GET /v2.0/floatingips/$31").at("floatingip"); }
 };
-
-TEST(DisabledGatewaysTest, NoNetworkCanBeExternalByDefault) {
-  CatalogOptions options = MakeTestOptions();
-  options.serves_gateways = CatalogOptions().serves_gateways;
-  Catalog catalog(options);
-  const auto send = [&](std::string_view request) {
-    return catalog.Execute(MakeTestRequest(kTestAdminToken, request), MakeTestTime(0s)).response;
-  };
-  EXPECT_THAT(send(R"(POST /v2.0/networks {"network": {"router:external": true}})"), IsError(400, "router:external"));
-  // Clients that find the extension `router` list them.
-  EXPECT_EQ(json::parse(send("GET /v2.0/floatingips").body).at("floatingips"), json::array());
-}
 
 TEST_F(FloatingIpsTest, ExternalNetworkIsReadableByAllAndWritableByTheOperator) {
   for (const char* query : {"", "?name=public", "?router:external=true", "?id=$11"})
@@ -113,9 +99,6 @@ TEST_F(FloatingIpsTest, InvalidAssociationIsRefused) {
   EXPECT_THAT(Send(FormatUpdate(R"("port_id": "$42")")), IsError(404, "ExternalGatewayForFloatingIPNotFound"));
   EXPECT_THAT(Send(FormatCreate("floatingip", R"("floating_network_id": "$41")")),
               IsError(400, "not an external network"));
-  EXPECT_THAT(
-      Send(R"(PUT /v2.0/routers/$9 {"router": {"external_gateway_info": {"network_id": "$11", "enable_snat": true}}})"),
-      IsError(400, "enable_snat"));
 }
 
 TEST_F(FloatingIpsTest, AssociationProtectsWhatItUses) {
@@ -133,13 +116,44 @@ TEST_F(FloatingIpsTest, AssociationProtectsWhatItUses) {
   EXPECT_THAT(Send(admin_, "DELETE /v1/projects/" + neighbour_.id), IsError(409, "floatingip"));
 }
 
-TEST_F(FloatingIpsTest, RollbackKeepsTheInterfaceOfAnAssociation) {
+TEST_F(FloatingIpsTest, RollbackKeepsTheInterfaceOfANewerFloatingIp) {
   Call(FormatUpdate(""));
   Call(R"(PUT /v2.0/routers/$9/remove_router_interface {"subnet_id": "$2"})");
   const Epoch epoch = GetHead();
   Call(R"(PUT /v2.0/routers/$9/add_router_interface {"subnet_id": "$2"})");
-  Call(FormatUpdate(R"("port_id": "$21")"));
-  EXPECT_THAT(Send(fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch)), IsError(409, "$31"));
+  Call(FormatAllocation(R"("id": "$32", "port_id": "$21")"));
+  EXPECT_THAT(Send(fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch)), IsError(409, "$32"));
+}
+
+TEST_F(FloatingIpsTest, RollbackRestoresAssociationsUnderNewNumbers) {
+  Call(FormatAllocation(R"("id": "$32", "port_id": "$22")"));
+  const uint64_t number = ListAssignments().at(1).number;
+  const Epoch epoch = GetHead();
+  Call(FormatUpdate(""));
+  Call(R"(PUT /v2.0/floatingips/$32 {"floatingip": {"port_id": "$21"}})");
+  Call(FormatUpdate(R"("port_id": "$22")"));
+  Call(fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch));
+  EXPECT_THAT(GetFloatingIp(), HasFields(R"({"port_id": "$21", "status": "ACTIVE"})"));
+  EXPECT_THAT(Call("GET /v2.0/floatingips/$32").at("floatingip"), HasFields(R"({"port_id": "$22"})"));
+  EXPECT_GT(ListAssignments().at(0).number, number);
+}
+
+TEST_F(FloatingIpsTest, RollbackDoesNotTakeBackAReleasedAddress) {
+  const Epoch epoch = GetHead();
+  Call("DELETE /v2.0/floatingips/$31");
+  Call(fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", epoch));
+  EXPECT_TRUE(ListAssignments().empty());
+}
+
+TEST_F(FloatingIpsTest, GatewaysAnnounceTheSubnetsOfExternalNetworks) {
+  Call(admin_, FormatCreate("network", R"("id": "$13")"));
+  Call(admin_, FormatCreate("subnet", R"("network_id": "$13", "cidr": "198.51.100.0/24")"));
+  const auto count_prefixes = [&] { return catalog_.GetPolicy().ListPublicPrefixes().size(); };
+  EXPECT_EQ(count_prefixes(), 1);
+  Call(admin_, R"(PUT /v2.0/networks/$13 {"network": {"router:external": true}})");
+  EXPECT_EQ(count_prefixes(), 2);
+  Call(admin_, "DELETE /v2.0/networks/$13");
+  EXPECT_EQ(count_prefixes(), 1);
 }
 
 TEST_F(FloatingIpsTest, DeletedPortIsDisassociatedInTheHistory) {

@@ -5,6 +5,7 @@
 #include "control/api/request/api_error.h"
 #include "control/api/resources/external_networks.h"
 #include "control/api/resources/rendering.h"
+#include "control/api/resources/subnets.h"
 #include "control/api/store/cluster_version_row.h"
 
 namespace epochwall::api {
@@ -135,9 +136,11 @@ void PrepareNetworkDelete(Edit& edit, const Resource& network) {
   RefuseIfUsed(edit, network, edit.GetIndex().FindFirst(Index::kReference, network.number(), Resource::kPort));
   RefuseIfExternalUsed(edit, network);
   DeleteTransition(edit, network.number());
-  for (const uint64_t subnet : edit.GetIndex().List(Index::kReference, network.number(), Resource::kSubnet)) {
-    if (!edit.ReserveDeletion(edit.GetStore().GetResource(subnet).ByteSizeLong())) return;
-    edit.Delete(subnet);
+  for (const uint64_t number : edit.GetIndex().List(Index::kReference, network.number(), Resource::kSubnet)) {
+    const Resource subnet = edit.GetStore().GetResource(number);
+    if (!edit.ReserveDeletion(subnet.ByteSizeLong())) return;
+    ReleaseSubnetPrefix(edit, subnet);
+    edit.Delete(number);
   }
 }
 

@@ -13,10 +13,12 @@
 #include "control/api/resources/floating_ips.h"
 #include "control/api/resources/link_settings.h"
 #include "control/api/resources/port_bindings.h"
+#include "control/api/resources/public_addresses.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/router_interfaces.h"
 #include "control/api/resources/security_groups.h"
 #include "control/api/resources/slaac.h"
+#include "control/api/resources/snat.h"
 #include "control/api/store/instance_ports.h"
 
 namespace epochwall::api {
@@ -119,15 +121,22 @@ void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
   }
   if (fields.Peek("mac_address") != nullptr) RenewSlaacAddresses(edit, resource);
   ReadDhcpOptions(edit, fields, port);
+  ReadSnatPortCount(fields, port);
   PublishPortLink(edit, port);
   RemoveOrphanedClaims(port);
   CheckPortSecurity(port, fields.Peek("security_groups") != nullptr);
+}
+
+void AssignSnatBlocks(Edit& edit, Resource& port) {
+  std::vector<Resource> routers = ListGatewayRouters(edit, port.project().number());
+  UpdateSnatBlocks(edit, routers, port);
 }
 
 void UpdatePort(Edit& edit, FieldReader& fields, Resource& resource) {
   ReadPortFields(edit, fields, resource);
   UpdateRouterOfPort(edit, resource);
   CheckFloatingIpsOfPort(edit, resource);
+  AssignSnatBlocks(edit, resource);
   EnsureDefaultSecurityGroup(edit, resource.project());  // As in Neutron, if the operator has deleted it.
 }
 
@@ -148,11 +157,13 @@ void CreatePort(Edit& edit, FieldReader& fields, Resource& resource) {
     RefuseIfPartlyDeleted(group);
     *port.add_security_groups() = MakeReference(group);
   }
+  AssignSnatBlocks(edit, resource);
 }
 
 void PreparePortDelete(Edit& edit, const Resource& port) {
   RefuseInterfaceDelete(port);
   DisassociateFloatingIps(edit, port);
+  ReleaseSnatBlocks(edit, port);
   RecordPortDeletion(edit, port);
 }
 
@@ -204,6 +215,7 @@ void RenderPort(const Resource& resource, FieldWriter& fields) {
   fields.Set("device_owner", port.device_owner());
   fields.Set("port_security_enabled", !port.port_security_disabled());
   RenderPortLists(port, fields);
+  RenderSnatBlocks(port, fields);
   RenderBindingFields(resource, fields);
 }
 

@@ -1,5 +1,11 @@
 #include "control/api/resources/quarantine.h"
 
+#include <fmt/format.h>
+
+#include "control/api/request/api_error.h"
+#include "control/api/resources/public_addresses.h"
+#include "control/api/store/allocation_keys.h"
+
 namespace epochwall::api {
 namespace {
 
@@ -11,20 +17,57 @@ std::string EncodeValue(const Quarantine& quarantine) {
   return value;
 }
 
-}  // namespace
-
-void StartQuarantine(Edit& edit, const Quarantine& quarantine) {
-  edit.SetRow(MakeQuarantineKey(quarantine.address), EncodeValue(quarantine));
-}
-
-void EndQuarantine(Edit& edit, const Quarantine& quarantine) {
-  const std::string key = MakeQuarantineKey(quarantine.address);
-  if (edit.GetStore().Find(key) == EncodeValue(quarantine)) edit.SetRow(key, std::nullopt);
-}
-
 bool IsQuarantinedFor(const RowStore& store, const IpAddress& address, uint64_t project) {
   const RowValue value = store.Find(MakeQuarantineKey(address));
   return value && ReadNumber(*value) != project;
+}
+
+[[noreturn]] void ThrowQuarantined(std::string_view cause) {
+  throw ApiError(409, "IpAddressQuarantined",
+                 fmt::format("{}; repeat the request in {} s.", cause, ToSeconds(kQuarantineDuration)));
+}
+
+}  // namespace
+
+std::pair<std::string, std::string> MakeQuarantineRow(const Quarantine& quarantine) {
+  return {MakeQuarantineKey(quarantine.address), EncodeValue(quarantine)};
+}
+
+void StartQuarantine(Edit& edit, const IpAddress& address, uint64_t project) {
+  auto [key, value] = MakeQuarantineRow({address, project, edit.AllocateNumber()});
+  edit.SetRow(std::move(key), std::move(value));
+}
+
+void EndQuarantine(Edit& edit, const Quarantine& quarantine) {
+  const auto [key, value] = MakeQuarantineRow(quarantine);
+  if (edit.GetStore().Find(key) != value) return;
+  edit.SetRow(key, std::nullopt);
+  const uint64_t project = quarantine.address.low;
+  if (project != 0 && quarantine.address == MakeRestoreKey(project)) ResumeAssignments(edit, project);
+}
+
+std::optional<IpAddress> FindUnquarantinedAddress(const View& view, uint64_t network, IpAddress first,
+                                                  const IpAddress& last, uint64_t project) {
+  while (first <= last) {
+    const std::optional<IpAddress> address = view.GetIndex().FindFreeAddress(network, first, last);
+    if (!address || !IsQuarantinedFor(view.GetStore(), *address, project)) return address;
+    first = OffsetAddress(*address, 1);
+  }
+  return std::nullopt;
+}
+
+void RefuseIfQuarantined(const RowStore& store, const IpAddress& address, uint64_t project, std::string_view name) {
+  if (IsQuarantinedFor(store, address, project))
+    ThrowQuarantined(fmt::format("Another project has just released {}", name));
+}
+
+void RefuseAllocationAfterRestore(const RowStore& store) {
+  if (IsInRestoreQuarantine(store, 0))
+    ThrowQuarantined("A backup has just been restored, so any public address may have been another project's");
+}
+
+bool IsInRestoreQuarantine(const RowStore& store, uint64_t project) {
+  return store.Contains(MakeQuarantineKey(MakeRestoreKey(project)));
 }
 
 std::vector<Quarantine> ListQuarantines(const RowStore& store) {

@@ -1,6 +1,9 @@
 // A released public address stays with its project for a while, so that no other project gets its late packets.
 //
 // A row marks it. The active controller deletes the row (sequencer/quarantine_timer.h), so no stored time is compared.
+//
+// After a restore, any address may just have been another project's. One row (MakeRestoreKey) then stops all
+// allocations, and one for each project keeps its assignments from becoming active.
 #pragma once
 
 #include "common/clock.h"
@@ -15,14 +18,22 @@ struct Quarantine {
   auto operator<=>(const Quarantine&) const = default;
 
   IpAddress address;
-  uint64_t project = 0;
+  uint64_t project = 0;         // It may take the address again at once. 0 if none may.
   uint64_t release_number = 0;  // Tells two releases of one address apart.
 };
 
-void StartQuarantine(Edit& edit, const Quarantine& quarantine);
+std::pair<std::string, std::string> MakeQuarantineRow(const Quarantine& quarantine);
+void StartQuarantine(Edit& edit, const IpAddress& address, uint64_t project);
 // Does nothing if the address has been released again since.
 void EndQuarantine(Edit& edit, const Quarantine& quarantine);
-bool IsQuarantinedFor(const RowStore& store, const IpAddress& address, uint64_t project);
 std::vector<Quarantine> ListQuarantines(const RowStore& store);
+
+// As IndexReader::FindFreeAddress, for `project`.
+std::optional<IpAddress> FindUnquarantinedAddress(const View& view, uint64_t network, IpAddress first,
+                                                  const IpAddress& last, uint64_t project);
+// These two throw a 409. `name` is the address as the request has it.
+void RefuseIfQuarantined(const RowStore& store, const IpAddress& address, uint64_t project, std::string_view name);
+void RefuseAllocationAfterRestore(const RowStore& store);
+bool IsInRestoreQuarantine(const RowStore& store, uint64_t project);
 
 }  // namespace epochwall::api

@@ -19,7 +19,7 @@ struct QuotaDefinition {
   int64_t default_limit;
 };
 
-constexpr std::array<QuotaDefinition, 15> kQuotas = {{
+constexpr std::array<QuotaDefinition, 16> kQuotas = {{
     {"network", 1'000},
     {"subnet", 4'000},
     {"router", 100},
@@ -32,10 +32,10 @@ constexpr std::array<QuotaDefinition, 15> kQuotas = {{
     {kAddressesPerGroupQuota, 200'000},
     {kConnectionsQuota, 1'000'000},  // The switch's own default.
     {kEditRateQuota, 5'000},
-    // Terraform always sets these. No such resource can be created, so every limit holds.
-    {"floatingip", 0},
-    {"rbac_policy", 0},
-    {"subnetpool", 0},
+    {"floatingip", 50},
+    {kPublicAddressQuota, 50},
+    {"subnetpool", 16},  // Only the operator creates them.
+    {"rbac_policy", 0},  // Terraform always sets it. No such resource can be created, so every limit holds.
 }};
 
 const proto::ProjectResource::Quota* FindOverride(const Resource& project, std::string_view name) {
@@ -60,6 +60,7 @@ json::object RenderUsage(const View& view, const Resource& project) {
   for (const ResourceNames& names : kNeutronNames) {
     add(names.singular, view.GetIndex().CountResources(project.number(), names.kind));
   }
+  add(kPublicAddressQuota, view.GetIndex().CountPublicAddresses(project.number()));
   add(kAddressesQuota, view.GetIndex().CountMembers(project.number()));
   return usage;
 }

@@ -17,6 +17,7 @@ inline constexpr std::string_view kRulesPerGroupQuota = "rules_per_security_grou
 inline constexpr std::string_view kAddressesQuota = "address";
 inline constexpr std::string_view kAddressesPerGroupQuota = "addresses_per_address_group";
 inline constexpr std::string_view kConnectionsQuota = "connections_per_host";
+inline constexpr std::string_view kPublicAddressQuota = "public_address";  // SNAT addresses and routed subnets.
 inline constexpr std::string_view kEditRateQuota = "edits_per_second";
 
 int64_t GetQuota(const Resource& project, std::string_view name);

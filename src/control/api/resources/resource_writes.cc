@@ -79,6 +79,7 @@ Resource GetForWrite(Edit& edit, const ResourceType& type, const Call& call) {
   Resource resource = edit.Get(type.names.kind, call.segments[2]);
   if (resource.address_group().shared()) edit.RequireOperator("change a shared address group");
   if (resource.network().is_external()) edit.RequireOperator("change an external network");
+  if (resource.has_subnet_pool()) edit.RequireOperator("change a subnet pool");
   if (call.method != "DELETE" || call.segments.size() != 3) RefuseIfPartlyDeleted(resource);
   CheckRevision(edit.GetStore(), call, resource);
   return resource;
@@ -122,7 +123,9 @@ proto::OperationResult WriteClaims(Edit& edit, const ResourceType& type, const C
 }  // namespace
 
 Resource CreateResource(Edit& edit, const ResourceType& type, FieldReader& fields) {
-  const proto::Reference project = ChooseProject(edit, type, fields);
+  const proto::Reference project = type.names.kind == Resource::kSubnetPool && fields.Peek("project_id") == nullptr
+                                       ? edit.SelectProject(std::string(kOperatorProjectId))
+                                       : ChooseProject(edit, type, fields);
   RefuseIfPartlyDeleted(*edit.GetStore().GetProject(project.number()));
   CheckQuota(edit, project.number(), type.names.singular,
              edit.GetIndex().CountResources(project.number(), type.names.kind) + 1);

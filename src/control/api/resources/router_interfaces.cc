@@ -8,7 +8,9 @@
 #include "control/api/request/operation_result.h"
 #include "control/api/resources/floating_ips.h"
 #include "control/api/resources/ports.h"
+#include "control/api/resources/public_addresses.h"
 #include "control/api/resources/resource_writes.h"
+#include "control/api/resources/snat.h"
 #include "control/api/resources/subnets.h"
 
 namespace epochwall::api {
@@ -57,7 +59,7 @@ void AppendInterfaces(const View& view, const Resource& port, Resource& router) 
 
 // Replaces the interfaces of `port` by one for each of its fixed IPs, and stores `router` if that changes it.
 void ReplaceInterfaces(Edit& edit, const Resource& port, Resource& router) {
-  const std::string old_value = router.router().SerializeAsString();
+  const Resource old_router = router;
   auto& interfaces = *router.mutable_router()->mutable_interfaces();
   EraseItems(interfaces, [&](const RouterInterface& interface) { return interface.port_id() == port.id(); });
   AppendInterfaces(edit, port, router);
@@ -68,8 +70,8 @@ void ReplaceInterfaces(Edit& edit, const Resource& port, Resource& router) {
         409, "RouterInterfaceInUseByRoute",
         fmt::format("A route of router {} has nexthop {}; remove it first.", router.id(), next_hop.ToString()));
   }
-  UpdateFloatingIpsOfRouter(edit, router);
-  if (router.router().SerializeAsString() != old_value) edit.Put(router);
+  UpdateAssignmentsOfRouter(edit, old_router, router);
+  if (router.router().SerializeAsString() != old_router.router().SerializeAsString()) edit.Put(router);
 }
 
 // Returns nothing unless `port` is an interface.
@@ -185,6 +187,8 @@ proto::OperationResult AddRouterInterface(Edit& edit, const json::value& body, R
   port.mutable_port()->set_device_id(router.id());
   port.mutable_port()->set_device_owner(kInterfaceOwner);
   CheckFloatingIpsOfPort(edit, port);
+  ReleaseSnatBlocks(edit, port);
+  port.mutable_port()->clear_snat_blocks();
   edit.Put(port);
   ReplaceInterfaces(edit, port, router);
   return RenderInterfaces(request, router, port);

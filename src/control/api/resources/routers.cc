@@ -7,9 +7,10 @@
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
 #include "control/api/resources/external_networks.h"
-#include "control/api/resources/floating_ips.h"
+#include "control/api/resources/public_addresses.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/router_interfaces.h"
+#include "control/api/resources/snat.h"
 #include "control/api/store/cluster_version_row.h"
 
 namespace epochwall::api {
@@ -64,8 +65,9 @@ void UpdateRouter(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::RouterResource& router = *resource.mutable_router();
   if (const auto is_up = fields.TakeBoolean("admin_state_up")) router.set_admin_state_down(!*is_up);
   if (const json::value* routes = fields.Take("routes")) SetRoutes(ReadRoutes(*routes), router);
-  ReadGatewayInfo(edit, fields, router);
-  UpdateFloatingIpsOfRouter(edit, resource);
+  const Resource old_router = edit.GetStore().FindResource(resource.number()).value_or(Resource());
+  ReadGatewayInfo(edit, fields, resource);
+  UpdateAssignmentsOfRouter(edit, old_router, resource);
 }
 
 void CreateRouter(Edit& edit, FieldReader& fields, Resource& resource) {
@@ -76,6 +78,8 @@ void CreateRouter(Edit& edit, FieldReader& fields, Resource& resource) {
 
 void PrepareRouterDelete(Edit& edit, const Resource& resource) {
   RefuseIfUsed(edit, resource, edit.GetIndex().FindFirst(Index::kReference, resource.number(), Resource::kPort));
+  Resource router = resource;
+  ReleaseSnatAddresses(edit, router.router().external_network().number(), router);
 }
 
 void RenderRouter(const Resource& resource, FieldWriter& fields) {

@@ -11,6 +11,7 @@
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/router_interfaces.h"
 #include "control/api/resources/slaac.h"
+#include "control/api/resources/subnet_pools.h"
 
 namespace epochwall::api {
 namespace {
@@ -178,8 +179,9 @@ int GetIpVersion(const IpPrefix& cidr) { return cidr.address.family == IpFamily:
 void CreateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
   const Resource network = edit.GetReferenced(resource.project().number(), Resource::kNetwork,
                                               ReadText("network_id", fields.TakeRequired("network_id")), "network_id");
-  for (const auto* field : {"subnetpool_id", "segment_id"}) fields.TakeConstant(field, nullptr);
-  const IpPrefix cidr = ReadPrefix("cidr", fields.TakeRequired("cidr"));
+  fields.TakeConstant("segment_id", nullptr);
+  const std::optional<IpPrefix> routed_prefix = AllocateRoutedPrefix(edit, fields, resource);
+  const IpPrefix cidr = routed_prefix ? *routed_prefix : ReadPrefix("cidr", fields.TakeRequired("cidr"));
   if (const auto version = fields.TakeInteger("ip_version", 4, 6); version && *version != GetIpVersion(cidr)) {
     ThrowInvalidInput("ip_version", std::to_string(*version), fmt::format("does not match cidr {}", cidr.ToString()));
   }
@@ -192,6 +194,7 @@ void CreateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::SubnetResource& subnet = *resource.mutable_subnet();
   *subnet.mutable_network() = MakeReference(network);
   subnet.set_cidr(cidr.Encode());
+  subnet.set_is_external(network.network().is_external());
   subnet.set_enable_dhcp(true);
   // Neutron's default for IPv6 is the subnet-router anycast address.
   subnet.set_gateway_ip((GetIpVersion(cidr) == 4 ? GetHostRange(cidr).first : cidr.address).Encode());
@@ -203,8 +206,9 @@ void CreateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
 
 void PrepareSubnetDelete(Edit& edit, const Resource& resource) {
   RemoveSlaacAddressesFromPorts(edit, resource);
-  for (const ResourceKind kind : {Resource::kPort, Resource::kFloatingIp})
+  for (const ResourceKind kind : {Resource::kPort, Resource::kFloatingIp, Resource::kRouter})
     RefuseIfUsed(edit, resource, edit.GetIndex().FindFirst(Index::kReference, resource.number(), kind));
+  ReleaseSubnetPrefix(edit, resource);
   edit.Touch(resource.subnet().network().number());
 }
 
@@ -239,12 +243,17 @@ void RenderSubnet(const Resource& resource, FieldWriter& fields) {
   RenderGuestSettings(subnet, fields);
   fields.Set("service_types", json::array());
   fields.Set("shared", false);
-  fields.Set("router:external", false);
+  fields.Set("router:external", subnet.is_external());
   RenderIpv6Modes(subnet, fields);
-  fields.Set("subnetpool_id", nullptr);
+  fields.SetTextOrNull("subnetpool_id", subnet.pool().id());
 }
 
 }  // namespace
+
+void ReleaseSubnetPrefix(Edit& edit, const Resource& subnet) {
+  if (subnet.subnet().is_external()) edit.GetStore().Lock(kClusterLock);
+  ReleaseRoutedPrefix(edit, subnet);
+}
 
 IpPrefix GetCidr(const Resource& subnet) { return IpPrefix::Decode(subnet.subnet().cidr()).value_or(IpPrefix()); }
 

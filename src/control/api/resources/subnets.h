@@ -10,6 +10,8 @@ namespace epochwall::api {
 
 extern const ResourceType kSubnetType;
 
+// Before `subnet` is deleted.
+void ReleaseSubnetPrefix(Edit& edit, const Resource& subnet);
 bool DoOverlap(const IpPrefix& left, const IpPrefix& right);
 IpPrefix GetCidr(const Resource& subnet);
 // True if a port may have `address`: it is in the CIDR, and is not the network or IPv4 broadcast address.

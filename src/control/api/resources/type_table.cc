@@ -9,6 +9,7 @@
 #include "control/api/resources/routers.h"
 #include "control/api/resources/rules.h"
 #include "control/api/resources/security_groups.h"
+#include "control/api/resources/subnet_pools.h"
 #include "control/api/resources/subnets.h"
 
 namespace epochwall::api {
@@ -16,8 +17,8 @@ namespace {
 
 // In the order of kResourceNames.
 constexpr std::array<const ResourceType*, kResourceNames.size()> kTypes = {
-    &kProjectType,       &kHostType, &kNetworkType,      &kSubnetType, &kPortType,
-    &kSecurityGroupType, &kRuleType, &kAddressGroupType, &kRouterType, &kFloatingIpType};
+    &kProjectType, &kHostType,         &kNetworkType, &kSubnetType,     &kPortType,      &kSecurityGroupType,
+    &kRuleType,    &kAddressGroupType, &kRouterType,  &kFloatingIpType, &kSubnetPoolType};
 
 }  // namespace
 

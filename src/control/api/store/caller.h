@@ -22,7 +22,6 @@ struct Caller {
   proto::ClientLibrary client = proto::OTHER_CLIENT;
   uint32_t max_network_mtu = kDefaultNetworkMtu;  // The most that it may request.
   TenantId keystone_project{};                    // For a Keystone user, the number of `project_id`.
-  bool may_use_gateways = false;                  // See CatalogOptions::serves_gateways.
 
   bool IsOperator() const { return tenant == kOperatorTenant; }
 };

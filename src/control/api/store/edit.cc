@@ -58,7 +58,7 @@ void Edit::Put(Resource& resource) {
     resource.set_revision_number(std::max(resource.revision_number() + 1, min_revision));
   }
   resource.set_epoch(stamp_.epoch);
-  resource.set_updated_at(stamp_.time);
+  if (stamp_.time != 0) resource.set_updated_at(stamp_.time);
   SetRow(MakeKey(RowType::kResource, resource.number()), resource.SerializeAsString());
 }
 

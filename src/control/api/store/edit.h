@@ -34,7 +34,7 @@ class Edit : public View {
   struct Stamp {
     Epoch epoch = 0;       // May be an EpochPlaceholder's value.
     Epoch head_epoch = 0;  // When the edit began.
-    int64_t time = 0;      // Seconds since 1970.
+    int64_t time = 0;      // Seconds since 1970. 0 in an edit that no client has requested.
     proto::LogClockReading log_clock;
   };
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "absl/hash/hash.h"
+#include "control/api/store/allocation_keys.h"
 
 namespace epochwall::api {
 
@@ -52,8 +53,11 @@ ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
       if (resource->network().is_external()) add(Index::kReference, kExternalNetworksOwner, kind);
       break;
     case Resource::kRouter:
-      if (resource->router().has_external_network())
-        add(Index::kReference, resource->router().external_network().number(), kind);
+      if (!resource->router().has_external_network()) break;
+      add(Index::kReference, resource->router().external_network().number(), kind);
+      add(Index::kReference, resource->project().number(), kind);
+      for (const auto& address : resource->router().snat_addresses())
+        add(Index::kReference, address.subnet().number(), kind);
       break;
     case Resource::kFloatingIp: {
       const proto::FloatingIpResource& floating_ip = resource->floating_ip();
@@ -66,6 +70,7 @@ ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
     }
     case Resource::kSubnet:
       add(Index::kReference, resource->subnet().network().number(), kind);
+      if (resource->subnet().has_pool()) add(Index::kReference, resource->subnet().pool().number(), kind);
       break;
     case Resource::kPort: {
       const proto::PortResource& port = resource->port();
@@ -140,22 +145,32 @@ absl::InlinedVector<std::pair<ResourceIndex::Counter, int64_t>, 2> ResourceIndex
   if (resource.has_rule()) usage.push_back({{resource.rule().rule().security_group(), Resource::kRule}, 1});
   if (resource.has_address_group())
     usage.push_back({{project, kMemberCounter}, static_cast<int64_t>(resource.address_group().member_count())});
+  if (const int count = resource.subnet().has_pool() ? 1 : resource.router().snat_addresses_size(); count != 0)
+    usage.push_back({{project, kPublicAddressCounter}, count});
   return usage;
 }
 
 void ResourceIndex::UpdateUsage(const Resource& resource, int sign) {
   for (const auto& [counter, amount] : ListUsage(resource)) AddToCount(counter, sign * amount);
-  const auto update_allocation = [&](const proto::Reference& network, const std::string& encoded_address) {
-    const IpAddress address = IpAddress::Decode(encoded_address).value();
+  const auto update_allocation = [&](uint64_t space, const IpAddress& address) {
     if (sign > 0) {
-      allocations_.Add(network.number(), address, resource.number());
+      allocations_.Add(space, address, resource.number());
     } else {
-      allocations_.Remove(network.number(), address, resource.number());
+      allocations_.Remove(space, address, resource.number());
     }
   };
+  const auto update_address = [&](const proto::Reference& network, const std::string& encoded_address) {
+    update_allocation(network.number(), IpAddress::Decode(encoded_address).value());
+  };
   for (const auto& fixed_ip : resource.port().fixed_ips())
-    update_allocation(resource.port().network(), fixed_ip.address());
-  if (resource.has_floating_ip()) update_allocation(resource.floating_ip().network(), resource.floating_ip().address());
+    update_address(resource.port().network(), fixed_ip.address());
+  for (const auto& block : resource.port().snat_blocks())
+    update_allocation(block.router(), MakeBlockKey(block.assignment()));
+  for (const auto& each : resource.router().snat_addresses())
+    update_address(resource.router().external_network(), each.address());
+  if (resource.has_floating_ip()) update_address(resource.floating_ip().network(), resource.floating_ip().address());
+  if (const proto::SubnetResource& subnet = resource.subnet(); subnet.has_pool())
+    update_allocation(subnet.pool().number(), MakePrefixKey(IpPrefix::Decode(subnet.cidr()).value().address));
 }
 
 void ResourceIndex::AddToCount(const Counter& counter, int64_t amount) {

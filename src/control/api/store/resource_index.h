@@ -58,9 +58,10 @@ struct IndexEntry {
 
 class ResourceIndex {
  public:
-  // (project or security group, kind or kMemberCounter)
+  // (project or security group, kind or one of the next two)
   using Counter = std::pair<uint64_t, int>;
   static constexpr int kMemberCounter = -1;
+  static constexpr int kPublicAddressCounter = -2;
 
   // Returns what `resource` adds to each counter.
   static absl::InlinedVector<std::pair<Counter, int64_t>, 2> ListUsage(const Resource& resource);

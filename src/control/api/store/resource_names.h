@@ -19,7 +19,7 @@ struct ResourceNames {
   std::string_view path;  // Under /v2.0. Empty for the resources of /v1.
 };
 
-inline constexpr std::array<ResourceNames, 10> kResourceNames = {{
+inline constexpr std::array<ResourceNames, 11> kResourceNames = {{
     {proto::Resource::kProjectSettings, "Project", "project", "projects"},
     {proto::Resource::kHost, "Host", "host", "hosts"},
     {proto::Resource::kNetwork, "Network", "network", "networks", "networks"},
@@ -31,6 +31,7 @@ inline constexpr std::array<ResourceNames, 10> kResourceNames = {{
     {proto::Resource::kAddressGroup, "AddressGroup", "address_group", "address_groups", "address-groups"},
     {proto::Resource::kRouter, "Router", "router", "routers", "routers"},
     {proto::Resource::kFloatingIp, "FloatingIP", "floatingip", "floatingips", "floatingips"},
+    {proto::Resource::kSubnetPool, "SubnetPool", "subnetpool", "subnetpools", "subnetpools"},
 }};
 // The collections under /v2.0.
 inline constexpr std::span<const ResourceNames> kNeutronNames = std::span(kResourceNames).subspan(2);

@@ -67,7 +67,7 @@ void RowStore::Lock(LockId lock) const { Access(*this).Lock(lock, true); }
 void RowStore::LockForRead(const Access& access, const Resource& resource) const {
   if (resource.has_host()) {
     access.Lock(kClusterLock, false);
-  } else if (writer_ == kOperatorTenant || resource.network().is_external()) {
+  } else if (writer_ == kOperatorTenant || resource.network().is_external() || resource.has_subnet_pool()) {
     access.Lock(resource.project().number(), true);
   }
   if (resource.address_group().shared()) access.Lock(GetIdLock(resource), false);

@@ -41,6 +41,10 @@ class IndexReader {
   // `owner` is a project or, for rules, also a security group.
   int64_t CountResources(uint64_t owner, ResourceKind kind) const { return GetCount({owner, kind}); }
   int64_t CountMembers(uint64_t project) const { return GetCount({project, ResourceIndex::kMemberCounter}); }
+  // Its SNAT addresses and routed prefixes.
+  int64_t CountPublicAddresses(uint64_t project) const {
+    return GetCount({project, ResourceIndex::kPublicAddressCounter});
+  }
   // See AddressAllocations. These are only for a write that has read `network` or one of its ports.
   uint64_t FindAddressOwner(uint64_t network, const IpAddress& address) const;
   std::optional<IpAddress> FindFreeAddress(uint64_t network, const IpAddress& first, const IpAddress& last) const;

@@ -35,7 +35,7 @@ void RefuseIfPartlyDeleted(const Resource& resource) {
 
 bool View::IsVisible(const Resource& resource) const {
   return caller_.IsOperator() || resource.project().number() == ToNumber(caller_.tenant) ||
-         resource.address_group().shared() || resource.network().is_external();
+         resource.address_group().shared() || resource.network().is_external() || resource.has_subnet_pool();
 }
 
 std::optional<Resource> View::Find(ResourceKind kind, std::string_view id) const {
@@ -69,7 +69,8 @@ proto::Reference View::SelectProject(const std::optional<std::string>& project_i
 }
 
 std::vector<uint64_t> View::List(ResourceKind kind) const {
-  if (caller_.IsOperator()) return GetIndex().List(Index::kProject, kind, std::nullopt);
+  if (caller_.IsOperator() || kind == Resource::kSubnetPool)
+    return GetIndex().List(Index::kProject, kind, std::nullopt);
   std::vector<uint64_t> numbers = GetIndex().List(Index::kProject, kind, ToNumber(caller_.tenant));
   if (kind == Resource::kNetwork) {
     for (const uint64_t number : ListExternalNetworks()) {
@@ -98,7 +99,7 @@ std::vector<uint64_t> View::ListByName(ResourceKind kind, std::string_view name,
     add_matches(project);
   } else {
     add_matches(ToNumber(caller_.tenant));
-    if (kind == Resource::kAddressGroup) add_matches(ToNumber(kOperatorTenant));
+    if (kind == Resource::kAddressGroup || kind == Resource::kSubnetPool) add_matches(ToNumber(kOperatorTenant));
     std::set<uint64_t> owners;
     for (const uint64_t number : kind == Resource::kNetwork ? ListExternalNetworks() : std::vector<uint64_t>())
       owners.insert(store_.GetResource(number).project().number());

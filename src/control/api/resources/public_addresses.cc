@@ -1,0 +1,160 @@
+#include "control/api/resources/public_addresses.h"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "control/api/request/api_error.h"
+#include "control/api/resources/floating_ips.h"
+#include "control/api/resources/quarantine.h"
+#include "control/api/resources/router_interfaces.h"
+#include "control/api/resources/snat.h"
+#include "control/api/resources/subnet_pools.h"
+#include "control/api/resources/subnets.h"
+#include "protocol/policy/assignment_number.h"
+
+namespace epochwall::api {
+namespace {
+
+std::optional<IpAddress> FindAddressInPools(const View& view, const Resource& subnet, uint64_t project) {
+  for (const proto::SubnetResource::Pool& pool : subnet.subnet().allocation_pools()) {
+    const std::optional<IpAddress> address =
+        FindUnquarantinedAddress(view, subnet.subnet().network().number(), IpAddress::Decode(pool.start()).value(),
+                                 IpAddress::Decode(pool.end()).value(), project);
+    if (address) return address;
+  }
+  return std::nullopt;
+}
+
+void CheckRequestedAddress(const View& view, const Resource& subnet, const IpAddress& address, uint64_t project) {
+  if (view.GetIndex().FindAddressOwner(subnet.subnet().network().number(), address) != 0 ||
+      subnet.subnet().gateway_ip() == address.Encode()) {
+    throw ApiError(409, "IpAddressAlreadyAllocated",
+                   fmt::format("Address {} is already allocated.", address.ToString()));
+  }
+  RefuseIfQuarantined(view.GetStore(), address, project, address.ToString());
+}
+
+// By subnet ID, all that the assignments of a subnet and its ports depend on.
+using SubnetStates = std::set<std::tuple<std::string, std::string, uint64_t, bool, bool>>;
+
+SubnetStates ListSubnetStates(const Resource& router) {
+  SubnetStates states;
+  if (!router.router().has_external_network()) return states;
+  for (const RouterInterface& interface : router.router().interfaces()) {
+    states.emplace(interface.subnet_id(), interface.port_id(), router.router().external_network().number(),
+                   router.router().snat_addresses().empty(), IsInterfaceUp(router, interface));
+  }
+  return states;
+}
+
+void UpdateAssignmentsOfSubnets(Edit& edit, uint64_t project, const std::set<std::string>& subnet_ids) {
+  std::vector<Resource> routers = ListGatewayRouters(edit, project);
+  for (const std::string& id : subnet_ids) {
+    Resource subnet = edit.Get(Resource::kSubnet, id);
+    if (UpdateRoutedPrefix(edit, routers, subnet)) edit.Put(subnet);
+    if (GetCidr(subnet).address.family != IpFamily::kV4) continue;
+    for (const uint64_t number : edit.GetIndex().List(Index::kReference, subnet.number(), Resource::kPort)) {
+      if (Resource port = edit.GetStore().GetResource(number); UpdateSnatBlocks(edit, routers, port)) edit.Put(port);
+    }
+  }
+}
+
+}  // namespace
+
+std::vector<proto::Assignment*> ListAssignments(Resource& resource) {
+  std::vector<proto::Assignment*> assignments;
+  if (resource.floating_ip().has_association())
+    assignments.push_back(resource.mutable_floating_ip()->mutable_association()->mutable_assignment());
+  if (resource.subnet().has_assignment()) assignments.push_back(resource.mutable_subnet()->mutable_assignment());
+  for (int index = 0; index < resource.port().snat_blocks_size(); ++index)
+    assignments.push_back(resource.mutable_port()->mutable_snat_blocks(index)->mutable_assignment());
+  return assignments;
+}
+
+bool SetAssignmentActive(Edit& edit, uint64_t project, bool is_active, proto::Assignment& assignment) {
+  if (is_active == (assignment.number() != 0) || (is_active && IsInRestoreQuarantine(edit.GetStore(), project)))
+    return false;
+  assignment.set_number(is_active ? policy::MakeAssignmentNumber(edit.AllocateNumber()) : 0);
+  return true;
+}
+
+AddressRequest ReadAddressRequest(const View& view, FieldReader& fields, std::string_view address_field) {
+  AddressRequest request{.subnet_id = fields.TakeNonEmptyText("subnet_id")};
+  if (const std::optional<std::string> text = fields.TakeNonEmptyText(address_field)) {
+    // A project could otherwise put the whole pool into quarantine.
+    view.RequireOperator(fmt::format("choose {}", address_field));
+    request.address = ReadAddress(address_field, json::string(*text));
+  }
+  return request;
+}
+
+std::optional<proto::PortResource::FixedIp> FindFreePublicAddress(const View& view, uint64_t project, uint64_t network,
+                                                                  const AddressRequest& request) {
+  const std::string network_id = view.GetStore().GetResource(network).id();  // Locks its addresses.
+  bool has_subnet = false;
+  for (const uint64_t number : view.GetIndex().List(Index::kReference, network, Resource::kSubnet)) {
+    const Resource subnet = view.GetStore().GetResource(number);
+    if (GetCidr(subnet).address.family != IpFamily::kV4 || subnet.id() != request.subnet_id.value_or(subnet.id()) ||
+        (request.address && !IsHostAddress(subnet, *request.address)))
+      continue;
+    has_subnet = true;
+    RefuseAllocationAfterRestore(view.GetStore());
+    if (request.address) CheckRequestedAddress(view, subnet, *request.address, project);
+    const auto address = request.address ? request.address : FindAddressInPools(view, subnet, project);
+    if (!address) continue;
+    proto::PortResource::FixedIp result;
+    *result.mutable_subnet() = MakeReference(subnet);
+    result.set_address(address->Encode());
+    return result;
+  }
+  if (!has_subnet) return std::nullopt;
+  throw ApiError(409, "IpAddressGenerationFailure",
+                 fmt::format("No more IP addresses available on network {}.", network_id));
+}
+
+void ReleasePublicAddress(Edit& edit, uint64_t project, uint64_t network, const std::string& address) {
+  edit.GetStore().GetResource(network);  // Locks its addresses.
+  StartQuarantine(edit, IpAddress::Decode(address).value(), project);
+}
+
+void UpdateAssignmentsOfRouter(Edit& edit, const Resource& old_router, Resource& router) {
+  UpdateFloatingIpsOfRouter(edit, router);
+  SubnetStates changed_states;
+  std::ranges::set_symmetric_difference(ListSubnetStates(old_router), ListSubnetStates(router),
+                                        std::inserter(changed_states, changed_states.end()));
+  if (changed_states.empty()) return;
+  std::set<std::string> subnet_ids;
+  for (const auto& state : changed_states) subnet_ids.insert(std::get<0>(state));
+  edit.Put(router);
+  UpdateAssignmentsOfSubnets(edit, router.project().number(), subnet_ids);
+  router = edit.GetStore().GetResource(router.number());
+}
+
+void ResumeAssignments(Edit& edit, uint64_t project) {
+  std::set<std::string> subnet_ids;
+  for (const Resource& router : ListGatewayRouters(edit, project)) {
+    UpdateFloatingIpsOfRouter(edit, router);
+    for (const RouterInterface& interface : router.router().interfaces()) subnet_ids.insert(interface.subnet_id());
+  }
+  UpdateAssignmentsOfSubnets(edit, project, subnet_ids);
+}
+
+std::vector<Resource> ListGatewayRouters(const View& view, uint64_t project) {
+  std::vector<Resource> routers;
+  for (const uint64_t number : view.GetIndex().List(Index::kReference, project, Resource::kRouter))
+    routers.push_back(view.GetStore().GetResource(number));
+  return routers;
+}
+
+const RouterInterface* FindSubnetInterface(const Resource& router, std::string_view subnet_id) {
+  const auto& interfaces = router.router().interfaces();
+  const auto found = std::ranges::find(interfaces, subnet_id, &RouterInterface::subnet_id);
+  return found != interfaces.end() ? &*found : nullptr;
+}
+
+bool IsInterfaceUp(const Resource& router, const RouterInterface& interface) {
+  return !router.router().admin_state_down() && !interface.admin_state_down();
+}
+
+}  // namespace epochwall::api

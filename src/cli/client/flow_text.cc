@@ -23,6 +23,15 @@ std::string DescribeEnd(const json::value& end) {
   return port.empty() ? text : fmt::format("{} ({})", text, port);
 }
 
+// `end` is a VM's, or one outside the cluster.
+std::string DescribeTranslatedEnd(const json::value& connection, const json::value& end) {
+  const json::value* const public_end = connection.as_object().if_contains("public");
+  if (public_end == nullptr || public_end->is_null() || end.at("port_id").is_null() ||
+      public_end->at("address") == end.at("address"))
+    return DescribeEnd(end);
+  return fmt::format("{} as {}", DescribeEnd(end), DescribeEnd(*public_end));
+}
+
 std::string DescribeProtocol(const json::value& flow) {
   const json::value* const icmp = flow.as_object().if_contains("icmp");
   if (!icmp) return GetText(flow, "protocol");
@@ -43,10 +52,10 @@ void PrintConnections(const json::array& connections) {
     const json::value& admission = connection.at("admission");
     const json::value* const verdict = connection.as_object().if_contains("verdict");
     const bool is_blocked = verdict && !verdict->at("allowed").as_bool();
-    table.AddRow({DescribeProtocol(connection), DescribeEnd(connection.at("source")),
-                  DescribeEnd(connection.at("destination")), is_blocked ? "blocked" : GetText(connection, "state"),
-                  GetText(connection, "idle_seconds") + "s", GetText(admission, "epoch"),
-                  GetText(admission, "egress_rule_id").substr(0, kShortIdLength),
+    table.AddRow({DescribeProtocol(connection), DescribeTranslatedEnd(connection, connection.at("source")),
+                  DescribeTranslatedEnd(connection, connection.at("destination")),
+                  is_blocked ? "blocked" : GetText(connection, "state"), GetText(connection, "idle_seconds") + "s",
+                  GetText(admission, "epoch"), GetText(admission, "egress_rule_id").substr(0, kShortIdLength),
                   GetText(admission, "ingress_rule_id").substr(0, kShortIdLength), GetText(connection, "host_id")});
   }
   table.Print();

@@ -9,6 +9,7 @@
 #include "cli/client/execution.h"
 #include "cli/client/flow_text.h"
 #include "cli/client/output.h"
+#include "common/ip_address.h"
 
 namespace epochwall::client {
 namespace {
@@ -45,6 +46,11 @@ void PrintHostTrace(const json::value& host, const json::object& rules, const Gr
     }
     fmt::print("  {} rule {}\n", direction, EscapeText(text));
   }
+  if (const json::value* const end = host.as_object().if_contains("public"); end != nullptr && !end->is_null()) {
+    const std::string l4_port = GetText(*end, "l4_port");
+    fmt::print("  the outside sees this port as {}{}\n", GetText(*end, "address"),
+               l4_port.empty() ? "" : ":" + l4_port);
+  }
   if (const json::value& connection = host.at("connection"); !connection.is_null()) {
     fmt::print("  belongs to {}, {}, admitted at epoch {}\n", EscapeText(DescribeFlow(connection)),
                connection.at("verdict").at("allowed").as_bool() ? GetText(connection, "state") : "blocked",
@@ -63,7 +69,11 @@ void PrintHostTrace(const json::value& host, const json::object& rules, const Gr
 }
 
 void TracePacket(ApiClient& client, const InspectionOptions& options) {
-  const json::value trace = client.Get(MakeTarget("/v1/trace", client.AddProject(options.parameters)));
+  Parameters parameters = options.parameters;
+  for (auto& [name, value] : parameters) {
+    if (name == "port" && IpAddress::Parse(value)) name = "source";
+  }
+  const json::value trace = client.Get(MakeTarget("/v1/trace", client.AddProject(parameters)));
   if (options.prints_json) {
     PrintJson(trace);
   } else {
@@ -183,7 +193,8 @@ void AddConnectionFilters(Command<InspectionOptions>& command) {
 
 void RegisterInspectionCommands(CLI::App& app) {
   Command trace(app, "trace", "Show what both hosts would do with a packet, and which rules decide", TracePacket);
-  AddFilter(trace, "SOURCE", "port", "PORT", "The sending port's name or ID")->required();
+  AddFilter(trace, "SOURCE", "port", "PORT|IP", "The sending port's name or ID, or an address outside the cluster")
+      ->required();
   AddFilter(trace, "DESTINATION", "destination", "PORT|IP", "A port's name or ID, or an IP address")->required();
   AddFilter(trace, "--protocol", "protocol", "NAME|NUMBER", "Default: tcp");
   AddFilter(trace, "--dst-port", "dst_port", "NUMBER", "Required for a protocol that has ports");

@@ -116,7 +116,7 @@ void AnnounceDeletion(Inspection& inspection, proto::SwitchQuery query) {
   announcement.set_announced_deletion(query.nonce());
   announcement.mutable_drops();  // A kind that every release answers at once.
   inspection.SendQuery(
-      inspection.ListHosts(TenantId{query.tenant()}), announcement,
+      inspection.RemoveGateways(inspection.ListHosts(TenantId{query.tenant()})), announcement,
       [&inspection, query](Answers announced) { SendDeletion(inspection, query, std::move(announced)); },
       replication::kDeletionAnnouncementTimeout);
 }
@@ -161,7 +161,7 @@ class Listing : public std::enable_shared_from_this<Listing> {
 void ListConnections(Inspection& inspection) {
   proto::SwitchQuery query = ReadQuery(inspection, "limit");
   const uint32_t limit = inspection.call().FindIntegerParameter("limit", kMaxLimit).value_or(kDefaultLimit);
-  const HostIds hosts = inspection.SelectHosts(TenantId{query.tenant()});
+  const HostIds hosts = inspection.RemoveGateways(inspection.SelectHosts(TenantId{query.tenant()}));
   query.mutable_connections()->set_limit(GetLimitPerHost(limit, hosts.size()));
   inspection.SendQuery(hosts, query, [&inspection, query, limit](Answers answers) mutable {
     // When most matches are on a few hosts, ask only those for more.

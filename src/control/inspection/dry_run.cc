@@ -66,7 +66,7 @@ void QuerySwitches(Inspection& inspection, api::Deltas deltas, uint32_t limit) {
   }
   std::set<std::string> hosts;
   for (const proto::ScopeDelta& delta : deltas) {
-    const HostIds scope_hosts = inspection.SelectHosts(ScopeId{delta.scope()});
+    const HostIds scope_hosts = inspection.RemoveGateways(inspection.SelectHosts(ScopeId{delta.scope()}));
     hosts.insert(scope_hosts.begin(), scope_hosts.end());
   }
   if (hosts.empty()) return RespondWithDeniedConnections(inspection, {}, limit);

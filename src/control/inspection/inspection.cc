@@ -117,6 +117,11 @@ HostIds Inspection::SelectHosts(TenantId tenant) const {
                          tenant == TenantId{} ? "is not a registered host" : "does not hold the project");
 }
 
+HostIds Inspection::RemoveGateways(HostIds hosts) const {
+  for (const policy::Host* const gateway : replicator().store().ListGateways()) std::erase(hosts, gateway->host_id);
+  return hosts;
+}
+
 void Inspection::SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::function<void(Answers)> handle,
                            Duration timeout, replication::QueryOptions options) {
   if (hosts.empty()) return handle({});  // To the relays, no host would mean every host.

@@ -67,6 +67,8 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   HostIds ListHosts(TenantId tenant) const;
   // The same, narrowed by the `host_id` parameter.
   HostIds SelectHosts(TenantId tenant) const;
+  // For a query about connections, of which gateways keep none.
+  HostIds RemoveGateways(HostIds hosts) const;
 
   // Calls `handle` once, unless this controller stops being active, which is answered here.
   void SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::function<void(Answers)> handle,

@@ -1,6 +1,7 @@
 #include "control/inspection/renderer.h"
 
 #include "control/api/protocols.h"
+#include "protocol/policy/assignment_number.h"
 
 namespace epochwall::inspection {
 
@@ -8,6 +9,7 @@ json::object Renderer::RenderConnection(std::string_view host_id, const proto::C
   json::object connection{
       {"host_id", host_id}, {"project_id", RenderId(record.tenant())}, {"network_id", RenderId(record.network())}};
   AddFlow(record.tuple(), record.initiator_port(), record.responder_port(), connection);
+  AddPublicEnd(record.public_end(), connection);
   connection["state"] = record.state();
   connection["idle_seconds"] = record.idle_seconds();
   connection["admission"] = RenderVerdict(record.admission());
@@ -53,6 +55,14 @@ void Renderer::AddFlow(const proto::FiveTuple& tuple, uint64_t source_port, uint
   object["destination"] = std::move(destination);
 }
 
+void Renderer::AddPublicEnd(const proto::PublicEnd& end, json::object& object) {
+  json::value& value = object["public"];
+  const std::optional<IpAddress> address = IpAddress::Decode(end.address());
+  if (!address) return;
+  value = json::object{{"address", address->ToString()}};
+  if (end.l4_port() != 0) value.as_object()["l4_port"] = end.l4_port();
+}
+
 json::value Renderer::RenderId(uint64_t number) {
   if (number == 0) return nullptr;
   const proto::Resource* const resource = FindResource(number);
@@ -66,6 +76,7 @@ const proto::Resource* Renderer::FindResource(uint64_t number) {
 }
 
 json::object Renderer::RenderEnd(uint64_t port, const std::string& address) {
+  if (policy::IsAssignment(PortId{port})) port = 0;
   json::object end{{"port_id", RenderId(port)}, {"port_name", nullptr}, {"address", nullptr}};
   if (const proto::Resource* const resource = FindResource(port)) end["port_name"] = resource->name();
   if (const std::optional<IpAddress> decoded = IpAddress::Decode(address)) end["address"] = decoded->ToString();

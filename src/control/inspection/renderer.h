@@ -15,6 +15,8 @@ class Renderer {
   json::object RenderVerdict(const proto::ConnectionVerdict& verdict);
   // Adds `protocol`, `source` and `destination`.
   void AddFlow(const proto::FiveTuple& tuple, uint64_t source_port, uint64_t destination_port, json::object& object);
+  // Adds `public`, which is null for a connection within the project.
+  static void AddPublicEnd(const proto::PublicEnd& end, json::object& object);
   // Null for 0, and "deleted" for what the caller cannot see any more.
   json::value RenderId(uint64_t number);
   // Null if the caller cannot see it.

@@ -65,8 +65,7 @@ std::pair<IpAddress, IpAddress> ReadAddresses(const Inspection& inspection, cons
   return {*source, *destination};
 }
 
-proto::FiveTuple ReadTuple(const Inspection& inspection, const proto::Resource& source_port) {
-  const auto [source, destination] = ReadAddresses(inspection, source_port);
+proto::FiveTuple ReadTuple(const Inspection& inspection, const IpAddress& source, const IpAddress& destination) {
   proto::FiveTuple tuple;
   tuple.set_source_address(source.Encode());
   tuple.set_destination_address(destination.Encode());
@@ -110,7 +109,8 @@ class TraceRenderer {
 
   json::object Render(const proto::TraceQuery& query, uint64_t destination_port, const Answers& answers) && {
     json::object body;
-    renderer_.AddFlow(query.tuple(), query.source_port(), destination_port, body);
+    renderer_.AddFlow(query.tuple(), query.header().is_from_outside() ? 0 : query.source_port(), destination_port,
+                      body);
     json::array hosts;
     for (const bool is_source : {true, false}) {
       for (const auto& [host_id, answer] : answers.by_host) {
@@ -138,6 +138,7 @@ class TraceRenderer {
                       {"failing_path", nullptr},
                       {"connection", nullptr}};
     host["verdict"].as_object()["reason"] = trace.verdict_reason();
+    Renderer::AddPublicEnd(trace.public_end(), host);
     if (!trace.drop_reason().empty()) host["drop_reason"] = trace.drop_reason();
     if (trace.has_failing_path()) host["failing_path"] = RenderFailingPath(host_id, trace.failing_path());
     if (trace.has_connection()) host["connection"] = renderer_.RenderConnection(host_id, trace.connection());
@@ -153,22 +154,55 @@ class TraceRenderer {
   json::object rules_;
 };
 
+const std::string& GetHostId(const proto::Resource& port) {
+  if (port.port().has_host()) return port.port().host().id();
+  throw api::ApiError(409, "PortNotBound",
+                      fmt::format("Port {} is bound to no host, so it has no packets.", port.id()));
+}
+
+// `source` is outside the cluster, and `destination` is a port.
+void TraceFromOutside(Inspection& inspection, const std::string& source_text) {
+  const IpAddress source = api::ReadAddress("source", json::value(source_text));
+  const std::optional<proto::Resource> port = inspection.FindResource("destination", proto::Resource::kPort);
+  if (!port) api::ThrowBadRequest("The query parameter 'destination' is required.");
+  if (inspection.call().FindParameter("via")) api::ThrowBadRequest("The query parameter 'via' requires 'port'.");
+  // The address that the outside can open connections to, if the port has several.
+  const policy::Scope* const tenant = inspection.replicator().store().FindScope(TenantId{port->project().number()});
+  std::optional<IpAddress> destination = FindFixedIp(*port, source.family);
+  for (const auto& fixed_ip : port->port().fixed_ips()) {
+    const IpAddress address = IpAddress::Decode(fixed_ip.address()).value();
+    const policy::Assignment* const assignment =
+        tenant ? tenant->assignment_table().FindByPrivateAddress(NetworkId{port->port().network().number()}, address)
+               : nullptr;
+    if (address.family == source.family && assignment != nullptr && !assignment->IsBlock()) destination = address;
+  }
+  if (!destination) api::ThrowInvalidInput("destination", port->id(), "has no fixed IP of the source's version");
+  proto::SwitchQuery query;
+  query.set_tenant(port->project().number());
+  query.mutable_trace()->set_source_port(port->number());
+  query.mutable_trace()->mutable_header()->set_is_from_outside(true);
+  *query.mutable_trace()->mutable_tuple() = ReadTuple(inspection, source, *destination);
+  inspection.SendQuery({GetHostId(*port)}, query, [&inspection, query](const Answers& answers) {
+    inspection.Respond(TraceRenderer(inspection).Render(query.trace(), query.trace().source_port(), answers), answers);
+  });
+}
+
 }  // namespace
 
 void TracePacket(Inspection& inspection) {
   inspection.call().RefuseParametersExcept({"project_id", "port", "source", "destination", "protocol", "src_port",
                                             "dst_port", "icmp_type", "icmp_code", "via"});
   const std::optional<proto::Resource> port = inspection.FindResource("port", proto::Resource::kPort);
-  if (!port) api::ThrowBadRequest("The query parameter 'port' is required.");
-  const std::string source_host = port->port().host().id();
-  if (source_host.empty()) {
-    throw api::ApiError(409, "PortNotBound",
-                        fmt::format("Port {} is bound to no host, so it sends nothing.", port->id()));
-  }
+  if (const auto source = inspection.call().FindParameter("source"); source && !port)
+    return TraceFromOutside(inspection, *source);
+  if (!port)
+    api::ThrowBadRequest("The query parameter 'port' is required, unless 'source' is an address outside the cluster.");
+  const std::string source_host = GetHostId(*port);
+  const auto [source_address, destination_address] = ReadAddresses(inspection, *port);
   proto::SwitchQuery query;
   query.set_tenant(port->project().number());
   query.mutable_trace()->set_source_port(port->number());
-  *query.mutable_trace()->mutable_tuple() = ReadTuple(inspection, *port);
+  *query.mutable_trace()->mutable_tuple() = ReadTuple(inspection, source_address, destination_address);
   if (const std::optional<proto::Resource> next_hop = inspection.FindResource("via", proto::Resource::kPort)) {
     if (next_hop->port().network().number() != port->port().network().number())
       api::ThrowInvalidInput("via", next_hop->id(), "is not in the source's network");

@@ -11,12 +11,21 @@ const Assignment* AssignmentTable::Find(uint64_t number) const {
 
 const Assignment* AssignmentTable::FindByPrivateAddress(NetworkId network, const IpAddress& address) const {
   const Assignment* found = nullptr;
-  address_keys_.VisitFrom({network, address, 0}, [&](const AddressKey& key) {
-    const auto& [key_network, key_address, number] = key;
-    if (key_network == network && key_address == address) found = Find(number);
-    return false;
+  VisitByPrivateAddress(network, address, [&](const Assignment& assignment) {
+    if (found == nullptr || !assignment.IsBlock()) found = &assignment;
   });
   return found;
+}
+
+void AssignmentTable::VisitByPrivateAddress(NetworkId network, const IpAddress& address,
+                                            absl::FunctionRef<void(const Assignment&)> visit) const {
+  const IpAddress assigned_address = GetAssignedAddress(address);
+  address_keys_.VisitFrom({network, assigned_address, 0}, [&](const AddressKey& key) {
+    const auto& [key_network, key_address, number] = key;
+    if (key_network != network || key_address != assigned_address) return false;
+    visit(*Find(number));
+    return true;
+  });
 }
 
 bool AssignmentTable::ApplyChanges(const Changes& changes, WorkBudget& budget) {

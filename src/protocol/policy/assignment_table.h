@@ -4,14 +4,25 @@
 #include <optional>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "protocol/policy/model.h"
 #include "protocol/policy/persistent_tree.h"
 #include "protocol/policy/work_budget.h"
 
 namespace epochwall::policy {
 
+// What an assignment that covers `address` has in its place.
+constexpr IpAddress GetAssignedAddress(const IpAddress& address) {
+  return {address.family, address.high, address.family == IpFamily::kV4 ? address.low : 0};
+}
+
 struct Assignment {
   bool operator==(const Assignment&) const = default;
+  bool IsBlock() const { return l4_port_count != 0; }
+  // Otherwise it is a routed IPv6 /64, and both addresses are that prefix's.
+  bool IsTranslated() const { return private_address.family == IpFamily::kV4; }
+  bool HasPrivateAddress(const IpAddress& address) const { return GetAssignedAddress(address) == private_address; }
+  bool HasPublicAddress(const IpAddress& address) const { return GetAssignedAddress(address) == public_address; }
 
   uint64_t number = 0;  // Never reused, and no port has it.
   NetworkId network{};
@@ -28,7 +39,10 @@ class AssignmentTable {
 
   // These two return null if there is none.
   const Assignment* Find(uint64_t number) const;
+  // Prefers a floating IP to a block.
   const Assignment* FindByPrivateAddress(NetworkId network, const IpAddress& address) const;
+  void VisitByPrivateAddress(NetworkId network, const IpAddress& address,
+                             absl::FunctionRef<void(const Assignment&)> visit) const;
   // Returns whether any assignment has changed. `changes` has each number once, in ascending order.
   bool ApplyChanges(const Changes& changes, WorkBudget& budget);
 

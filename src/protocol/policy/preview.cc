@@ -1,5 +1,6 @@
 #include "protocol/policy/preview.h"
 
+#include "protocol/policy/assignment_number.h"
 #include "protocol/policy/edit.h"
 #include "protocol/policy/receivers.h"
 
@@ -28,11 +29,11 @@ void Preview::Apply(const Deltas& deltas) {
 
 Verdict Preview::ComputeVerdict(TenantId tenant, PortId initiator, PortId responder, const Flow& flow) const {
   const Scope* const scope = FindScope(tenant);
-  return scope ? ComputeVerdictInScope(*scope, scope->FindPort(initiator), scope->FindPort(responder), flow)
-               : Verdict();
+  return scope ? ComputeVerdictInScope(*scope, initiator, responder, flow) : Verdict();
 }
 
 bool Preview::IsPortBound(TenantId tenant, PortId id) const {
+  if (IsAssignment(id)) return true;
   const Scope* const scope = FindScope(tenant);
   const Port* const port = scope ? scope->FindPort(id) : nullptr;
   return port && port->host_number != HostNumber{};
@@ -42,6 +43,7 @@ PortId Preview::FindResponder(TenantId tenant, PortId initiator, const Flow& flo
   const Scope* const scope = FindScope(tenant);
   const Port* const source = scope ? scope->FindPort(initiator) : nullptr;
   if (source == nullptr) return {};
+  if (IsAssignment(pinned_port)) return pinned_port;
   const ReceiverQuery query{*scope, *source, flow.initiator_address, flow.responder_address};
   if (CanReceiveFrom(query, scope->FindPort(pinned_port))) return pinned_port;
   const Port* const port = FindReceiver(query);

@@ -1,6 +1,17 @@
 #include "protocol/policy/receivers.h"
 
 namespace epochwall::policy {
+namespace {
+
+// Excludes the unspecified, loopback, link-local, multicast and reserved ranges.
+bool IsRoutableAddress(const IpAddress& address) {
+  if (address.family == IpFamily::kV6)
+    return address.high >> 61 == 1 || address.high >> 57 == 0x7e || address.high >> 32 == 0x64ff9b;
+  const uint64_t first_byte = address.low >> 24;
+  return first_byte != 0 && first_byte != 127 && first_byte < 224 && address.low >> 16 != 0xa9fe;
+}
+
+}  // namespace
 
 std::optional<Route> FindSelectedRoute(const ReceiverQuery& query) {
   const auto& [tenant, source, source_address, destination] = query;
@@ -36,6 +47,24 @@ bool CanReceiveFrom(const ReceiverQuery& query, const Port* port) {
   return CanReceive(port, query.destination) &&
          (port->network == query.source.network ||
           query.tenant.route_table().ConnectsPorts(query.source, *port, {query.source_address, query.destination}));
+}
+
+bool IsOutsideAddress(const ReceiverQuery& query) {
+  const auto& [tenant, source, source_address, destination] = query;
+  if (!IsRoutableAddress(destination)) return false;
+  const std::optional<Route> route = tenant.route_table().FindRoute(source, source_address, destination);
+  const Port* const owner = tenant.FindPortByAddress(source.network, destination);
+  return (!route || route->prefix_length == 0) && (owner == nullptr || GetMatchLength(*owner, destination) == 0);
+}
+
+const Assignment* FindOutboundAssignment(const ReceiverQuery& query) {
+  const auto& [tenant, source, source_address, destination] = query;
+  const Assignment* const assignment = tenant.assignment_table().FindByPrivateAddress(source.network, source_address);
+  if (assignment == nullptr || !IsOutsideAddress(query)) return nullptr;
+  const std::optional<Route> route = tenant.route_table().FindRoute(source, source_address, destination);
+  if (!route) return assignment;
+  const Port* const next_hop = tenant.FindPortByAddress(route->interface->network, route->next_hop);
+  return next_hop != nullptr && next_hop->id == source.id ? assignment : nullptr;
 }
 
 }  // namespace epochwall::policy

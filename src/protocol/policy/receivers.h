@@ -27,4 +27,11 @@ bool HasOtherReceiver(const ReceiverQuery& query, PortId excluded);
 // Whether `port`, which may be null, can be sent the packet.
 bool CanReceiveFrom(const ReceiverQuery& query, const Port* port);
 
+// Whether the destination is a unicast address that no port and no route of the tenant has, other than by a prefix of
+// length 0. Only such an address may open a connection from the outside.
+bool IsOutsideAddress(const ReceiverQuery& query);
+// The assignment through which a new connection leaves the cluster, or null if it does not. The router's gateway is its
+// default route, so only an extra route to another port replaces it.
+const Assignment* FindOutboundAssignment(const ReceiverQuery& query);
+
 }  // namespace epochwall::policy

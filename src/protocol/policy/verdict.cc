@@ -2,6 +2,7 @@
 
 #include <array>
 
+#include "protocol/policy/assignment_number.h"
 #include "protocol/policy/scope.h"
 
 namespace epochwall::policy {
@@ -59,12 +60,24 @@ Verdict ComputeVerdictInScope(const Scope& tenant, const Port* initiator, const 
   return verdict;
 }
 
+Verdict ComputeVerdictInScope(const Scope& tenant, PortId initiator, PortId responder, const Flow& flow) {
+  const auto compute_external_verdict = [&](PortId port, PortId assignment, Direction direction) {
+    return ComputeExternalVerdict(tenant, tenant.FindPort(port), tenant.assignment_table().Find(ToNumber(assignment)),
+                                  direction, flow);
+  };
+  if (IsAssignment(responder)) return compute_external_verdict(initiator, responder, Direction::kEgress);
+  if (IsAssignment(initiator)) return compute_external_verdict(responder, initiator, Direction::kIngress);
+  return ComputeVerdictInScope(tenant, tenant.FindPort(initiator), tenant.FindPort(responder), flow);
+}
+
 Verdict ComputeExternalVerdict(const Scope& tenant, const Port* port, const Assignment* assignment, Direction direction,
                                const Flow& flow) {
   if (!port || !assignment) return {VerdictReason::kPortMissing};
   const bool is_egress = direction == Direction::kEgress;
   const IpAddress& address = is_egress ? flow.initiator_address : flow.responder_address;
-  if (assignment->network != port->network || assignment->private_address != address) return {VerdictReason::kNoRouter};
+  if (assignment->network != port->network || !assignment->HasPrivateAddress(address) ||
+      (assignment->IsBlock() && !is_egress))
+    return {VerdictReason::kNoRouter};
   if (port->disabled) return {VerdictReason::kPortDisabled};
   if (!port->OwnsAddress(address)) return {VerdictReason::kAddressNotOwned};
   const Port outside;

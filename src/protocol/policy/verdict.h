@@ -45,6 +45,8 @@ struct Verdict {
 Verdict ComputeVerdict(const Port* initiator, const Port* responder, const Flow& flow);
 // For ports of `tenant`, which may be a copy: Port::tenant is not read.
 Verdict ComputeVerdictInScope(const Scope& tenant, const Port* initiator, const Port* responder, const Flow& flow);
+// The same by numbers, one of which may be an assignment's.
+Verdict ComputeVerdictInScope(const Scope& tenant, PortId initiator, PortId responder, const Flow& flow);
 // For a connection between `port` and the outside, which is in no security group. `flow` is untranslated. `direction`
 // is kEgress if the port opened it. A null `port` or `assignment` is one that does not exist.
 Verdict ComputeExternalVerdict(const Scope& tenant, const Port* port, const Assignment* assignment, Direction direction,

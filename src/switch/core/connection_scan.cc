@@ -1,5 +1,6 @@
 #include "switch/core/connection_scan.h"
 
+#include "protocol/policy/assignment_number.h"
 #include "switch/core/query_encoding.h"
 
 namespace epochwall::vswitch {
@@ -80,11 +81,13 @@ class DeletionScan final : public ConnectionScan {
   bool IsDeletion() const override { return true; }
 
   bool ShouldDelete(const ConnectionView& connection) override {
-    const policy::Port* const initiator = store_.FindPort(connection.initiator_port);
-    if (initiator_host_ != HostNumber{} && (!initiator || initiator->host_number != initiator_host_)) return false;
+    // A connection that the outside has opened is listed at its responder's host.
+    const policy::Port* const port = store_.FindPort(
+        policy::IsAssignment(connection.initiator_port) ? connection.responder_port : connection.initiator_port);
+    if (initiator_host_ != HostNumber{} && (!port || port->host_number != initiator_host_)) return false;
     // Both ends must match alike, so what only this end recorded is left out.
-    const policy::Verdict verdict =
-        policy::ComputeVerdict(initiator, store_.FindPort(connection.responder_port), connection.flow);
+    const policy::Verdict verdict = policy::ComputeVerdictInScope(
+        *store_.FindScope(connection.tenant), connection.initiator_port, connection.responder_port, connection.flow);
     ConnectionView current = connection;
     current.admission = {};
     current.verdict = {verdict.IsAllowed(), store_.applied_epoch(), verdict.egress_rule, verdict.ingress_rule};

@@ -28,6 +28,13 @@ proto::FiveTuple EncodeTuple(const packet::Tuple& tuple) {
   return result;
 }
 
+proto::PublicEnd EncodePublicEnd(const datapath::PublicEndView& end) {
+  proto::PublicEnd result;
+  result.set_address(end.address.Encode());
+  result.set_l4_port(end.l4_port);
+  return result;
+}
+
 proto::ConnectionVerdict EncodeVerdictRecord(const datapath::VerdictRecord& verdict) {
   proto::ConnectionVerdict result;
   result.set_allowed(verdict.allowed);
@@ -66,6 +73,7 @@ proto::ConnectionRecord EncodeConnection(const datapath::ConnectionView& connect
   *record.mutable_admission() = EncodeVerdictRecord(connection.admission);
   *record.mutable_verdict() = EncodeVerdictRecord(connection.verdict);
   record.set_idle_seconds(connection.idle_seconds);
+  if (connection.public_end) *record.mutable_public_end() = EncodePublicEnd(*connection.public_end);
   return record;
 }
 
@@ -90,6 +98,7 @@ proto::TraceAnswer EncodeTrace(const datapath::TraceResult& result, Epoch applie
   *answer.mutable_verdict() = EncodeVerdict(result.verdict, applied_epoch);
   if (result.drop_reason) answer.set_drop_reason(std::string(datapath::GetDropReasonName(*result.drop_reason)));
   if (result.connection) *answer.mutable_connection() = EncodeConnection(*result.connection);
+  if (result.public_end) *answer.mutable_public_end() = EncodePublicEnd(*result.public_end);
   if (result.header) {
     answer.mutable_header()->set_destination_port(ToNumber(result.header->destination_port));
     answer.mutable_header()->set_flags(result.header->flags);

@@ -206,7 +206,7 @@ proto::TraceAnswer QueryService::AnswerTrace(Instant now, TenantId tenant, const
   std::optional<datapath::TracedHeader> header;
   if (query.has_header())
     header = {PortId{query.header().destination_port()}, static_cast<uint8_t>(query.header().flags()),
-              query.header().is_syn()};
+              query.header().is_syn(), query.header().is_from_outside()};
   return EncodeTrace(dependencies_.datapath.TracePacket(now, port->id, *tuple, header, queried_tuple.ports.dst_port,
                                                         PortId{query.next_hop_port()}),
                      GetAppliedEpoch(dependencies_.store, port->tenant->id()));

@@ -18,6 +18,7 @@ struct Core {
         port_states(shared.port_states),
         routes(shared.routes),
         outages(shared.outages),
+        gateways(shared.gateways),
         replicator(shared.replicator),
         claims(shared.claims),
         tracker(context, ports, max_entries),
@@ -34,6 +35,7 @@ struct Core {
   PortStateStore& port_states;
   const Routes& routes;
   const PeerOutages& outages;
+  const GatewaySelector& gateways;
   replica::Replicator& replicator;
   ClaimRequester& claims;
   Tracker tracker;

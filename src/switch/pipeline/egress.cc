@@ -80,7 +80,8 @@ void Egress::ForwardPacket(const OutboundPacket& packet) {
   if (!core_.held.empty() && slow_path_.QueueBehindHeldPackets(packet)) [[unlikely]]
     return;
   const Slot slot = FindEstablishedEntry(packet, packet.ip.bytes.size());
-  slot != kNoSlot ? ApplyAction(packet, slot) : slow_path_.ProcessSlowPath(packet);
+  if (slot != kNoSlot) return ApplyAction(packet, slot);
+  if (!slow_path_.TrySendEstablishedExternal(packet)) slow_path_.ProcessSlowPath(packet);
 }
 
 // A burst stays whole only on its way to the tunnel. Otherwise each segment is a packet of its own.
@@ -92,6 +93,7 @@ void Egress::ForwardPacket(const OutboundPacket& packet) {
     const Slot slot = FindEstablishedEntry(burst, max_size);
     if (slot != kNoSlot && !HasLocalPeer(core_, table_.GetEntry(slot))) [[likely]]
       return ApplyAction(burst, slot);
+    if (slow_path_.TrySendEstablishedExternal(burst)) return;
   }
   for (const Datagram& frame : core_.context.worker->SplitBurst(burst.frame)) {
     OutboundPacket segment{.port = &port, .key = burst.key, .frame = frame};

@@ -11,8 +11,7 @@ FragmentTracker::DatagramId FragmentTracker::DatagramId::FromFragment(const pack
   return {fragment.fragment_id, protocol, tuple.source, tuple.destination};
 }
 
-FragmentTracker::FragmentTracker(Instant now, const PortStorage& storage)
-    : rows_(storage, PortRowKind::kFirstFragment) {
+FragmentTracker::FragmentTracker(Instant now, const PortStorage& storage, PortRowKind kind) : rows_(storage, kind) {
   for (KnownDatagram* datagram : rows_.ListRows()) {
     // The previous process may have had another time namespace.
     datagram->expiry = std::min(datagram->expiry, now + kTimeout);

@@ -31,7 +31,7 @@ class FragmentTracker {
 
   static bool IsInherited(const PortStorage& storage) { return storage.HasInheritedRows(PortRowKind::kFirstFragment); }
 
-  FragmentTracker(Instant now, const PortStorage& storage);
+  FragmentTracker(Instant now, const PortStorage& storage, PortRowKind kind = PortRowKind::kFirstFragment);
 
   // Returns the fragments of the same datagram that were waiting.
   std::vector<packet::Bytes> AddFirstFragment(Instant now, const packet::IpPacket& fragment);

@@ -5,7 +5,7 @@ namespace {
 
 using Stage = HeldPacket::Stage;
 
-// Packets that may be denied have the same limits again, so that they never take the room of allowed ones.
+// Packets that may be denied, and those from the outside, have the same limits again, so they never take others' room.
 constexpr size_t kMaxBytesPerPort = 8 << 20;
 constexpr size_t kMaxBytesPerTenant = 24 << 20;
 // Ports whose tenant is not known yet share this. Each takes at most a fraction of what is free, so that any number of
@@ -52,8 +52,10 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
   queue.retry_interval = std::min(queue.retry_interval, disposition.retry_interval);
   if (is_new) {
     Schedule(port, queue, context_.now + disposition.retry_interval);
-    size_t& port_byte_count = queue.byte_counts[disposition.may_be_denied];
-    size_t& tenant_byte_count = tenant_byte_counts_[tenant][disposition.may_be_denied];
+    const uint8_t class_index =
+        (disposition.may_be_denied ? 1 : 0) + (packet.header.Has(PacketHeader::kExternal) ? 2 : 0);
+    size_t& port_byte_count = queue.byte_counts[class_index];
+    size_t& tenant_byte_count = tenant_byte_counts_[tenant][class_index];
     if (!IsWithinLimits(tenant, port_byte_count + byte_count, tenant_byte_count + byte_count)) {
       if (tenant == TenantId{}) ++queue.unattributed_drop_count;
       disposition.reason = DropReason::kQueueFull;
@@ -62,7 +64,7 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
     context_.worker->needs_flush_under_lock = true;
     port_byte_count += byte_count;
     tenant_byte_count += byte_count;
-    queue.items.push_back({packet, {bytes.begin(), bytes.end()}, arrival_time, tenant, disposition.may_be_denied});
+    queue.items.push_back({packet, {bytes.begin(), bytes.end()}, arrival_time, tenant, class_index});
   } else {
     is_held_again_ = true;
     queue.awaits_budget |= disposition.awaits_budget;
@@ -134,9 +136,9 @@ void HoldQueue::RequestReplayOfAll() {
 void HoldQueue::RemoveAtCursor(Queue& queue) {
   const Item& item = *queue.cursor;
   const size_t byte_count = item.bytes.size() + kOverheadPerPacket;
-  queue.byte_counts[item.may_be_denied] -= byte_count;
+  queue.byte_counts[item.class_index] -= byte_count;
   ByteCounts& tenant_byte_counts = tenant_byte_counts_[item.tenant];
-  tenant_byte_counts[item.may_be_denied] -= byte_count;
+  tenant_byte_counts[item.class_index] -= byte_count;
   if (tenant_byte_counts == ByteCounts{}) tenant_byte_counts_.erase(item.tenant);
   const auto flow = queue.flows.find({item.packet.stage, item.packet.flow_hash});
   if (flow->second.last_held_pass != queue.pass) flow->second.overtaking_pass = 0;

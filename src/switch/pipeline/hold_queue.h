@@ -56,14 +56,14 @@ class HoldQueue {
   Instant GetNextDeadline() const { return due_ports_.empty() ? Instant::max() : due_ports_.begin()->first; }
 
  private:
-  // Indexed by PacketDisposition::may_be_denied.
-  using ByteCounts = std::array<size_t, 2>;
+  // Indexed by a packet's class: 1 for PacketDisposition::may_be_denied, plus 2 for one from the outside.
+  using ByteCounts = std::array<size_t, 4>;
   struct Item {
     HeldPacket packet;
     packet::Bytes bytes;
     Instant arrival_time;
     TenantId tenant{};
-    bool may_be_denied = false;
+    uint8_t class_index = 0;
   };
   struct Flow {
     size_t packet_count = 0;

@@ -55,6 +55,8 @@ bool HostServices::HandleMessage(OwnedMessage& message) {
       return paths.HandleMessage(peer, type, body);
     case MessageType::kGatewayPing:
       return gateway && gateway->HandlePing(peer, body);
+    case MessageType::kGatewayPong:
+      return shared_.gateways.HandlePong(body);
     case MessageType::kPing:
       // A switch without its relays would not learn that it has been listed.
       if (shared_.replicator.is_active() && context.CanAdmit(context.now)) {
@@ -109,6 +111,7 @@ void HostServices::RefreshHost() {
     if (host != nullptr) each.address = host->tunnel;
   }
   shared_.replicator.planner().MarkCandidatesOutdated();
+  shared_.gateways.RefreshGateways();
   if (host != nullptr) ranking_time_ = std::max(context.now, earliest_ranking_time_);
 }
 
@@ -129,6 +132,7 @@ void HostServices::Tick() {
   RankHoldersIfDue();
   peer_leases_.Tick();
   paths.Tick();
+  shared_.gateways.Tick();
 }
 
 void HostServices::TickExclusively() {
@@ -150,7 +154,7 @@ bool HostServices::TakeUpdateRequest(Instant now) {
 Instant HostServices::GetNextDeadline() const {
   if (HasUrgentWork()) return context.now;
   return std::min({std::max(update_request_time_, context.now), ranking_time_, peer_leases_.GetNextDeadline(),
-                   paths.GetNextDeadline()});
+                   paths.GetNextDeadline(), std::max(shared_.gateways.GetNextDeadline(), context.now)});
 }
 
 Instant HostServices::GetExclusiveDeadline() const {

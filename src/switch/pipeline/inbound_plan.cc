@@ -11,6 +11,8 @@ using conntrack::HandshakeStep;
 
 Orientations GetEntryOrientations(const conntrack::Table& table, const InboundPacket& packet, Slot slot) {
   const Orientations local = slot != kNoSlot ? GetIngressOrientation(table.GetEntry(slot)) : 0;
+  // The outside has no entry, so any datagram without one here opens a flow.
+  if (packet.header.Has(PacketHeader::kExternal)) return local == 0 && CanOpenFlow(packet.ip) ? kSourceOpened : local;
   const Orientations remote = GetSenderOrientation(packet.header);
   const bool is_remote_confirmed = packet.header.Has(PacketHeader::kConfirmed);
   if (local == 0 && !is_remote_confirmed && !CanOpenFlow(packet.ip)) return 0;
@@ -187,8 +189,10 @@ InboundPlan PlanInboundPacket(Core& core, const InboundPacket& packet, const con
   const PacketHeader& header = packet.header;
   InboundPlan plan;
   plan.flow = table.SelectFlow(slots, header.source_port);
+  // Only a responder sends a SYN-ACK, and no gateway states that.
+  const bool is_outside_responder = header.Has(PacketHeader::kExternal) && packet.ip.IsSynAck();
   plan.step = ClassifyReceivedSegment(table, plan.flow, packet.ip,
-                                      {.exists = header.Has(PacketHeader::kHasEntry),
+                                      {.exists = header.Has(PacketHeader::kHasEntry) || is_outside_responder,
                                        .is_initiator = header.Has(PacketHeader::kFromInitiator),
                                        .has_sent_syn_ack = header.Has(PacketHeader::kRetransmittedSynAck)});
   plan.orientations = GetRequiredOrientations(table, packet, plan);

@@ -69,7 +69,7 @@ bool Ingress::CheckDestination(InboundPacket& packet) {
     return false;
   }
   if (header.MatchesTenant(port->tenant->id, port->network)) [[likely]]
-    return true;
+    return !header.Has(PacketHeader::kExternal) || slow_path_.TranslateExternalTuple(packet);
   slow_path_.HoldOrDropPacket(packet, {DropReason::kNetworkMismatch});
   return false;
 }
@@ -131,11 +131,13 @@ void Ingress::DeliverPacket(const InboundPacket& packet, Orientations orientatio
                  .has_entry = has_entry,
                  .epoch = lease.epoch,
                  .time = core_.context.now,
-                 .deletion_sequence = core_.deletions.sequence()};
+                 .deletion_sequence = core_.deletions.sequence(),
+                 .hairpin_epoch = packet.header.hairpin_epoch};
   }
   const bool is_routed = packet.header.Has(PacketHeader::kRouted);
   packet::ByteSpan bytes = packet.ip.bytes;
-  if (packet.ip.tuple.protocol == packet::kVrrpProtocol && !is_routed) [[unlikely]]
+  if (packet.ip.tuple.protocol == packet::kVrrpProtocol && !is_routed && !packet.header.Has(PacketHeader::kExternal))
+      [[unlikely]]
     bytes = ethernet::DecapsulateVrrp(packet.ip).value_or(packet.ip).bytes;
   uint8_t* const written = WriteFrame(*packet.port, bytes, packet.key.hash, lease, admission ? &*admission : nullptr);
   if (is_routed) packet::SetHopLimit(written, packet::GetHopLimit(bytes.data()) - 1);

@@ -27,6 +27,13 @@ PortId FindPinnedPort(const conntrack::Table& table, const conntrack::Partition&
 
 }  // namespace
 
+std::optional<PublicEndView> DescribePublicEnd(const LocalPort& port, PortId remote_port,
+                                               const IpAddress& private_address, uint16_t l4_port) {
+  const policy::Assignment* const assignment = FindAssignment(port, remote_port);
+  if (assignment == nullptr) return std::nullopt;
+  return PublicEndView{assignment->IsTranslated() ? assignment->public_address : private_address, l4_port};
+}
+
 std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPort& port, Slot slot) {
   const conntrack::Table& table = core.context.table;
   if (!table.HasEntry(*port.partition, slot)) return std::nullopt;
@@ -55,7 +62,7 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPo
       .initiator_port = is_initiator ? port.id : entry.remote_port,
       .responder_port = is_initiator ? entry.remote_port : port.id,
       .is_initiator_local = is_initiator,
-      .is_listed = entry.IsListed(),
+      .is_listed = entry.IsListed() || entry.IsExternal(),
       .tuple = tuple,
       .flow = MakeFlow(tuple),
       .state = conntrack::GetStateName(entry),
@@ -63,6 +70,7 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPo
       .verdict = {verdict.IsAllowed(), current->epoch, verdict.egress_rule, verdict.ingress_rule},
       .idle_seconds = core.tracker.GetIdleSeconds(port, slot),
       .pinned_port = is_initiator ? FindPinnedPort(table, *port.partition, slot) : PortId{},
+      .public_end = DescribePublicEnd(port, entry.remote_port, local_tuple.source, entry.GetPublicL4Port()),
   };
 }
 

@@ -69,14 +69,17 @@ inline bool IsTooBig(const IpPacket& ip, size_t mtu) {
 // Even with a connection, such a segment may create, answer or refuse a noted SYN.
 inline bool MayConcernNote(const IpPacket& ip) { return (ip.tcp_flags & (packet::kTcpSyn | packet::kTcpRst)) != 0; }
 
-// The header carries the L4 fields that the sender has inferred, so a receiver keeps no fragment state.
-inline void CopyFlowToHeader(const IpPacket& ip, PacketHeader& header) {
-  if (!ip.HasInferredPorts()) [[likely]]
-    return;
+inline void SetInferredFlow(const IpPacket& ip, PacketHeader& header) {
   header.entry_id = 0;
   header.inferred_ports = ip.GetInferredPorts();
   header.inferred_protocol = ip.tuple.protocol;
   header.flags |= PacketHeader::kHasInferredPorts | (ip.IsSyn() ? PacketHeader::kSynFragment : 0);
+}
+
+// The header carries the L4 fields that the sender has inferred, so a receiver keeps no fragment state.
+inline void CopyFlowToHeader(const IpPacket& ip, PacketHeader& header) {
+  if (ip.HasInferredPorts()) [[unlikely]]
+    SetInferredFlow(ip, header);
 }
 
 // Whether the orientation in `header` is impossible for a query's flow. `ip` has an ambiguous flow.

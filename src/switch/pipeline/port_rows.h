@@ -13,7 +13,13 @@
 
 namespace epochwall::datapath {
 
-enum class PortRowKind : uint8_t { kFirstFragment = 1, kPreviousHost = 2, kRedirectOrder = 3, kSenderOrder = 4 };
+enum class PortRowKind : uint8_t {
+  kFirstFragment = 1,
+  kPreviousHost = 2,
+  kRedirectOrder = 3,
+  kSenderOrder = 4,
+  kOutsideFirstFragment = 5
+};
 
 struct PortPage {
   static constexpr size_t kRowByteCount = conntrack::PageStore::kPageSize - 32;

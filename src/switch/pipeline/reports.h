@@ -170,6 +170,12 @@ struct VerdictRecord {
   RuleId ingress_rule{};
 };
 
+// The VM's end of a connection with the outside, as the outside sees it.
+struct PublicEndView {
+  IpAddress address;
+  uint16_t l4_port = 0;  // 0 unless SNAT has chosen one.
+};
+
 // One end of a connection.
 struct ConnectionView {
   TenantId tenant{};
@@ -187,6 +193,7 @@ struct ConnectionView {
   VerdictRecord verdict;  // What the next packet would get.
   uint32_t idle_seconds = 0;
   PortId pinned_port{};  // Of the initiator's tuple. 0 if that has no pin, or this is the responder's end.
+  std::optional<PublicEndView> public_end;
 };
 
 // Whether their initiators' switches list these connections, of which this host has the responders' ends.
@@ -215,6 +222,7 @@ struct TracedHeader {
   PortId destination_port{};
   uint8_t flags = 0;  // Of packet::PacketHeader.
   bool is_syn = false;
+  bool is_from_outside = false;  // A gateway sends it, and the traced port is its destination.
 };
 
 struct TraceResult {
@@ -225,6 +233,7 @@ struct TraceResult {
   // With a `drop_reason`, the packet opens no connection, but may belong to one that only its destination retains.
   std::optional<TracedHeader> header;
   std::optional<ConnectionView> connection;
+  std::optional<PublicEndView> public_end;
   bool is_answered_by_router = false;
   bool is_source_local = false;
   bool is_destination_local = false;

@@ -54,6 +54,31 @@ bool IsEchoToRouter(const LocalPort& port, const packet::Tuple& tuple) {
   return route && route->IsToRouter() && !port.policy->disabled && port.policy->OwnsAddress(tuple.source);
 }
 
+bool Outbound::TryProcessAtGateway(const OutboundPacket& packet, const conntrack::SlotList& slots) {
+  const PortId assignment = SelectAssignment(core_.context, packet, slots);
+  if (assignment == PortId{}) return false;
+  LocalPort& port = *packet.port;
+  const IpPacket& ip = packet.ip;
+  if (packet::GetHopLimit(ip.bytes.data()) <= 1) {
+    core_.tracker.ExtendTimeouts(*port.partition, ip);
+    DropPacket(port, ip, {DropReason::kHopLimitExceeded});
+    const std::optional<policy::Route> route =
+        port.scope->route_table().FindRoute(*port.policy, ip.tuple.source, ip.tuple.source);
+    if (route && MayAnswerWithError(port, ip)) {
+      const packet::PacketBuilder builder(route->source_interface->address, ip.tuple.source);
+      ingress_.WriteFrame(port, builder.BuildTimeExceeded(ip.bytes), 0, {0, Instant::max()});
+    }
+    return true;
+  }
+  ExternalPlan plan = PlanExternalPacket(core_, packet, slots, assignment, VerdictUse::kPacket);
+  PacketDisposition disposition = external_.ExecutePlan(packet, slots, plan);
+  if (disposition.is_forward) return true;
+  // A SYN changes no entry, and a stray one must not stall its tuple's connection.
+  disposition.may_be_overtaken = ip.IsSyn() && plan.flow[EntryType::kConnection] != kNoSlot;
+  if (!TryHoldPacket(packet, disposition)) DropPacket(port, ip, disposition, assignment);
+  return true;
+}
+
 // The answers hold nothing but the VM's own bytes, so they need no verdict and create no entry.
 bool Outbound::TryProcessAtRouter(const OutboundPacket& packet, const OutboundPlan& plan) {
   LocalPort& port = *packet.port;

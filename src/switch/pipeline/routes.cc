@@ -23,6 +23,9 @@ void Routes::StartAnnouncement(const LocalPort& port) {
   if (port.redirect_order) {
     for (const HostNumber* host : port.redirect_order->ListPreviousHosts()) announcement.targets[*host];
   }
+  if (port.binding != policy::kInitialBinding && port.scope->HasAssignments()) {
+    for (const policy::Host* gateway : context_.store.ListGateways()) announcement.targets[gateway->number];
+  }
   ScheduleAnnouncement(port.id, announcement, context_.now);
 }
 

@@ -22,7 +22,7 @@ class Routes {
   bool HasLearnedRoutes() const { return !learned_.IsEmpty(); }
   void EraseAppliedRoutes();
 
-  // Announces to the port's previous hosts and to every entry's peer, until each has applied the binding.
+  // Announces to the port's previous hosts, every entry's peer and the gateways, until each has applied the binding.
   void StartAnnouncement(const LocalPort& port);
   void StopAnnouncement(PortId port);
   // The port's entries must not move meanwhile.

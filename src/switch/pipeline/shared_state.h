@@ -7,6 +7,7 @@
 #include "switch/pipeline/claim_requester.h"
 #include "switch/pipeline/edge_state.h"
 #include "switch/pipeline/former_ports.h"
+#include "switch/pipeline/gateway_selector.h"
 #include "switch/pipeline/peer_outages.h"
 #include "switch/pipeline/port_state_store.h"
 #include "switch/pipeline/routes.h"
@@ -48,6 +49,7 @@ struct SharedState {
   FormerPorts former_ports;
   Routes routes;
   PeerOutages outages{contexts.back()};
+  GatewaySelector gateways{contexts.back(), ports};
   replica::Replicator replicator;
   ClaimRequester claims{pages};
   const std::unique_ptr<EdgeState> edge;  // Null except on a gateway.

@@ -78,9 +78,12 @@ class NamespaceVm(Namespace):
 
 
 class Stream:
-    def __init__(self, client: NamespaceVm, server: NamespaceVm, port: int = STREAM_PORT) -> None:
+    def __init__(self, client: Namespace, server: Namespace, port: int = STREAM_PORT, address: str = "") -> None:
+        """`address` is the server's, by default that of its port."""
+        if isinstance(server, NamespaceVm):
+            address = address or server.address
         self._sender = server.start_server(port, sys.executable, tcp_stream.__file__, "serve", port)
-        self._receiver = client.start(sys.executable, tcp_stream.__file__, "receive", server.address, port)
+        self._receiver = client.start(sys.executable, tcp_stream.__file__, "receive", address, port)
         assert self._receiver.stdout
         self._receiver_output = self._receiver.stdout
 

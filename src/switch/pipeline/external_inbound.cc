@@ -1,0 +1,210 @@
+// Inbound's path for packets from a gateway. Their header names the assignment and the port, and no address is trusted.
+//
+// The tuple is translated before the lookup, and the bytes only at delivery, so a packet that is held or redirected is
+// still as the gateway sent it. inbound_plan.h decides as for any sender without an entry.
+#include "switch/conntrack/pins.h"
+#include "switch/packet/builder.h"
+#include "switch/packet/tcp_burst.h"
+#include "switch/packet/translation.h"
+#include "switch/pipeline/address_owners.h"
+#include "switch/pipeline/external_outbound.h"
+#include "switch/pipeline/ingress.h"
+#include "switch/pipeline/outside_opens.h"
+
+namespace epochwall::datapath {
+namespace {
+
+using conntrack::HandshakeStep;
+using packet::FragmentKind;
+
+// Records a fragment's L4 fields in its header, which also keeps a replay from resolving it again.
+PacketDisposition ResolveFragment(Core& core, InboundPacket& packet) {
+  LocalPort& port = *packet.port;
+  IpPacket& ip = packet.ip;
+  const Instant now = core.context.now;
+  std::unique_ptr<FragmentTracker>& fragments = port.GetExternalState().fragments;
+  if (!fragments) {
+    fragments =
+        std::make_unique<FragmentTracker>(now, core.port_states.GetStorage(port), PortRowKind::kOutsideFirstFragment);
+  }
+  if (ip.fragment == FragmentKind::kFirst) {
+    fragments->AddFirstFragment(now, ip);
+    core.held.RequestReplay(port.id);
+  } else if (const auto match = fragments->ResolveLaterFragment(now, ip); match != FragmentTracker::Match::kFound) {
+    if (match == FragmentTracker::Match::kOverlapsHeaders) return {DropReason::kFragmentOverlap};
+    return {.reason = DropReason::kFragmentTimeout, .timeout = FragmentTracker::kTimeout, .may_be_denied = true};
+  }
+  SetInferredFlow(ip, packet.header);
+  return kForward;
+}
+
+PacketDisposition TranslateTuple(Core& core, InboundPacket& packet) {
+  LocalPort& port = *packet.port;
+  const PacketHeader& header = packet.header;
+  packet::Tuple& tuple = packet.ip.tuple;
+  const policy::Assignment* const assignment = FindAssignment(port, header.source_port);
+  if (assignment == nullptr) {
+    const bool may_arrive = header.stamp > port.GetAppliedEpoch(core.context);
+    return {.reason = DropReason::kNoAssignment, .timeout = may_arrive ? kMaxWait : Duration(), .may_be_denied = true};
+  }
+  if (!assignment->HasPublicAddress(tuple.destination)) return {DropReason::kMalformedTunnel};
+  if (packet.ip.fragment != FragmentKind::kNone && !header.Has(PacketHeader::kHasInferredPorts)) {
+    if (const PacketDisposition result = ResolveFragment(core, packet); !result.is_forward) return result;
+  }
+  if (assignment->IsTranslated()) tuple.destination = assignment->private_address;
+  if (!assignment->IsBlock()) return kForward;
+  const conntrack::Key key = conntrack::Key::FromTuple(tuple.Reverse());
+  const std::optional<uint16_t> private_port =
+      FindPrivatePort(core.context, port, {header.source_port, tuple.ports.dst_port}, key);
+  if (private_port) {
+    tuple.ports.dst_port = *private_port;
+    return kForward;
+  }
+  if (port.replicas->IsRestored() || packet.ip.IsSyn()) return {DropReason::kNoConnection};
+  port.replicas->AwaitRestore(key);  // Lets the planner delist a silent holder.
+  return kRestoreWait;
+}
+
+// A hairpin's sender was judged only at its own epoch.
+lease::Lease FindLease(const Context& context, const PacketHeader& header, Epoch verdict_epoch) {
+  const Epoch epoch = header.hairpin_epoch != 0 ? std::min(verdict_epoch, header.hairpin_epoch) : verdict_epoch;
+  return {epoch, context.leases.GetDeliveryExpiry(epoch)};
+}
+
+// Only the SYN's real source knows the number of the SYN-ACK.
+bool MayBeForged(const Entry& entry, const IpPacket& ip) {
+  if (!IsUnacknowledgedHandshake(entry) || ip.is_icmp_error || ip.fragment == FragmentKind::kLater ||
+      (ip.tcp_flags & packet::kTcpRst) != 0)
+    return false;
+  return (ip.tcp_flags & packet::kTcpAck) == 0 || ip.tcp_acknowledgement != entry.tcp.local_sequence;
+}
+
+}  // namespace
+
+bool Inbound::TranslateExternalTuple(InboundPacket& packet) {
+  packet.header.source_binding = 0;
+  const PacketDisposition result = TranslateTuple(core_, packet);
+  if (!result.is_forward) HoldOrDropPacket(packet, result);
+  return result.is_forward;
+}
+
+bool Inbound::TryReceiveEstablishedExternal(const InboundPacket& packet) {
+  LocalPort& port = *packet.port;
+  const Slot slot = core_.tracker.FindCurrent(port, packet.key);
+  if (slot == kNoSlot || MayConcernNote(packet.ip)) return false;
+  const Entry& entry = table_.GetEntry(slot);
+  const lease::Lease lease = FindLease(core_.context, packet.header, core_.tracker.GetEffectiveEpoch(port, entry));
+  if (entry.remote_port != packet.header.source_port || !entry.IsAllowed() ||
+      !entry.HasAll(Entry::kResolved | Entry::kReplicated) || IsUnacknowledgedHandshake(entry) ||
+      lease.expiry <= core_.context.now ||
+      (!core_.held.empty() && core_.held.HasInboundFlow(port.id, HashFlow(packet))))
+    return false;
+  core_.tracker.RecordPacket(port, slot, conntrack::Sender::kRemote, packet.ip);
+  DeliverExternalPacket(packet, GetIngressOrientation(entry), slot, lease);
+  return true;
+}
+
+void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
+  if (TryReceiveEstablishedExternal(packet)) return;
+  LocalPort& port = *packet.port;
+  conntrack::SlotList slots;
+  if (const PacketDisposition result = core_.tracker.FindAll(port, packet.key, slots); !result.is_forward)
+    return HoldOrDropPacket(packet, result);
+  InboundPlan plan = PlanInboundPacket(core_, packet, slots, VerdictUse::kPacket);
+  const Slot& connection = plan.flow[EntryType::kConnection];
+  const bool is_open = packet.ip.IsSyn() || (connection == kNoSlot && CanOpenFlow(packet.ip));
+  const lease::Lease lease = FindLease(core_.context, packet.header, plan.gate_epoch);
+  PacketDisposition result = plan.disposition;
+  if (result.is_forward && lease.expiry <= core_.context.now) {
+    core_.context.worker->host_inbox.lease_senders.push_back(packet.header.sender);
+    result = {.reason = DropReason::kLeaseExpired, .timeout = kAnswerTimeout};
+  }
+  if (result.is_forward) result = is_open ? AdmitOutsideOpen(packet, plan) : TrackExternalPacket(packet, plan, slots);
+  // A packet that has used its note could not be judged again.
+  const bool has_connection = connection != kNoSlot && !packet.ip.IsSyn() &&
+                              GetIngressOrientation(table_.GetEntry(connection)) == plan.orientations;
+  if (result.is_forward && has_connection && plan.step != HandshakeStep::kRefuse)
+    result = PollExternalReplication(core_, port, packet.key, plan.flow, packet.ip);
+  if (result.is_forward && !IsAdmittedByNote(plan.step)) result = PollEarlierPackets(packet);
+  if (!result.is_forward) {
+    if (is_open && !plan.disposition.is_forward && result.timeout == Duration())
+      port.tenant_shard->CountRefusedOpen(core_.context.now, packet.header.source_port, packet.ip,
+                                          plan.verdict.verdict);
+    core_.tracker.RecordRefusedPacket(connection, packet.ip);
+    return HoldOrDropPacket(packet, result);
+  }
+  if (has_connection) core_.tracker.RecordPacket(port, connection, conntrack::Sender::kRemote, packet.ip);
+  DeliverExternalPacket(packet, plan.orientations, has_connection ? connection : kNoSlot, lease);
+}
+
+PacketDisposition Inbound::AdmitOutsideOpen(const InboundPacket& packet, InboundPlan& plan) {
+  LocalPort& port = *packet.port;
+  const PortId assignment = packet.header.source_port;
+  if (!IsOutsideAddress(MakeReceiverQuery(port, packet.ip.tuple.Reverse()))) return {DropReason::kSpoofedSource};
+  const bool is_new = plan.flow[EntryType::kReceivedSyn] == kNoSlot && packet.ip.fragment != FragmentKind::kLater;
+  const bool is_charged = is_new || !packet.ip.IsSyn();
+  PacketDisposition result = is_charged ? CheckOutsideOpen(core_, port) : kForward;
+  if (result.is_forward) result = PollFormerTranslations(core_.context, port, packet.key, {assignment});
+  if (!result.is_forward) return result;
+  result =
+      packet.ip.IsSyn()
+          ? core_.tracker.NoteSyn(port, packet.key, plan.flow, {assignment, 0, plan.verdict}, packet.ip)
+          : core_.tracker.CreateConnection(port, packet.key, plan.flow, {assignment, Entry::kConfirmed, plan.verdict});
+  if (!result.is_forward || !is_charged) return result;
+  port.tenant_shard->CountRuleHits(plan.verdict.verdict);
+  RecordOutsideOpen(core_, port, packet.key.key, assignment);
+  // That may have evicted an earlier handshake on this tuple.
+  plan.flow = table_.FindFlow(*port.partition, packet.key, assignment);
+  return kForward;
+}
+
+PacketDisposition Inbound::TrackExternalPacket(const InboundPacket& packet, InboundPlan& plan,
+                                               const conntrack::SlotList& slots) {
+  if (!packet.key.key.IsTcp()) return kForward;
+  if (const Slot slot = plan.flow[EntryType::kConnection]; slot != kNoSlot) {
+    Entry& entry = table_.GetEntry(slot);
+    if (plan.step == HandshakeStep::kNone && MayBeForged(entry, packet.ip)) return {DropReason::kNoConnection};
+    if (plan.step == HandshakeStep::kComplete) entry.flags &= ~Entry::kReplicated;
+  }
+  return TrackSegment(packet, plan, FindPin(table_, slots));
+}
+
+// `connection` may be kNoSlot.
+void Inbound::DeliverExternalPacket(const InboundPacket& packet, Orientations orientation, Slot connection,
+                                    lease::Lease lease) {
+  Context& context = core_.context;
+  const LocalPort& port = *packet.port;
+  const policy::Assignment& assignment = *FindAssignment(port, packet.header.source_port);
+  const size_t mtu = port.policy->mtu;
+  if (IsTooBig(packet.ip, mtu)) [[unlikely]] {
+    HoldOrDropPacket(packet, {DropReason::kTooBig});
+    if (packet.ip.is_icmp_error || packet.ip.fragment == FragmentKind::kLater || connection == kNoSlot) return;
+    const packet::Bytes error =
+        packet::PacketBuilder(assignment.IsTranslated() ? assignment.public_address : packet.ip.tuple.destination,
+                              packet.ip.tuple.source)
+            .BuildTooBig(mtu, packet.ip.bytes);
+    const Entry& entry = table_.GetEntry(connection);
+    if (IpPacket ip; packet::ParseIpPacket(context.worker->CopyBytes(error), ip))
+      SendToGateway(context, port, entry, core_.tracker.GetEffectiveEpoch(port, entry), packet.header.sender, ip, 0);
+    return;
+  }
+  InboundPacket translated = packet;
+  if (assignment.IsTranslated()) {
+    const std::span<uint8_t> bytes = context.worker->CopyBytes(packet.ip.bytes);
+    packet::Translation translation{packet::Translation::End::kDestination, assignment.private_address};
+    if (assignment.IsBlock()) translation.l4_port = packet.ip.tuple.ports.dst_port;
+    packet::TranslatePacket(translation, packet.ip, bytes);
+    translated.ip.bytes = bytes;
+  }
+  const bool has_entry = connection != kNoSlot || packet.ip.IsSyn();
+  const packet::ByteSpan bytes = translated.ip.bytes;
+  if (bytes.size() <= mtu) [[likely]]
+    return ingress_.DeliverPacket(translated, orientation, has_entry, lease);
+  for (const packet::Bytes& fragment :
+       packet::SplitIntoFragments(bytes, mtu, packet::Load<uint16_t>(&bytes[packet::kIpv4IdOffset]))) {
+    translated.ip.bytes = fragment;
+    ingress_.DeliverPacket(translated, orientation, has_entry, lease);
+  }
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,169 @@
+#include "switch/pipeline/external_outbound.h"
+
+#include "switch/packet/hop_limit.h"
+#include "switch/packet/translation.h"
+#include "switch/pipeline/outbound_plan.h"
+#include "switch/pipeline/outside_opens.h"
+#include "switch/pipeline/send_time.h"
+
+namespace epochwall::datapath {
+
+using conntrack::HandshakeStep;
+using conntrack::Sender;
+
+PacketDisposition PollFormerTranslations(const Context& context, LocalPort& port, const HashedKey& key, PublicEnd end) {
+  for (const Slot slot : context.table.FindAll(*port.partition, key)) {
+    const Entry& entry = context.table.GetEntry(slot);
+    if (!entry.IsExternal() || PublicEnd::FromEntry(entry) == end) continue;
+    if (entry.GetType() != EntryType::kTombstone) return {DropReason::kTupleInUse};
+    if (!port.replicas->AwaitDeletion(slot)) return kHolderWait;
+  }
+  return kForward;
+}
+
+PacketDisposition PollExternalReplication(Core& core, LocalPort& port, const HashedKey& key, FlowSlots& flow,
+                                          const IpPacket& ip) {
+  const Slot slot = flow[EntryType::kConnection];
+  const Entry& entry = core.context.table.GetEntry(slot);
+  PacketDisposition result = kForward;
+  if (!entry.HasAny(Entry::kPinned) && !ip.is_icmp_error)
+    result = core.pins.PinRemotePort(port, key, flow, entry.remote_port, port.GetAppliedEpoch(core.context), ip);
+  if (!result.is_forward) return result;
+  result = core.pins.PollReplication(port, key, entry.remote_port);
+  if (!port.replicas->AwaitReplication(slot)) return kHolderWait;
+  if (result.is_forward) core.pins.UpdateResolvedFlag(port, key, slot);
+  return result;
+}
+
+void SendToGateway(const Context& context, const LocalPort& port, const Entry& entry, Epoch stamp, Endpoint gateway,
+                   const IpPacket& ip, uint32_t flow_hash, uint16_t gso_size) {
+  PacketHeader header{.stamp = stamp,
+                      .source_port = port.id,
+                      .destination_port = entry.remote_port,
+                      .source_binding = port.binding,
+                      .tenant = port.tenant->id,
+                      .sender = context.address,
+                      .flow_hash = packet::ComputeFlowHash(ip.tuple),
+                      .send_time = EncodeSendTime(context.now),
+                      .flags = static_cast<uint16_t>(PacketHeader::kExternal |
+                                                     (entry.IsInitiator() ? kSourceOpened : kDestinationOpened))};
+  CopyFlowToHeader(ip, header);
+  context.worker->QueueTunnelPacket(port.tenant->id, gateway, header, ip.bytes, flow_hash, gso_size);
+}
+
+bool ExternalOutbound::TrySendEstablished(const OutboundPacket& packet) {
+  const IpPacket& ip = packet.ip;
+  const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
+  if (slot == kNoSlot || MayConcernNote(ip) || packet::GetHopLimit(ip.bytes.data()) <= 1) return false;
+  const Entry& entry = table_.GetEntry(slot);
+  if (!entry.IsExternal() || !entry.IsAllowed() || !entry.HasAll(Entry::kResolved | Entry::kReplicated) ||
+      IsUnacknowledgedHandshake(entry) || !SendPacket(packet, entry).is_forward)
+    return false;
+  core_.tracker.RecordPacket(*packet.port, slot, Sender::kLocal, ip);
+  return true;
+}
+
+PacketDisposition ExternalOutbound::ExecutePlan(const OutboundPacket& packet, const conntrack::SlotList& slots,
+                                                ExternalPlan& plan) {
+  LocalPort& port = *packet.port;
+  const PacketDisposition result =
+      plan.is_open ? OpenConnection(packet, slots, plan) : TrackPacket(packet, slots, plan);
+  if (!result.is_forward) return result;
+  const PacketDisposition sent = SendPacket(packet, table_.GetEntry(plan.slot));
+  if (sent.is_forward && plan.step == HandshakeStep::kRefuse)
+    core_.tracker.DeleteNote(port, plan.flow, EntryType::kReceivedSyn);
+  return sent;
+}
+
+PacketDisposition ExternalOutbound::OpenConnection(const OutboundPacket& packet, const conntrack::SlotList& slots,
+                                                   ExternalPlan& plan) {
+  LocalPort& port = *packet.port;
+  const IpPacket& ip = packet.ip;
+  if (!plan.disposition.is_forward) {
+    if (plan.disposition.timeout == Duration())
+      port.tenant_shard->CountRefusedOpen(core_.context.now, port.id, ip, plan.verdict.verdict);
+    return plan.disposition;
+  }
+  PacketDisposition result = core_.tracker.CheckAdmission(port);
+  if (!result.is_forward) return result;
+  PublicEnd end{plan.assignment};
+  if (const Slot slot = FindExternalEntry(table_, slots); slot != kNoSlot) {
+    end = PublicEnd::FromEntry(table_.GetEntry(slot));
+  } else if (!port.replicas->AwaitRestoreForHandshake(packet.key.key)) {
+    return kRestoreWait;
+  } else if (FindAssignment(port, plan.assignment)->IsBlock()) {
+    // The new translation is not chosen yet, so any former one counts.
+    result = PollFormerTranslations(core_.context, port, packet.key, {});
+    if (result.is_forward) result = AllocateSnatPort(core_, port, packet.key.key, end);
+    plan.flow = table_.FindFlow(*port.partition, packet.key, end.assignment);
+  } else {
+    result = PollFormerTranslations(core_.context, port, packet.key, end);
+  }
+  if (!result.is_forward) return result;
+
+  NewEntry entry{.remote_port = end.assignment,
+                 .flags = Entry::kInitiator,
+                 .verdict = plan.verdict,
+                 .public_l4_port = end.l4_port};
+  if (ip.IsSyn()) {
+    const bool is_repeated = plan.flow[EntryType::kSentSyn] != kNoSlot;
+    result = core_.tracker.NoteSyn(port, packet.key, plan.flow, entry, ip);
+    if (!result.is_forward) return result;
+    if (!is_repeated) port.tenant_shard->CountRuleHits(plan.verdict.verdict);
+    // A later fragment creates no note, and is useless without the first one's.
+    plan.slot = plan.flow[EntryType::kSentSyn];
+    return plan.slot != kNoSlot ? kForward : PacketDisposition{DropReason::kNoConnection};
+  }
+  entry.flags |= Entry::kConfirmed;
+  result = core_.tracker.CreateConnection(port, packet.key, plan.flow, entry);
+  if (!result.is_forward) return result;
+  port.tenant_shard->CountRuleHits(plan.verdict.verdict);
+  plan.slot = plan.flow[EntryType::kConnection];
+  return PollExternalReplication(core_, port, packet.key, plan.flow, ip);
+}
+
+PacketDisposition ExternalOutbound::TrackPacket(const OutboundPacket& packet, const conntrack::SlotList& slots,
+                                                ExternalPlan& plan) {
+  LocalPort& port = *packet.port;
+  const IpPacket& ip = packet.ip;
+  const Slot& connection = plan.flow[EntryType::kConnection];
+  if (ip.IsSynAck()) core_.tracker.DiscardSentSyns(port, slots, plan.flow);
+  if (plan.step == HandshakeStep::kComplete && plan.disposition.is_forward) {
+    if (connection != kNoSlot) table_.GetEntry(connection).flags &= ~Entry::kReplicated;
+    const PacketDisposition result = core_.pins.CompleteHandshake(port, packet.key, plan.flow, Sender::kLocal, ip);
+    if (!result.is_forward) return result;
+    plan.slot = connection;
+  }
+  if (plan.slot == kNoSlot || plan.slot != connection) return plan.disposition;
+  // A forged segment can provoke a challenge ACK, which must not establish the connection.
+  if (!IsUnacknowledgedHandshake(table_.GetEntry(connection)) || !conntrack::IsEmptyAck(ip))
+    core_.tracker.RecordPacket(port, connection, Sender::kLocal, ip);
+  return plan.disposition.is_forward ? PollExternalReplication(core_, port, packet.key, plan.flow, ip)
+                                     : plan.disposition;
+}
+
+PacketDisposition ExternalOutbound::SendPacket(const OutboundPacket& packet, const Entry& entry) {
+  const LocalPort& port = *packet.port;
+  const policy::Assignment* const assignment = FindAssignment(port, entry.remote_port);
+  if (assignment == nullptr) return HoldUntilFirstLease(core_, {DropReason::kNoAssignment});
+  const Endpoint gateway = core_.gateways.SelectGateway(packet.key.key);
+  if (gateway == Endpoint{}) return HoldUntilFirstLease(core_, {DropReason::kNoGateway});
+
+  IpPacket ip = packet.ip;
+  const std::span<uint8_t> frame = packet.frame.bytes;
+  const std::span<uint8_t> bytes = frame.empty() ? core_.context.worker->CopyBytes(ip.bytes)
+                                                 : frame.subspan(ip.bytes.data() - frame.data(), ip.bytes.size());
+  ip.bytes = bytes;
+  packet::SetHopLimit(bytes.data(), packet::GetHopLimit(bytes.data()) - 1);
+  if (assignment->IsTranslated()) {
+    packet::Translation translation{packet::Translation::End::kSource, assignment->public_address};
+    ip.tuple.source = translation.address;
+    if (assignment->IsBlock()) translation.l4_port = ip.tuple.ports.src_port = entry.GetPublicL4Port();
+    packet::TranslatePacket(translation, ip, bytes, packet.frame.gso_size != 0);
+  }
+  SendToGateway(core_.context, port, entry, core_.tracker.GetEffectiveEpoch(port, entry), gateway, ip, packet.key.hash,
+                packet.frame.gso_size);
+  return kForward;
+}
+
+}  // namespace epochwall::datapath

@@ -1,0 +1,303 @@
+// A host's side of connections through a floating IP or a routed prefix.
+#include "tests/fixtures/pipeline/external_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+using packet::kTcpAck;
+using packet::kTcpSyn;
+using packet::PacketBuilder;
+using policy::testing::DeleteAssignment;
+using policy::testing::ParseAddress;
+using policy::testing::PutAssignment;
+
+EPOCHWALL_EXTERNAL_SUITE(FloatingIpTest, true);
+EPOCHWALL_EXTERNAL_SUITE(FloatingIpTcpTest, scenario.is_tcp);
+EPOCHWALL_EXTERNAL_SUITE(FloatingIpUdpTest, !scenario.is_tcp);
+
+TEST_P(FloatingIpTest, EachConnectionFollowsTheRuleOfItsOpener) {
+  ExternalFlow outbound = MakeFlow(1), inbound = MakeFlow(2);
+  EXPECT_FALSE(PassesOutbound(outbound, kTcpSyn));
+  AddFloatingIp();
+  ASSERT_TRUE(ConnectOutbound(outbound));
+  ASSERT_TRUE(ConnectInbound(inbound));
+  EXPECT_EQ(outbound.translation, MakeFlow(1).translation);
+  fleet.Commit(1, {vm.DeleteRule(kIngress)});
+  ExpectUnchanged(outbound);
+  ExpectBlocked(inbound);
+  fleet.Commit(1, {vm.PutRule(kIngress), vm.DeleteRule(kEgress)});
+  ExpectBlocked(outbound);
+  ExpectUnchanged(inbound);
+}
+
+TEST_P(FloatingIpTest, OrientationSurvivesTwoWipesAndAMigration) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectInbound(flow));
+  fleet.Commit(1, {vm.DeleteRule(kEgress)});
+  for (size_t holder = 1; holder < kHostCount; ++holder) {
+    WipeAndStart(holder);
+    WipeAndStart(vm.host_index);
+    ExpectUnchanged(flow, 300ms);
+    fleet.Run(5s);
+  }
+  vm.host_index = 3;
+  fleet.Commit(1, {vm.PutPort()});
+  ExpectUnchanged(flow);
+  EXPECT_EQ(fleet.GetDatapath(3).GetStatus().entry_count, 1);
+}
+
+TEST_P(FloatingIpTest, OnlyASynPassesBeforeTwoHoldersHaveTheEntry) {
+  AddFloatingIp();
+  CutHolders();
+  ExternalFlow outbound = MakeFlow(1), inbound = MakeFlow(2);
+  EXPECT_EQ(PassesOutbound(outbound, kTcpSyn), GetParam().is_tcp);
+  EXPECT_FALSE(PassesInbound(outbound, kTcpSynAck));
+  EXPECT_EQ(PassesInbound(inbound, kTcpSyn), GetParam().is_tcp);
+  EXPECT_FALSE(PassesOutbound(inbound, kTcpSynAck));
+  fleet.filter = nullptr;
+  fleet.Run(500ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), GetParam().is_tcp ? 2 : 4);
+}
+
+TEST_P(FloatingIpTest, CutOffGatewayLearnsOfAMigrationFromTheNewHost) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectInbound(flow));
+  fleet.SetRelay(kGateway, false);
+  vm.host_index = 3;
+  fleet.Commit(1, {vm.PutPort()});
+  fleet.Run(100ms);
+  fleet.Kill(0);
+  ExpectUnchanged(flow);
+}
+
+TEST_P(FloatingIpTest, GatewayJudgesForACutOffHost) {
+  AddFloatingIp();
+  ExternalFlow outbound = MakeFlow(1), inbound = MakeFlow(2), late = MakeFlow(3);
+  ASSERT_TRUE(ConnectOutbound(outbound) && ConnectInbound(inbound));
+  fleet.SetRelay(vm.host_index, false);
+  fleet.Commit(1, {vm.DeleteRule(kEgress)});
+  fleet.Run(2s);
+  ExpectUnchanged(inbound);
+  ExpectBlocked(outbound);
+  EXPECT_FALSE(PassesInbound(late, kTcpSyn));
+}
+
+TEST_P(FloatingIpTest, FlowsLeaveASilentGatewayAndReturn) {
+  AddFloatingIp();
+  std::vector<ExternalFlow> flows;
+  for (uint16_t l4_port = 1; l4_port <= 16; ++l4_port)
+    ASSERT_TRUE(ConnectOutbound(flows.emplace_back(MakeFlow(l4_port))));
+  const auto list_gateways = [&] {
+    std::vector<size_t> gateways;
+    for (ExternalFlow& flow : flows) gateways.push_back(PassesOutbound(flow, kTcpAck, 5ms) ? last_delivery_host : 0);
+    return gateways;
+  };
+  const std::vector<size_t> initial = list_gateways();
+  EXPECT_EQ(std::set(initial.begin(), initial.end()), (std::set{kGateway, kOtherGateway}));
+  fleet.Kill(kGateway);
+  fleet.Run(310ms);
+  EXPECT_EQ(list_gateways(), std::vector(flows.size(), kOtherGateway));
+  fleet.Start(kGateway);
+  fleet.Run(300ms);
+  EXPECT_EQ(list_gateways(), initial);
+}
+
+TEST_P(FloatingIpTest, PacketsPassWhileEveryPingIsLost) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectOutbound(flow));
+  fleet.filter = [](const TunnelSend& send) {
+    return send.destination < kGateway || packet::HasInnerPacket(send.bytes);
+  };
+  fleet.Run(3s);
+  ExpectUnchanged(flow);
+}
+
+TEST_P(FloatingIpTest, OutsideCannotUseAnAddressOfTheTenant) {
+  AddFloatingIp();
+  for (const char* source : {"10.0.0.7", "127.0.0.1", "224.0.0.5"})
+    EXPECT_FALSE(PassesInbound(MakeFlow(1, source), kTcpSyn)) << source;
+  for (const char* destination : {"10.0.0.7", "224.0.0.5", "255.255.255.255"}) {
+    ExternalFlow flow = MakeFlow(1, destination);
+    EXPECT_FALSE(PassesOutbound(flow, kTcpSyn)) << destination;
+  }
+}
+
+TEST_P(FloatingIpTest, NewOwnerOfThePeersAddressGetsOnlyNewConnections) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow(1);
+  ASSERT_TRUE(ConnectOutbound(flow));
+  const Vm owner{12, 1, flow.peer.address.ToString()};
+  fleet.Commit(1, {owner.PutPort(), owner.PutRule(kIngress)});
+  ExpectUnchanged(flow);
+  SendFromVm(BuildPacket(MakeFlow(2).vm, flow.peer, kTcpSyn));
+  EXPECT_EQ(TakePackets(PortId{owner.port}).size(), 1);
+}
+
+TEST_P(FloatingIpTest, FloatingIpFollowsTheOwnerOfAVirtualAddress) {
+  Vm standby{12, 1, vm.address};
+  fleet.Commit(1, {standby.PutPort(), standby.PutRule(kIngress)});
+  AddFloatingIp();
+  ExternalFlow first = MakeFlow(1), second = MakeFlow(2);
+  ASSERT_TRUE(ConnectInbound(first));
+  proto::Change disabled = vm.PutPort();
+  disabled.mutable_put_port()->set_disabled(true);
+  fleet.Commit(1, {disabled});
+  vm = standby;
+  EXPECT_TRUE(ConnectInbound(second));
+}
+
+TEST_P(FloatingIpTest, RoutedPrefixIsNotTranslated) {
+  vm = {12, 1, "2001:db8:1::5"};
+  fleet.Commit(
+      1, {vm.PutPort(), vm.PutRule(kEgress), PutAssignment(kFloatingIp, vm.network, "2001:db8:1::", "2001:db8:1::")});
+  fleet.Run(10ms);
+  ExternalFlow flow = MakeFlow(1, "2001:db8:ffff::1");
+  ASSERT_TRUE(ConnectOutbound(flow));
+  EXPECT_EQ(flow.translation, flow.vm);
+  flow.vm.l4_port = flow.translation.l4_port = 2;
+  EXPECT_FALSE(PassesInbound(flow, kTcpSyn));
+}
+
+TEST_P(FloatingIpTest, IcmpErrorsAreTranslatedWithTheirQuotes) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectOutbound(flow));
+  const auto build_inbound_error = [&](const SocketAddress& local) {
+    return PacketBuilder(ParseAddress("192.0.2.1"), local.address)
+        .BuildTooBig(1280, BuildPacket(local, flow.peer, kTcpAck));
+  };
+  SendFromOutside(build_inbound_error(flow.translation));
+  EXPECT_EQ(TakePackets(PortId{vm.port}), std::vector<Bytes>{build_inbound_error(flow.vm)});
+  SendFromOutside(build_inbound_error(MakeFlow(1).translation));
+  EXPECT_TRUE(TakePackets(PortId{vm.port}).empty());
+  const auto build_outbound_error = [&](const SocketAddress& local) {
+    return PacketBuilder(local.address, flow.peer.address).BuildTimeExceeded(BuildPacket(flow.peer, local, kTcpAck));
+  };
+  SendFromVm(build_outbound_error(flow.vm));
+  EXPECT_EQ(TakePackets(kExternalPort), std::vector<Bytes>{DecrementHopLimit(build_outbound_error(flow.translation))});
+}
+
+TEST_P(FloatingIpTcpTest, ConnectionEndsWithItsAssignment) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectOutbound(flow));
+  fleet.Commit(1, {DeleteAssignment(kFloatingIp)});
+  AddFloatingIp(kFloatingIp + 2);
+  ExpectBlocked(flow);
+  EXPECT_TRUE(ConnectInbound(flow));
+}
+
+TEST_P(FloatingIpTcpTest, RefusalPassesOnlyAsTheAnswerToASyn) {
+  AddFloatingIp();
+  constexpr uint8_t kReset = packet::kTcpRst | kTcpAck;
+  ExternalFlow flow = MakeFlow();
+  EXPECT_FALSE(PassesInbound(flow, kReset));
+  EXPECT_FALSE(PassesOutbound(flow, kTcpSynAck));
+  EXPECT_TRUE(PassesOutbound(flow, kTcpSyn) && PassesInbound(flow, kReset));
+  EXPECT_TRUE(PassesInbound(flow, kTcpSyn) && PassesOutbound(flow, kReset));
+  ExpectBlocked(flow);
+}
+
+TEST_P(FloatingIpTcpTest, FloodOfForgedHandshakesLeavesRoomForConnections) {
+  AddFloatingIp();
+  ExternalFlow established = MakeFlow(1), outbound = MakeFlow(2), inbound = MakeFlow(3);
+  ASSERT_TRUE(ConnectInbound(established));
+  for (uint16_t l4_port = 10; l4_port < 3000; ++l4_port) {
+    const ExternalFlow flow = MakeFlow(l4_port);
+    SendFromOutside(BuildPacket(flow.peer, flow.translation, kTcpSyn));
+    fleet.Run(2ms);
+    SendFromVm(BuildPacket(flow.vm, flow.peer, kTcpSynAck));
+    SendFromOutside(BuildPacket(flow.peer, flow.translation, kTcpAck, /*acknowledgement=*/77));
+  }
+  fleet.Run(100ms);
+  fleet.TakeDeliveries();
+  EXPECT_LT(fleet.GetDatapath(vm.host_index).GetStatus().entry_count, 300);
+  ExpectUnchanged(established);
+  EXPECT_TRUE(ConnectOutbound(outbound));
+  EXPECT_TRUE(ConnectInbound(inbound));
+}
+
+TEST_P(FloatingIpUdpTest, FloodTakesOnlyAPartOfTheTable) {
+  AddFloatingIp();
+  for (uint16_t l4_port = 10; l4_port < 3000; ++l4_port)
+    SendFromOutside(BuildPacket(MakeFlow().peer, MakeFlow(l4_port).translation, 0));
+  EXPECT_EQ(TakePackets(PortId{vm.port}, 500ms).size(), 501);
+  EXPECT_EQ(CountDrops(DropReason::kOutsideOpenLimit), 2990 - 501);
+  ExternalFlow flow = MakeFlow(1);
+  EXPECT_TRUE(ConnectOutbound(flow));
+}
+
+TEST_P(FloatingIpUdpTest, FlowDoesNotExpireWhileNoGatewayAnswers) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectOutbound(flow));
+  fleet.Commit(1, {vm.DeleteRule(kIngress)});
+  for (const size_t index : {kGateway, kOtherGateway}) fleet.Kill(index);
+  fleet.Run(250s);
+  for (const size_t index : {kGateway, kOtherGateway}) fleet.Start(index);
+  fleet.Run(1s);
+  ExpectUnchanged(flow);
+  fleet.Run(250s);
+  EXPECT_FALSE(PassesInbound(flow));
+}
+
+TEST_P(FloatingIpUdpTest, FragmentsPassInAnyOrderAndOnlyWithTheirFirst) {
+  AddFloatingIp();
+  const ExternalFlow flow = MakeFlow();
+  const auto build_fragments = [&](const SocketAddress& local, uint16_t id) {
+    return packet::SplitIntoFragments(
+        PacketBuilder(flow.peer.address, local.address).BuildUdp(flow.peer.l4_port, local.l4_port, Bytes(3000, 7)),
+        1400, id);
+  };
+  const std::vector<Bytes> fragments = build_fragments(flow.translation, 1);
+  for (const size_t index : {2, 0, 1}) SendFromOutside(fragments[index]);
+  const std::vector<Bytes> delivered = TakePackets(PortId{vm.port});
+  EXPECT_TRUE(std::ranges::is_permutation(delivered, build_fragments(flow.vm, 1)));
+  SendFromOutside(build_fragments(flow.translation, 2)[1]);
+  EXPECT_TRUE(TakePackets(PortId{vm.port}, 2500ms).empty());
+  EXPECT_EQ(CountDrops(DropReason::kFragmentTimeout), 1);
+}
+
+TEST_P(FloatingIpUdpTest, PacketAboveThePortsMtuIsAnsweredToTheOutside) {
+  proto::Change port = vm.PutPort();
+  port.mutable_put_port()->set_mtu(1280);
+  fleet.Commit(1, {port});
+  AddFloatingIp();
+  const PacketBuilder builder(MakeFlow().peer.address, floating_address);
+  const Bytes datagram = builder.BuildUdp(1, 2, Bytes(1300));
+  SendFromOutside(datagram);
+  EXPECT_EQ(TakePackets(kExternalPort), std::vector<Bytes>{builder.Reverse().BuildTooBig(1280, datagram)});
+}
+
+TEST_P(FloatingIpUdpTest, HairpinNeedsALeaseForTheSendersEpoch) {
+  AddFloatingIp();
+  const Vm sender{.port = 21, .host_index = 1, .address = "10.0.0.1", .tenant = 3, .network = 4};
+  fleet.Commit(3, {sender.PutPort(), sender.PutRule(kEgress),
+                   PutAssignment(kFloatingIp + 2, 4, sender.address, "203.0.113.11")});
+  fleet.Run(10ms);
+  const Bytes frame =
+      packet::BuildVmFrame(PortId{sender.port}, PacketBuilder(sender.GetAddress(), floating_address).BuildUdp(1, 2));
+  fleet.SendFrame(1, frame);
+  EXPECT_EQ(TakePackets(PortId{vm.port}),
+            std::vector<Bytes>{
+                DecrementHopLimit(PacketBuilder(ParseAddress("203.0.113.11"), vm.GetAddress()).BuildUdp(1, 2))});
+  std::optional<TunnelSend> delayed;
+  fleet.filter = [&](const TunnelSend& send) {
+    if (send.destination != vm.host_index || !packet::HasInnerPacket(send.bytes)) return true;
+    delayed = send;
+    return false;
+  };
+  fleet.SendFrame(1, frame);
+  fleet.Run(10ms);
+  fleet.Commit(3, {sender.DeleteRule(kEgress)});
+  fleet.Run(2s);
+  fleet.SendTunnel(vm.host_index, delayed.value().bytes);
+  EXPECT_TRUE(TakePackets(PortId{vm.port}, 500ms).empty());
+  EXPECT_EQ(CountDrops(DropReason::kLeaseExpired), 1);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

@@ -1,0 +1,78 @@
+#include "switch/pipeline/gateway_selector.h"
+
+namespace epochwall::datapath {
+namespace {
+
+// A gateway is excluded when the others answer the third ping that it has missed.
+constexpr Duration kMaxAnswerLag = 5 * GatewaySelector::kPingInterval / 2;
+constexpr Duration kMinOutageDuration = 1s;
+
+// Without a seed, so that a flow keeps its path, and so its order, after a restart or a migration.
+uint64_t ComputeScore(uint64_t flow, uint64_t gateway) {
+  const absl::uint128 product = absl::uint128(flow ^ gateway * policy::kFibonacciMultiplier) * 0xbf58476d1ce4e5b9;
+  return (absl::Uint128High64(product) ^ absl::Uint128Low64(product)) * policy::kFibonacciMultiplier;
+}
+
+}  // namespace
+
+Endpoint GatewaySelector::SelectGateway(const conntrack::Key& key) const {
+  const uint64_t flow = (key.addresses + key.upper[1]) * policy::kFibonacciMultiplier + key.l4_ports;
+  std::pair<uint64_t, uint64_t> best;
+  for (const uint64_t gateway : selected_) {
+    if (gateway == 0) break;
+    best = std::max(best, {ComputeScore(flow, gateway), gateway});
+  }
+  return {static_cast<uint32_t>(best.second >> 16), static_cast<uint16_t>(best.second)};
+}
+
+void GatewaySelector::RefreshGateways() {
+  const std::vector<const policy::Host*>& gateways = context_.store.ListGateways();
+  std::erase_if(answers_, [&](const auto& answer) {
+    return !std::ranges::binary_search(gateways, answer.first, {}, &policy::Host::number);
+  });
+  const auto get_rank = [&](const policy::Host* gateway) {
+    const auto found = answers_.find(gateway->number);
+    const bool is_live = found != answers_.end() && found->second.ping_time + kMaxAnswerLag > newest_ping_time_;
+    return std::tuple(is_live, is_live && found->second.has_relay, !gateway->draining);
+  };
+  std::tuple<bool, bool, bool> best_rank;
+  for (const policy::Host* gateway : gateways) best_rank = std::max(best_rank, get_rank(gateway));
+  size_t count = 0;
+  const auto append = [&](uint64_t value) {
+    // A store would take the cache line from every worker.
+    if (count < selected_.size() && selected_[count++] != value) selected_[count - 1] = value;
+  };
+  for (const policy::Host* gateway : gateways) {
+    if (get_rank(gateway) == best_rank) append(uint64_t{gateway->tunnel.address} << 16 | gateway->tunnel.port);
+  }
+  append(0);
+}
+
+bool GatewaySelector::HandlePong(packet::Reader body) {
+  const auto [time, gateway] = ReadFields<2>(body);
+  const auto flags = body.Read<uint8_t>();
+  if (!body.is_valid()) return false;
+  const Instant ping_time{Duration(time)};
+  if (ping_time > context_.now) return true;  // For an earlier process, on another clock.
+  Answer& answer = answers_[HostNumber{gateway}];
+  if (ping_time > answer.ping_time) answer = {ping_time, (flags & replica::kGatewayHasRelay) != 0};
+  newest_ping_time_ = std::max(newest_ping_time_, ping_time);
+  if (!has_live_gateway_) has_live_gateway_ = true;
+  RefreshGateways();
+  return true;
+}
+
+void GatewaySelector::Tick() {
+  const Instant now = context_.now;
+  if (now < GetNextDeadline()) return;
+  const bool is_first_ping = next_ping_ + kMinOutageDuration < now;
+  next_ping_ = now + kPingInterval;
+  if (!is_first_ping && newest_ping_time_ + kMinOutageDuration < now) {
+    last_outage_ = context_.pages.progress().clock;
+    has_live_gateway_ = false;
+  }
+  const MessageWriter ping(MessageType::kGatewayPing, {static_cast<uint64_t>(now.time_since_epoch().count())});
+  for (const policy::Host* gateway : context_.store.ListGateways()) context_.outbox.Add(gateway->tunnel, ping);
+}
+
+}  // namespace epochwall::datapath

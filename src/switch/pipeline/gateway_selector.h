@@ -1,0 +1,52 @@
+// Chooses the gateway of each outbound packet. Any gateway can carry any packet, so the choice decides no verdict.
+//
+// While a local tenant has a public address, the host pings every gateway. One counts as live if it has answered nearly
+// as late a ping as any other. That needs no timeout: a paused host or a slow link excludes none, and if all fall
+// silent, packets keep going to those that answered last.
+#pragma once
+
+#include <map>
+
+#include "switch/pipeline/ports.h"
+
+namespace epochwall::datapath {
+
+class GatewaySelector {
+ public:
+  static constexpr Duration kPingInterval = 100ms;
+
+  GatewaySelector(Context& context, const PortTable& ports) : context_(context), ports_(ports) {}
+
+  // These three are for any thread. Losing a gateway moves only its own flows. Zero if the cluster has no gateway.
+  Endpoint SelectGateway(const conntrack::Key& key) const;
+  // The table's clock when no gateway last answered.
+  uint32_t GetLastOutage() const { return last_outage_; }
+  bool HasLiveGateway() const { return has_live_gateway_; }
+
+  // Returns false if `body` is malformed.
+  bool HandlePong(packet::Reader body);
+  void Tick();
+  Instant GetNextDeadline() const { return ports_.HasAssignments() ? next_ping_ : Instant::max(); }
+  // After a change of the cluster's hosts.
+  void RefreshGateways();
+
+ private:
+  static constexpr size_t kMaxSelectedCount = 64;
+
+  struct Answer {
+    Instant ping_time = Instant::min();
+    bool has_relay = false;
+  };
+
+  Context& context_;
+  const PortTable& ports_;
+  Instant next_ping_ = Instant::min();
+  Instant newest_ping_time_ = Instant::min();  // Of those that were answered.
+  std::map<HostNumber, Answer> answers_;
+  Relaxed<uint32_t> last_outage_;
+  Relaxed<bool> has_live_gateway_;
+  // Encoded endpoints, up to the first 0. A reader may see parts of two lists, each of which has only gateways.
+  std::array<Relaxed<uint64_t>, kMaxSelectedCount> selected_{};
+};
+
+}  // namespace epochwall::datapath

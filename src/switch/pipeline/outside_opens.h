@@ -1,0 +1,23 @@
+// Limits the connections that the outside opens to one port. Its source addresses may be forged, so a flood must cost
+// neither the tenant's other ports nor the port's established connections.
+//
+// Opens have a rate limit, and stop well before the tenant's quota or the table is full. The oldest unfinished
+// handshake makes room for a new one.
+#pragma once
+
+#include "switch/pipeline/core.h"
+
+namespace epochwall::datapath {
+
+PacketDisposition CheckOutsideOpen(const Core& core, const LocalPort& port);
+// After the open's note or entry has been created.
+void RecordOutsideOpen(Core& core, LocalPort& port, const conntrack::Key& key, PortId assignment);
+// Frees what an idle port no longer needs.
+void ExpireExternalState(Instant now, LocalPort& port);
+
+// The outside has opened the connection, and has yet to prove that it receives at its address.
+inline bool IsUnacknowledgedHandshake(const Entry& entry) {
+  return entry.IsTcp() && !entry.HasAny(Entry::kInitiator | Entry::kEstablished);
+}
+
+}  // namespace epochwall::datapath

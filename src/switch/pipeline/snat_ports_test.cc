@@ -1,0 +1,137 @@
+#include "tests/fixtures/pipeline/external_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+using packet::kTcpAck;
+using packet::kTcpSyn;
+using packet::PacketBuilder;
+
+EPOCHWALL_EXTERNAL_SUITE(SnatTest, true);
+EPOCHWALL_EXTERNAL_SUITE(SnatTcpTest, scenario.is_tcp);
+EPOCHWALL_EXTERNAL_SUITE(SnatUdpTest, !scenario.is_tcp);
+
+TEST_P(SnatTest, EveryPortIsUsedOnceForEachDestination) {
+  AddBlock(8);
+  std::vector<ExternalFlow> flows;
+  std::set<uint16_t> l4_ports;
+  for (uint16_t l4_port = 1; l4_port <= 8; ++l4_port) {
+    ASSERT_TRUE(ConnectOutbound(flows.emplace_back(MakeFlow(l4_port))));
+    l4_ports.insert(flows.back().translation.l4_port);
+  }
+  EXPECT_EQ(l4_ports.size(), 8);
+  EXPECT_EQ(*l4_ports.begin(), kFirstSnatPort);
+  EXPECT_EQ(*l4_ports.rbegin(), kFirstSnatPort + 7);
+  ExternalFlow refused = MakeFlow(9), other = MakeFlow(9, "198.51.100.2");
+  EXPECT_FALSE(PassesOutbound(refused, kTcpSyn));
+  EXPECT_EQ(CountDrops(DropReason::kSnatPortsExhausted), 1);
+  EXPECT_TRUE(ConnectOutbound(other));
+  for (const ExternalFlow& flow : flows) ExpectUnchanged(flow);
+}
+
+TEST_P(SnatTest, OutsideOpensNothingThroughABlock) {
+  AddBlock(1);
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectOutbound(flow));
+  if (GetParam().is_tcp) {
+    EXPECT_FALSE(PassesInbound(flow, kTcpSyn));
+  }
+  ++flow.peer.l4_port;
+  EXPECT_FALSE(PassesInbound(flow, kTcpSyn));
+}
+
+TEST_P(SnatTest, TranslationSurvivesARestartAWipeAndAMigration) {
+  AddBlock(2);
+  ExternalFlow first = MakeFlow(1), second = MakeFlow(2), refused = MakeFlow(3);
+  ASSERT_TRUE(ConnectOutbound(first) && ConnectOutbound(second));
+  const auto expect_translations = [&] {
+    EXPECT_FALSE(PassesOutbound(refused, kTcpSyn));
+    for (const ExternalFlow& flow : {first, second}) ExpectUnchanged(flow);
+  };
+  fleet.Kill(vm.host_index);
+  fleet.Start(vm.host_index);
+  expect_translations();
+  WipeAndStart(vm.host_index);
+  expect_translations();
+  vm.host_index = 3;
+  fleet.Commit(1, {vm.PutPort()});
+  expect_translations();
+}
+
+TEST_P(SnatTest, FloatingIpTakesOnlyNewConnections) {
+  AddBlock();
+  ExternalFlow before = MakeFlow(1), after = MakeFlow(2);
+  ASSERT_TRUE(ConnectOutbound(before));
+  AddFloatingIp();
+  ASSERT_TRUE(ConnectOutbound(after));
+  EXPECT_EQ(after.translation.address, floating_address);
+  EXPECT_FALSE(PassesInbound(MakeFlow(1), kTcpSyn));
+  EXPECT_EQ(CountDrops(DropReason::kTupleInUse), 1);
+  ExpectUnchanged(before);
+}
+
+TEST_P(SnatTest, PortIsReusedOnlyOnceEveryHolderHasDeletedItsConnection) {
+  AddBlock(1);
+  ExternalFlow first = MakeFlow(1), second = MakeFlow(2);
+  ASSERT_TRUE(ConnectOutbound(first));
+  fleet.Run(200ms);
+  const size_t holder =
+      ToNumber(fleet.GetHost(0).store.GetHostPlacement(HostNumber{GetHostNumber(0)}).holders.front().host) -
+      GetHostNumber(0);
+  fleet.has_controller = false;
+  fleet.filter = [&](const TunnelSend& send) { return send.source != holder && send.destination != holder; };
+  fleet.GetDatapath(0).DeleteConnections(fleet.GetTime(), {}, {}, UINT32_MAX,
+                                         [](const ConnectionView&) { return true; });
+  EXPECT_FALSE(PassesOutbound(second, kTcpSyn, 500ms));
+  fleet.filter = nullptr;
+  EXPECT_EQ(TakePackets(kExternalPort, 1s).size(), 1);
+}
+
+TEST_P(SnatTcpTest, RestoredCloseFreesItsPortSoon) {
+  AddBlock(1);
+  ExternalFlow first = MakeFlow(1), second = MakeFlow(2);
+  ASSERT_TRUE(ConnectOutbound(first));
+  ASSERT_TRUE(PassesOutbound(first, packet::kTcpRst));
+  fleet.Run(200ms);
+  WipeAndStart(vm.host_index);
+  EXPECT_FALSE(PassesOutbound(second, kTcpSyn));
+  fleet.Run(35s);
+  EXPECT_TRUE(ConnectOutbound(second));
+}
+
+TEST_P(SnatTcpTest, BurstIsTranslatedBeforeItIsSegmented) {
+  AddBlock();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectOutbound(flow));
+  Bytes burst = PacketBuilder(flow.vm.address, flow.peer.address)
+                    .BuildTcp({flow.vm.l4_port, flow.peer.l4_port, kTcpAck, 1, 1}, Bytes(3000, 7));
+  const auto sum_pseudo_header = [](packet::ByteSpan ip) {
+    return packet::SumWords(ip.subspan(12, 8)) + IPPROTO_TCP + ip.size() - packet::kIpv4HeaderSize;
+  };
+  packet::Store<uint16_t>(&burst[packet::kIpv4HeaderSize + 16], packet::FoldChecksum(sum_pseudo_header(burst)));
+  fleet.SendFrame(0, packet::BuildVmFrame(PortId{vm.port}, burst), kVmAddress, 1000);
+  const std::vector<Bytes> segments = TakePackets(kExternalPort);
+  EXPECT_EQ(segments.size(), 3);
+  for (const packet::ByteSpan segment : segments) {
+    const packet::Tuple tuple = packet::ParseIpPacket(segment).value().tuple;
+    EXPECT_EQ((SocketAddress{tuple.source, tuple.ports.src_port}), flow.translation);
+    EXPECT_EQ(packet::ComputeChecksum(segment.subspan(packet::kIpv4HeaderSize), sum_pseudo_header(segment)), 0);
+  }
+}
+
+TEST_P(SnatUdpTest, EchoIdentifierIsTranslatedAndOtherProtocolsAreRefused) {
+  AddBlock(1);
+  const PacketBuilder inside(vm.GetAddress(), MakeFlow().peer.address);
+  const PacketBuilder outside(policy::testing::ParseAddress("203.0.113.2"), MakeFlow().peer.address);
+  SendFromVm(inside.BuildEchoRequest(7, 1));
+  EXPECT_EQ(TakePackets(kExternalPort),
+            std::vector<Bytes>{DecrementHopLimit(outside.BuildEchoRequest(kFirstSnatPort, 1))});
+  SendFromOutside(outside.Reverse().BuildEchoReply(kFirstSnatPort, 1));
+  EXPECT_EQ(TakePackets(PortId{vm.port}), std::vector<Bytes>{inside.Reverse().BuildEchoReply(7, 1)});
+  SendFromVm(inside.BuildIp(IPPROTO_GRE, Bytes(8)));
+  EXPECT_TRUE(TakePackets(kExternalPort, 2500ms).empty());
+  EXPECT_EQ(CountDrops(DropReason::kNoAssignment), 1);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

@@ -1,5 +1,7 @@
 #include "editor.h"
 
+#include "operations.h"
+
 namespace epochwall::simulator {
 namespace {
 
@@ -7,22 +9,10 @@ namespace json = boost::json;
 
 enum class Kind { kNetwork = 1, kGroup, kPeers, kPort, kIngressRule, kEgressRule, kSharedGroup, kSubnet, kRouter };
 
-std::string MakeId(Kind kind, size_t tenant = 0, size_t slot = 0, size_t detail = 0) {
-  return fmt::format("{:08x}-{:04x}-4000-8{:03x}-{:012x}", static_cast<int>(kind), tenant, slot, detail);
-}
-
-json::value MakeOperation(const char* method, const std::string& path, json::value body = nullptr) {
-  json::object operation{{"method", method}, {"path", "/v2.0/" + path}};
-  if (!body.is_null()) operation["body"] = std::move(body);
-  return operation;
-}
-
 json::value ChangeMember(const std::string& group_id, bool is_added, const std::string& prefix) {
   return MakeOperation("PUT", fmt::format("address-groups/{}/{}_addresses", group_id, is_added ? "add" : "remove"),
                        json::object{{"addresses", json::array{prefix}}});
 }
-
-json::value Wrap(const char* key, json::value value) { return json::object{{key, std::move(value)}}; }
 
 }  // namespace
 

@@ -20,7 +20,7 @@ void Faults::CrashAndDamage(SwitchNode& node, Duration duration, Damage damage) 
   if (damage == Damage::kOldPolicyCache || damage == Damage::kOldStateDirectory) node.RestoreOldPolicyCache();
   if (damage < Damage::kOldToken) return;
   node.WipeTable();
-  oracle_.HandleWipe(node);
+  handle_wipe_(node);
 }
 
 void Faults::Pause(Node& node, Duration duration) {

@@ -16,7 +16,10 @@ enum class Damage {
 
 class Faults {
  public:
-  Faults(Fleet& fleet, Oracle& oracle) : fleet_(fleet), world_(fleet.network.world()), oracle_(oracle) {}
+  using WipeHandler = std::function<void(const SwitchNode&)>;
+
+  Faults(Fleet& fleet, WipeHandler handle_wipe)
+      : fleet_(fleet), world_(fleet.network.world()), handle_wipe_(std::move(handle_wipe)) {}
 
   void Crash(Node& node, Duration duration);
   void CrashAndDamage(SwitchNode& node, Duration duration, Damage damage);
@@ -29,7 +32,7 @@ class Faults {
  private:
   Fleet& fleet_;
   World& world_;
-  Oracle& oracle_;
+  WipeHandler handle_wipe_;
 };
 
 }  // namespace epochwall::simulator

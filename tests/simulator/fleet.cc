@@ -29,6 +29,8 @@ Fleet::Fleet(World& world) : network(world), etcd(world), nodes{&etcd} {
     nodes.push_back(&controllers.emplace_back(deployment, etcd, index));
   }
   for (size_t index = 0; index < kSwitchCount; ++index) nodes.push_back(&switches.emplace_back(deployment, index));
+  for (size_t index = 0; index < world.profile().gateway_count; ++index)
+    nodes.push_back(&gateways.emplace_back(deployment, kSwitchCount + index, /*is_gateway=*/true));
 }
 
 void Fleet::RecordOutage(Duration duration, const Node& node, const Node* peer) {

@@ -63,6 +63,7 @@ class Fleet {
   std::deque<RelayNode> relays;
   std::deque<LeafNode> leaves;
   std::deque<SwitchNode> switches;
+  std::deque<SwitchNode> gateways;
   std::vector<Node*> nodes;
 
  private:

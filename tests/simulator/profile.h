@@ -48,6 +48,7 @@ struct Profile {
   size_t shared_group_count = 1;
   Duration max_shared_edit_interval = 8s;
   Duration max_group_preload_time = 10ms;  // Of a build that completes a partial group, if no tenant can wait for it.
+  size_t gateway_count = 0;  // Unless it is 0, the run is that of edge/, whose connections are all with the outside.
 };
 
 inline constexpr Profile kRecoveryProfile{.name = "recovery",
@@ -139,6 +140,16 @@ inline constexpr std::array kProfiles{
             .shared_group_count = 16,
             .max_shared_edit_interval = 5s,
             .max_group_preload_time = 6s},
+    Profile{.name = "gateways",
+            .min_required_share = 0.2,
+            .min_forbidden_share = 0.02,
+            .min_restored_share = 0.05,
+            .fault_period = 22s,
+            .idle_probability = 0.08,
+            .loss_probability = 0,
+            .initial_flow_count = 16,
+            .max_live_flow_count = 32,
+            .gateway_count = 3},
     Profile{.name = "long-idle",
             .outlasts_blocked_entries = true,
             .fault_period = 6s,

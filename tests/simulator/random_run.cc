@@ -1,5 +1,6 @@
 #include "random_run.h"
 
+#include "edge/edge_run.h"
 #include "random_editor.h"
 #include "random_faults.h"
 
@@ -111,6 +112,7 @@ class RandomRun {
 }  // namespace
 
 RunResult RunSeed(const Profile& profile, uint64_t seed, bool is_tracing) {
+  if (profile.gateway_count > 0) return RunEdgeSeed(profile, seed, is_tracing);
   Simulation simulation(profile, seed, is_tracing);
   RandomRun run(simulation);
   try {

@@ -31,7 +31,7 @@ struct Simulation {
   Editor editor{fleet};
   Vms vms{fleet, editor};
   Oracle oracle{fleet, editor, vms};
-  Faults faults{fleet, oracle};
+  Faults faults{fleet, [this](const SwitchNode& node) { oracle.HandleWipe(node); }};
 };
 
 }  // namespace epochwall::simulator

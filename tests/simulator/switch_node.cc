@@ -11,10 +11,11 @@ constexpr size_t kMaxWorkerCount = 3;
 
 }  // namespace
 
-SwitchNode::SwitchNode(Deployment& deployment, size_t index)
-    : Node(deployment.network.world(), {fmt::format("switch-{}", index), "switch"}),
+SwitchNode::SwitchNode(Deployment& deployment, size_t index, bool is_gateway)
+    : Node(deployment.network.world(), {fmt::format("{}-{}", is_gateway ? "gateway" : "switch", index), "switch"}),
       deployment_(deployment),
-      index_(index) {}
+      index_(index),
+      is_gateway_(is_gateway) {}
 
 void SwitchNode::CreateProcess() {
   vswitch::SwitchCore::Options options{.datapath = {.cluster_id = kClusterId,
@@ -25,6 +26,7 @@ void SwitchNode::CreateProcess() {
                                                     .max_entries = kMaxEntryCount},
                                        .relays = deployment_.relays,
                                        .leaves = deployment_.leaves};
+  options.datapath.is_gateway = is_gateway_;
   // A restart may change the number of shards.
   worker_count_ = options.datapath.worker_count = 1 + world().random().DrawNumber() % kMaxWorkerCount;
   if (deployment_.has_small_limits) {
@@ -79,8 +81,10 @@ void SwitchNode::AttachEthernetDevice(PortId port) {
 }
 
 void SwitchNode::ReceiveFromVm(VmFrame frame, size_t copy_count) {
-  Execute([this, frame = std::move(frame), copy_count] {
-    QueueInput({frame.source, frame.bytes, copy_count}, /*is_from_vm=*/true);
+  Execute([this, frame = std::move(frame), copy_count, arrival_time = ReadClock()] {
+    QueueInput(
+        {frame.source, frame.bytes, copy_count, std::chrono::floor<datapath::CoarseInstant::duration>(arrival_time)},
+        /*is_from_vm=*/true);
   });
 }
 
@@ -104,7 +108,8 @@ void SwitchNode::ProcessInputs(bool is_from_vm) {
   for (Input& input : inputs) {
     wire_->ObserveInput(*this, is_from_vm ? input.bytes : tunnel_tap_.ReceiveDatagram(input.source, input.bytes),
                         is_from_vm);
-    batch.insert(batch.end(), input.copy_count, {input.source, input.bytes});
+    batch.insert(batch.end(), input.copy_count,
+                 {.source = input.source, .bytes = input.bytes, .min_arrival_time = input.arrival_time});
   }
   if (is_from_vm) return core_->ProcessVmFrames(ReadClock(), batch, ChooseWorker());
   has_tunnel_input_ = true;

@@ -40,7 +40,7 @@ class SwitchNode final : public Node,
     RealTime time{};
   };
 
-  SwitchNode(Deployment& deployment, size_t index);
+  SwitchNode(Deployment& deployment, size_t index, bool is_gateway = false);
 
   TunnelTap& tunnel_tap() const { return tunnel_tap_; }
   void Attach(Wire& wire) { wire_ = &wire; }
@@ -48,6 +48,7 @@ class SwitchNode final : public Node,
   void SetStepObserver(Action observe) { observe_step_ = std::move(observe); }
   // The device outlives the process.
   void AttachEthernetDevice(PortId port);
+  // At a gateway, the frame is from the outside.
   void ReceiveFromVm(VmFrame frame, size_t copy_count);
   // Call inside Execute.
   void ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram);
@@ -77,6 +78,7 @@ class SwitchNode final : public Node,
   // During Wire::DeliverToVm: the step that queued the packet.
   const Step& delivered_step() const { return delivered_step_; }
   size_t index() const { return index_; }
+  bool is_gateway() const { return is_gateway_; }
   std::string GetHostId() const { return fmt::format("host-{}", index_); }
   Endpoint GetTunnelAddress() const { return {static_cast<uint32_t>(0x7f010001 + index_), 6081}; }
   Epoch GetAppliedEpoch() const { return core_ ? core_->store().applied_epoch() : 0; }
@@ -95,6 +97,7 @@ class SwitchNode final : public Node,
     Endpoint source;
     packet::Bytes bytes;
     size_t copy_count = 1;
+    datapath::CoarseInstant arrival_time = datapath::CoarseInstant::max();
   };
 
   void CreateProcess() override;
@@ -121,6 +124,7 @@ class SwitchNode final : public Node,
 
   Deployment& deployment_;
   size_t index_;
+  bool is_gateway_;
   mutable TunnelTap tunnel_tap_{kClusterId, GetTunnelAddress()};
   size_t worker_count_ = 1;
   Wire* wire_ = nullptr;

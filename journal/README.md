@@ -28,7 +28,8 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Routers as policy](routers.md)
 - [Keystone](keystone.md)
 - [A port's status, and Nova's events](port-status.md)
-- [Floating IPs: the policy and the API](floating-ips.md)
+- [Public addresses in the API](floating-ips.md)
+- [External connections on the VM's host](translation.md)
 
 ## Controllers and etcd
 

@@ -1,31 +1,34 @@
-# Floating IPs: the policy and the API
+# Public addresses in the API
 
-## State
-
-The policy model (`policy/assignment_table.h`) and the API are complete for IPv4 floating IPs and have unit tests. No switch translates an
-address, and there is no gateway. So `CatalogOptions::serves_gateways` is off and the API refuses `router:external`, without which no
-gateway or floating IP can be created. `GET /v2.0/floatingips` answers an empty list, because clients that find the extension `router` request it.
+[docs/external-networks.md](../docs/external-networks.md) describes the behaviour, and [translation.md](translation.md) the packet path.
 
 ## An assignment
 
-An association compiles to an assignment: a number, a network, a private address and a public address. Entries will store the number, which is
+A floating IP's association, a block of SNAT ports and a routed /64 each compile to an assignment: a number, a network, a private address and a public address. Entries store the number, which is
 never reused. So moving a floating IP ends its connections even at a switch that skips the epochs in between. Repeating the same
 association keeps the number, because clients retry.
 
-A delta is compiled from one resource. So the floating IP's row has a copy of what it needs from its port and its router, and their writes check or update it.
+A delta is compiled from one resource. So each assignment is in the row of what it serves, with a copy of what it needs from the router, whose writes check or update it.
+A withdrawn assignment keeps its addresses and has the number 0.
 
-| Write | Result |
-| --- | --- |
-| The port loses the fixed IP, or the router loses the interface or the gateway | 409 |
-| The port is deleted | It is disassociated in the same epoch, and the history shows it. |
-| The router or the interface goes down | The assignment is withdrawn, and the status is `DOWN`. |
+An assignment for each IPv6 address would have needed an edit for each SLAAC or prefix pair. One for the /64 suffices, because the gateway finds the owner as a host does.
 
 ## No ports for reservations
 
 Neutron reserves each public address with a port. Here it would be a port of one project in another's network, which tenant scopes, history and deletion all rule out.
-The address index holds floating IPs directly instead. A gateway has no address of its own until SNAT needs one, so `enable_snat` and `external_fixed_ips` are refused.
+The address index holds floating IPs and routers directly instead. Blocks and prefixes are in the same index, under keys in IPv6's multicast range.
 
 An allocation reads the external network's row, which takes its project's lock. Two projects' allocations therefore never interleave.
+
+## Blocks
+
+| Option | Result |
+| --- | --- |
+| Hosts lease ports on demand | Rejected. The first connection would need a controller, and returning a lease safely needs proof that no replica uses it. |
+| Four blocks of 256 ports for each address | Rejected. It has four times the assignments for the same ports. |
+| One block of 1,024, given with the fixed IP | Chosen. Only an edit releases it. |
+
+A SNAT address belongs to one router, because a later fragment has no port by which to tell projects apart.
 
 ## Quarantine
 
@@ -36,12 +39,8 @@ A released address must not reach another project for 180 s, so that it gets non
 | A stored release time | Rejected. The release may commit long after it was executed, and the next controller's clock may differ. |
 | A row without a time, which the active controller deletes | Chosen. Its timer starts once the row is committed, and a failover restarts it. That only lengthens the wait. |
 
-The row has the release's number, so a timer cannot end a later quarantine of the same address. The releasing project may take the address again at once. Only an operator can choose
-an address; a project could otherwise put the whole pool into quarantine, one address at a time.
+The row has the release's number, so a timer cannot end a later quarantine of the same address. The releasing project may take the address again at once, but not a block, whose next user may be another VM.
+Only an operator can choose an address; a project could otherwise put the whole pool into quarantine, one address at a time.
 
-## Before turning it on
-
-- The packet path, the gateways and their scope.
-- A restored backup can give an address back to a project that released it after the backup, or free one that is in use. The restore must suspend such assignments and quarantine the addresses.
-- The default `floatingip` quota is 0.
-- Routed IPv6 needs subnet pools, which do not exist.
+A backup can give an address back to a project that has released it, or show as free one that is in use, and the edits that would tell may be lost. So a restore quarantines everything,
+and withdraws each assignment that the fleet's last state lacks. Those return under new numbers.

@@ -1,0 +1,43 @@
+# External connections on the VM's host
+
+## The problem
+
+A connection with the outside has one switch, so no second entry can replace a lost one. It must still keep its orientation and its public port through wipes and migrations.
+
+## An assignment is the remote port
+
+| Option | Result |
+| --- | --- |
+| A table of translations beside the entries | Rejected. It would need its own replication, restore, migration and expiry, in step with the entry's. |
+| The assignment's number is the entry's remote port | Chosen. A bit of the number marks it, and the SNAT port takes a field that only two switches need. |
+
+Verdicts, revalidation, replicas, `connections` and dry runs then work unchanged. So do pins: they keep a connection outside when a route for its address appears, and inside when one disappears.
+Other packets pay nothing, because the outbound fast path tries the external one only after its own has failed.
+
+## Holders know first
+
+Between two switches, either entry can serve a connection, so replication is asynchronous. Here nothing but a SYN passes until two holders have the entry. That costs a round trip
+for each open. Each handshake on a tuple waits again, so a restored entry that was closed cannot be an open connection's, and holds its SNAT port for 30 s instead of 3 hours.
+
+## Finding a SNAT entry
+
+An inbound packet has the public port, and the table is keyed by the private one. A second key in the table would double the entries and have to be crash-consistent with the first.
+The index is private to the process instead. It is rebuilt from the table, and each hit is checked against the entry, so a stale item does no harm.
+
+## When the bytes are translated
+
+Inbound, the tuple is translated before the lookup and the bytes only at delivery. A packet that is held or redirected to a port's new host is then still as the gateway sent it.
+Outbound, a TCP burst is translated once, in place, before it is segmented. Only outbound packets lose a hop; inbound, the gateway's kernel has taken one.
+
+## Choosing a gateway
+
+A timeout would exclude every gateway when the host itself is paused or its link is slow. So liveness is relative: a gateway is live if it has answered nearly as late a ping as any other.
+External entries do not age while none answers, because their peers cannot refresh them.
+
+## Forged sources
+
+A SYN creates only a note, and the SYN-ACK an entry that is not established until a segment acknowledges its number. Until then it may be evicted, and the VM's challenge ACKs do not establish it.
+
+## Open
+
+- Two VMs behind one SNAT address can use the same IPv4 ID for one destination, which then may mix their fragments. The checksum catches nearly all of that.

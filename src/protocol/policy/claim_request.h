@@ -20,6 +20,8 @@ struct ClaimRequest {
   // The latest claim of each address, with epoch 0 if it has none. A later claim voids the request.
   // If it is empty, the port's VM has arrived at the sender, its `next_host`, which asks for the port itself.
   std::vector<AddressClaim> replaced_claims;
+  // Unless it is 0, the request is instead for this many SNAT ports for each of the port's addresses.
+  uint32_t snat_port_count = 0;
 };
 
 }  // namespace epochwall::policy

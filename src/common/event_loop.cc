@@ -1,7 +1,7 @@
 #include "common/event_loop.h"
 
-#include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/prctl.h>
 #include <sys/timerfd.h>
 
 #include <algorithm>
@@ -31,6 +31,8 @@ FileDescriptor CheckDescriptor(int descriptor, const char* operation) {
   if (descriptor < 0) ThrowSystemError(operation);
   return FileDescriptor(descriptor);
 }
+
+timespec ToTimespec(Instant time) { return {time.time_since_epoch() / 1s, (time.time_since_epoch() % 1s).count()}; }
 
 FileDescriptor CreateEventDescriptor() { return CheckDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"); }
 
@@ -134,7 +136,11 @@ struct EventLoop::State {
   void StartTurn(Instant deadline) {
     if (!timers.empty()) deadline = std::min(deadline, timers.begin()->deadline);
     bool blocks = deadline > turn_time + 1ns && !HasQueuedHandler();
-    if (blocks) {
+    const bool sleeps = blocks && deadline <= coalescing_end_time;
+    if (sleeps) {
+      const timespec end_time = ToTimespec(deadline);
+      clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &end_time, nullptr);
+    } else if (blocks) {
       ArmTimer(deadline);
       is_blocked = true;
       blocks = !has_remote_posts && !is_stopping;
@@ -142,8 +148,6 @@ struct EventLoop::State {
     // A process that is continued after SIGSTOP gets EINTR, and must see its input before its timers.
     const std::span hot_lines = hot_memory.lines();
     int count = 0;
-    const bool sleeps = blocks && deadline <= coalescing_end_time;
-    if (pollfd request{timer.get(), POLLIN}; sleeps) poll(&request, 1, -1);
     while ((count = epoll_wait(epoll.get(), events.data(), kMaxEventCount, blocks && !sleeps ? -1 : 0)) < 0) {
       if (errno != EINTR) ThrowSystemError("epoll_wait");
     }
@@ -158,8 +162,7 @@ struct EventLoop::State {
 
   void ArmTimer(Instant deadline) {
     if (std::exchange(armed_deadline, deadline) == deadline) return;
-    const Duration expiry = deadline == Instant::max() ? Duration::zero() : deadline.time_since_epoch();
-    const itimerspec setting{.it_value = {expiry / 1s, (expiry % 1s).count()}};
+    const itimerspec setting{.it_value = ToTimespec(deadline == Instant::max() ? Instant() : deadline)};
     timerfd_settime(timer.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
   }
 
@@ -316,7 +319,10 @@ void EventLoop::HandleSignal(int signal_number, Handler handler) {
 
 bool EventLoop::WasSignalReceived(int signal_number) { return SignalWatcher::WasReceived(signal_number); }
 
-void EventLoop::CoalesceInputUntil(Instant end_time) { state_->coalescing_end_time = end_time; }
+void EventLoop::CoalesceInputUntil(Instant end_time) {
+  // Unlike a timerfd, a sleep has the thread's timer slack, which is 50 us by default.
+  if (std::exchange(state_->coalescing_end_time, end_time) == Instant::min()) prctl(PR_SET_TIMERSLACK, 1);
+}
 
 void EventLoop::SetWakeupPrefetch(PrefetchList list) {
   list.AddMembers(state_->epoll, state_->ready_events);

@@ -60,7 +60,8 @@ class TunnelPeers final : public Transport {
         .source_binding = sender.binding,
         .destination_binding = receiver.binding,
         .tenant = options_.tenant,
-        .flow_hash = static_cast<uint8_t>(packet::ComputeFlowHash(0, flow_hash) & vswitch::kFlowClassMask),
+        .flow_hash =
+            static_cast<uint8_t>(packet::ComputeFlowHash(PortId{sender.port_number}) & vswitch::kFlowClassMask),
         .flags = PacketHeader::kHasEntry | PacketHeader::kConfirmed | PacketHeader::kDestinationMayOpen};
     const uint32_t index = sender.host_index - 1;
     uint8_t* const datagram =

@@ -5,9 +5,9 @@
 
 namespace epochwall::vswitch {
 
-// A class is the top two bits of the header's flow hash. A sender clears the others, so that all datagrams of a
+// A class is the top three bits of the header's flow hash. A sender clears the others, so that all datagrams of a
 // GSO message, which the kernel steers whole, have one flow hash.
-inline constexpr uint32_t kFlowClassShift = 6;
+inline constexpr uint32_t kFlowClassShift = 5;
 inline constexpr uint32_t kFlowClassCount = 256 >> kFlowClassShift;
 inline constexpr uint8_t kFlowClassMask = (kFlowClassCount - 1) << kFlowClassShift;
 

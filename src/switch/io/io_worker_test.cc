@@ -14,7 +14,7 @@ namespace {
 constexpr Endpoint kLoopback{INADDR_LOOPBACK, 0};
 constexpr TenantId kTenant{1};
 constexpr PortId kPort{7};
-constexpr uint16_t kFlowCount = 32;
+constexpr uint16_t kFlowCount = 64;
 
 // A tunnel datagram without protection, or a VM-link frame.
 packet::Bytes EncapsulatePacket(packet::ByteSpan ip_packet, bool is_tunnel) {

@@ -95,8 +95,11 @@ void PacketIo::AssignQueues() {
     std::vector<LinkReader::Assignment> assignments = sockets.TakeAssignments();
     first_worker_->GetReader(link).SetAssignment(assignments.front());
     for (size_t index = 1; index < workers_.size(); ++index) {
-      GetLoop(index).Post([reader = &workers_[index]->GetReader(link), assignment = std::move(assignments[index])] {
-        reader->SetAssignment(assignment);
+      GetLoop(index).Post([worker = workers_[index].get(), link, assignment = std::move(assignments[index])] {
+        worker->GetReader(link).SetAssignment(assignment);
+        // Workers that sent from one socket would contend for its reference count and its memory account.
+        if (link == Link::kVmLink && !assignment.queues.empty())
+          worker->vm_output().SetSocket(assignment.queues.front()->socket);
       });
     }
   }

@@ -23,7 +23,7 @@ constexpr size_t kMaxBatchBytes = 1 << 20;
 }  // namespace
 
 SendQueue::SendQueue(const FileDescriptor& socket, Options options)
-    : socket_(socket),
+    : socket_(&socket),
       options_(std::move(options)),
       sender_(options_.max_segment_size, options_.guard, std::bind_front(&SendQueue::ReportMessage, this)) {}
 
@@ -37,7 +37,7 @@ void SendQueue::FlushUntil(Instant end_time) {
   if (packets_.empty()) return;
   while (sent_group_count_ < groups_.size() || grouped_packet_count_ < packets_.size()) {
     if (sent_group_count_ == groups_.size()) GroupPackets();
-    SendGroup(groups_[sent_group_count_++]);
+    SendGroup(groups_[group_order_[sent_group_count_++] & UINT32_MAX]);
     if (end_time == Instant::max() || sent_group_count_ % kGroupsPerTimeCheck != 0) continue;
     sender_.Flush();
     if (BootClock::now() >= end_time) return;
@@ -74,7 +74,12 @@ void SendQueue::GroupPackets() {
     (list.count++ == 0 ? list.first : packets_[list.last].next) = index;
     list.last = index;
   }
-  for (const Group& added : groups_) group_slots_[added.slot_index] = 0;
+  group_order_.clear();
+  for (const Group& added : groups_) {
+    group_slots_[added.slot_index] = 0;
+    group_order_.push_back(uint64_t{added.socket_key} << 32 | group_order_.size());
+  }
+  if (options_.select_socket) std::ranges::sort(group_order_);
   recent_group_count_ = std::max(groups_.size(), recent_group_count_ * 7 / 8);
 }
 
@@ -107,7 +112,7 @@ uint8_t SendQueue::AssignClass(const Packet& packet) {
 void SendQueue::SendGroup(const Group& group) {
   sender_.SetSocket(options_.select_socket ? *options_.select_socket(group.socket_key / kFlowClassCount,
                                                                      group.socket_key % kFlowClassCount)
-                                           : socket_);
+                                           : *socket_);
   const bool has_receiver = !options_.has_receiver || options_.has_receiver(group.destination);
   for (const List& list : group.classes) {
     if (list.count == 0) continue;

@@ -42,6 +42,8 @@ class SendQueue {
   }
   // What has not been sent at `deadline` is voided. Needs a guard.
   void SetDeadline(Instant deadline) { sender_.SetDeadline(deadline); }
+  // Replaces the constructor's socket.
+  void SetSocket(const FileDescriptor& socket) { socket_ = &socket; }
   void Flush() { FlushUntil(Instant::max()); }
   // Stops soon after `end_time`, and leaves the rest in the queue.
   void FlushUntil(Instant end_time);
@@ -53,7 +55,7 @@ class SendQueue {
   void ListHotMemory(PrefetchList& list) const {
     list.AddObjects(options_, run_length_);
     list.AddMembers(arena_, run_.front());
-    list.AddBuffers(packets_, groups_, send_order_, group_slots_, min_classes_);
+    list.AddBuffers(packets_, groups_, group_order_, send_order_, group_slots_, min_classes_);
     arena_.ListHotMemory(list);
     sender_.ListHotMemory(list);
   }
@@ -97,7 +99,7 @@ class SendQueue {
   void ReportMessage(SendResult result, size_t packet_count);
   void ReportUnsent(const Packet& packet, SendResult result) const;
 
-  const FileDescriptor& socket_;
+  const FileDescriptor* socket_;
   const Options options_;
   UdpSender sender_;
   packet::PacketArena arena_;
@@ -105,6 +107,9 @@ class SendQueue {
   std::vector<Packet> packets_;
   size_t grouped_packet_count_ = 0;
   std::vector<Group> groups_;
+  // Socket keys, with the groups' indexes in the low half. A socket's messages share a system call if they are
+  // adjacent.
+  std::vector<uint64_t> group_order_;
   size_t sent_group_count_ = 0;
   std::vector<uint32_t> send_order_;   // The indexes of the packets that `sender_` was given.
   size_t reported_packet_count_ = 0;   // Of those.

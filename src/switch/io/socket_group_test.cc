@@ -15,7 +15,7 @@ using testing::Pair;
 constexpr Endpoint kLoopback{INADDR_LOOPBACK, 0};
 constexpr TenantId kFlooder{1};
 constexpr TenantId kNeighbour{2};
-constexpr size_t kThreadCount = 5;
+constexpr size_t kThreadCount = 1 + kFlowClassCount;
 
 class SocketGroupTest : public testing::Test {
  protected:
@@ -167,7 +167,7 @@ TEST_F(TunnelGroupTest, FlowClassesGetTheirWorkersAfterTheBacklogOfASingleWorker
     SendPacket(10, flow_class, packet::OptionType::kPreviousPacket);
     EXPECT_EQ(DrainFirstQueue().first, readers.front());
   }
-  EXPECT_THAT(readers, testing::UnorderedElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(readers, testing::UnorderedElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
 
   const size_t queue_count = group_->queue_count();
   for (const size_t thread_count : {1, 3, 9}) HandOver(thread_count);
@@ -198,7 +198,7 @@ TEST_F(TunnelGroupTest, AGatewaysTenantsWithoutAQueueHaveTheWorkersToo) {
     SendPacket(11, flow_class);
     readers.push_back(DrainFirstQueue().first);
   }
-  EXPECT_THAT(readers, testing::UnorderedElementsAre(1, 2, 3, 4));
+  EXPECT_THAT(readers, testing::UnorderedElementsAre(1, 2, 3, 4, 5, 6, 7, 8));
 }
 
 TEST_F(VmLinkGroupTest, EachSourceAddressHasAQueue) {

@@ -54,6 +54,8 @@ class VmOutput final : private SendListener {
   TenantId heavy_account() const { return heavy_account_; }
   Duration EstimateFlushTime() const { return frame_count_ * frame_time_; }
   void ClearCaches();
+  // Sends from another socket with the VM link's address.
+  void SetSocket(const FileDescriptor& socket) { queue_.SetSocket(socket); }
   void MoveToCurrentThread() { guard_.MoveToCurrentThread(); }
 
   ListenerProbe& listeners() { return listeners_; }

@@ -5,6 +5,8 @@
 
 #include <stdexcept>
 
+#include "common/prefetch_list.h"
+
 namespace epochwall::packet {
 namespace {
 
@@ -36,6 +38,14 @@ class IpsecMbGcm final : public AesGcm {
   }
   Tag Decrypt(const Nonce& nonce, ByteSpan associated_data, ByteSpan input, uint8_t* output) override {
     return RunCipher(functions_.decrypt, nonce, associated_data, input, output);
+  }
+  // The round keys start the schedule. The low powers of the hash key, which a small packet needs, end it.
+  void PrefetchKey() const override {
+    const auto* const bytes = reinterpret_cast<const uint8_t*>(&schedule_);
+    for (size_t offset = 0; offset < 3 * PrefetchList::kLineSize; offset += PrefetchList::kLineSize) {
+      PrefetchLine(bytes + offset);
+      PrefetchLine(bytes + sizeof schedule_ - 1 - offset);
+    }
   }
 
  private:

@@ -25,6 +25,7 @@ class AesGcm {
   // must compare it before using the output.
   virtual Tag Encrypt(const Nonce& nonce, ByteSpan associated_data, ByteSpan input, uint8_t* output) = 0;
   virtual Tag Decrypt(const Nonce& nonce, ByteSpan associated_data, ByteSpan input, uint8_t* output) = 0;
+  virtual void PrefetchKey() const {}
 };
 
 }  // namespace epochwall::packet

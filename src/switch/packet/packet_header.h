@@ -75,6 +75,9 @@ inline uint8_t ComputeFlowHash(const Tuple& tuple) {
       uint32_t{tuple.ports.src_port} << 16 | tuple.ports.dst_port);
 }
 
+// For all flows of a port that one worker reads. Dividing them would only make that worker's GSO messages smaller.
+inline uint8_t ComputeFlowHash(PortId source_port) { return ComputeFlowHash(0, ToNumber(source_port)); }
+
 struct TunnelDatagram {
   // The codec never returns kUnmarkable: an authentic packet with a congestion mark that its payload cannot carry.
   enum class Kind : uint8_t { kPacket, kMessage, kMalformed, kForged, kReplayed, kUnmarkable };

@@ -13,6 +13,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "common/clock.h"
+#include "common/prefetch_list.h"
 
 namespace epochwall::packet {
 
@@ -44,6 +45,7 @@ class ReplayWindows {
       const uint64_t bit = uint64_t{1} << sequence % 64;
       return (words_[sequence % kBitCount / 64].fetch_or(bit, std::memory_order_relaxed) & bit) == 0;
     }
+    void PrefetchSequence(uint32_t sequence) const { PrefetchLine(&words_[sequence % kBitCount / 64]); }
 
    private:
     std::array<std::atomic<uint64_t>, kBitCount / 64> words_{};

@@ -285,6 +285,15 @@ void TunnelCodec::OpenDatagram(Endpoint outer_source, ByteSpan datagram, uint8_t
   OpenSealed(sealed, datagram, plaintext, result);
 }
 
+void TunnelCodec::PrefetchSession(Endpoint outer_source, ByteSpan datagram) const {
+  if (datagram.size() < kMessageHeaderSize) return;
+  const auto found = receive_sessions_.find({outer_source.address, Load<uint64_t>(&datagram[kSessionOffset])});
+  if (found == receive_sessions_.end()) return;
+  const ReceiveSession& session = found->second;
+  if (session.page) session.page->PrefetchSequence(Load<uint32_t>(&datagram[kSequenceOffset]));
+  session.cipher->PrefetchKey();
+}
+
 TunnelDatagram TunnelCodec::InspectDatagram(Endpoint outer_source, Endpoint receiver, ByteSpan datagram,
                                             Bytes& plaintext) {
   SealedDatagram sealed(outer_source, receiver, /*checks_replay=*/false);

@@ -67,6 +67,8 @@ class TunnelCodec {
   // `plaintext` has datagram.size() bytes, and may be datagram.data(). The result's payload is in it, at the same
   // offset as in `datagram`. Its tenant is authentic only if it is the destination port's, which the caller must check.
   void OpenDatagram(Endpoint outer_source, ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result);
+  // Loads what OpenDatagram will need for the datagram's session, so that a batch's cache misses overlap.
+  void PrefetchSession(Endpoint outer_source, ByteSpan datagram) const;
   // Opens a copy of any switch's datagram, and leaves the replay windows alone. The payload is in `plaintext`.
   TunnelDatagram InspectDatagram(Endpoint outer_source, Endpoint receiver, ByteSpan datagram, Bytes& plaintext);
   // Ages the replay windows and frees unused keys. Call it before each batch of OpenDatagram.

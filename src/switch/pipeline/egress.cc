@@ -143,7 +143,9 @@ void Egress::SendPacket(const OutboundPacket& packet, PacketHeader& header, Endp
   const packet::ByteSpan bytes =
       packet.frame.bytes.empty() ? context.worker->CopyBytes(packet.ip.bytes) : packet.ip.bytes;
   if (peer == context.address) return context.worker->QueueLocalPacket(header, bytes);
-  header.flow_hash = packet::ComputeFlowHash(packet.ip.tuple);
+  // A device has several queues, and a `udp_address` one.
+  header.flow_hash =
+      port.udp_address == Endpoint{} ? packet::ComputeFlowHash(packet.ip.tuple) : packet::ComputeFlowHash(port.id);
   header.send_time = EncodeSendTime(context.now);
   context.worker->QueueTunnelPacket(port.tenant->id, peer, header, bytes, packet.key.hash, packet.frame.gso_size);
 }

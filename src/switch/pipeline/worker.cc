@@ -48,6 +48,9 @@ void Worker::SortFrames(std::span<const Datagram> frames) {
 void Worker::DecryptDatagrams(std::span<const Datagram> datagrams) {
   counters.tunnel_datagrams += datagrams.size();
   if (decoded_.size() < datagrams.size()) decoded_.resize(datagrams.size());
+  for (Endpoint source; const Datagram& datagram : datagrams) {
+    if (std::exchange(source, datagram.source) != datagram.source) codec.PrefetchSession(source, datagram.bytes);
+  }
   TunnelDatagram* next = decoded_.data();
   for (const Datagram& datagram : datagrams) {
     codec.OpenDatagram(datagram.source, datagram.bytes, datagram.bytes.data(), *next);

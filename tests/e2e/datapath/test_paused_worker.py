@@ -74,8 +74,8 @@ def test_a_worker_paused_with_a_locked_shard_costs_other_workers_flows_nothing(
     cluster = start_cluster(2, "--workers", WORKER_COUNT)
     tenant = Tenant(cluster)
     group = tenant.create_open_security_group()
-    server = tenant.create_vm(1, [group])
-    trigger, *connections = (Connection(tenant.create_vm(0, [group]), server).open() for _ in range(10))
+    servers = [tenant.create_vm(1, [group]) for _ in range(10)]  # Each has one flow class.
+    trigger, *connections = (Connection(tenant.create_vm(0, [group]), server).open() for server in servers)
     cluster.wait_until_replicated()
     worker_index = find_worker(cluster, (trigger, True))
     # Only the trigger's packet may reach the worker, so that it locks a known shard.
@@ -84,8 +84,9 @@ def test_a_worker_paused_with_a_locked_shard_costs_other_workers_flows_nothing(
                   and find_worker(cluster, (connection, from_client)) != worker_index]
     assert {from_client for _, from_client in directions} == {True, False}
     other_client = next(connection.client for connection, from_client in directions if from_client)
-    delayed = next(each for each in (Connection(trigger.client, server).open() for _ in range(20))
+    delayed = next(each for each in (Connection(trigger.client, server).open() for server in servers)
                    if find_worker(cluster, (each, False)) != worker_index)
+    server = delayed.server
 
     def check_other_flows() -> dict[str, float]:
         for connection, from_client in directions:
@@ -123,7 +124,7 @@ def test_a_worker_paused_with_a_locked_shard_costs_other_workers_flows_nothing(
         Connection(other_client, server, dst_port=81).assert_refused()
         assert check_other_flows()[denial_metric] == old_count + 1
         assert not trigger.client.receive_all(timeout=0)
-    assert server.is_received(trigger_packet)
+    assert trigger.server.is_received(trigger_packet)
     received_packets = [trigger.client.receive() for _ in delayed_packets]
     assert [packet and packet.data for packet in received_packets] == delayed_packets
 

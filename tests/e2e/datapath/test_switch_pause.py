@@ -65,15 +65,18 @@ def pause_worker_with_packets(cluster: Cluster, preload_library: Path, pause_fil
     tenant = Tenant(cluster)
     group = tenant.create_security_group()
     rule = tenant.create_rule(group, protocol="tcp", dst_port=80)
-    client, server = tenant.create_vm(client_host_index, [group]), tenant.create_vm(1, [group])
-    connections = [Connection(client, server).open() for _ in range(64)]
+    # A VM has one flow class, so it takes many to reach every worker through the tunnel.
+    clients = [tenant.create_vm(client_host_index, [group]) for _ in range(32 if client_host_index == 0 else 1)]
+    server = tenant.create_vm(1, [group])
+    connections = {client: [Connection(client, server).open() for _ in range(64 // len(clients))] for client in clients}
     cluster.environment.update(LD_PRELOAD=str(preload_library), ASAN_OPTIONS="verify_asan_link_order=0",
                                PAUSED_THREAD=thread_name, PAUSE_FILE=str(pause_file))
     cluster.restart_nodes("switch-1")
     cluster.wait_until_healthy("switch-1")
 
     def send_until_paused() -> bool:
-        client.send_burst([each.build_packet(True, payload=b"STOP-BEFORE-SEND") for each in connections])
+        for client in clients:
+            client.send_burst([each.build_packet(True, payload=b"STOP-BEFORE-SEND") for each in connections[client]])
         return pause_file.exists()
 
     wait_until(send_until_paused, f"{thread_name} has paused", interval=0.001)

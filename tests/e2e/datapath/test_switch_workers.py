@@ -37,15 +37,16 @@ def test_flows_stay_in_order_across_workers_and_changes_of_their_count(start_clu
     cluster = start_cluster(2, "--workers", 4)
     tenant = Tenant(cluster)
     group = tenant.create_open_security_group()
-    client, server = tenant.create_vm(0, [group]), tenant.create_vm(1, [group])
-    connections = [Connection(client, server).open() for _ in range(16)]
+    server = tenant.create_vm(1, [group])
+    clients = [tenant.create_vm(0, [group]) for _ in range(8)]
+    connections = itertools.cycle([[Connection(client, server).open() for _ in range(16)] for client in clients])
 
     def count_busy_workers() -> int:
         return sum(value > 1000 for name, value in cluster.fetch_metrics("switch-1").items()
                    if name.startswith("epochwall_switch_worker_packets_total"))
 
-    with BackgroundTask(lambda: exchange_bursts(connections), 0.001):
-        wait_until(lambda: count_busy_workers() >= 3, "one VM has used three workers")
+    with BackgroundTask(lambda: exchange_bursts(next(connections)), 0.001):
+        wait_until(lambda: count_busy_workers() >= 3, "one VM's packets have used three workers")
         for worker_count in (1, 8, 2):
             cluster.start("--workers", worker_count)
             cluster.run_command("node", "restart", "--role", "switch")

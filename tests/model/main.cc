@@ -18,7 +18,7 @@ struct Options : SeedOptions {
 };
 
 // Each seed draws its own weights, so that some concentrate on a few faults.
-std::vector<Action> DrawActionMix(std::mt19937_64& random, bool has_evacuations) {
+std::vector<Action> DrawActionMix(std::mt19937_64& random, bool has_evacuations, bool has_double_migrations) {
   const std::map<Action, size_t> base_weights{
       {kSend, 8},          {kConnect, 3}, {kClose, 3}, {kExpire, 2}, {kToggleHolder, 2}, {kToggleCommits, 2},
       {kReleasePacket, 4}, {kReplay, 6},  {kApply, 4}, {kSync, 6},   {kDeliver, 12}};
@@ -26,6 +26,7 @@ std::vector<Action> DrawActionMix(std::mt19937_64& random, bool has_evacuations)
   for (int index = 0; index < kActionCount; ++index) {
     const auto action = static_cast<Action>(index);
     if ((action == kDeferHolder || action == kRebootVm || action == kEvacuate) && !has_evacuations) continue;
+    if (action == kMigrateThroughDeferredHolder && !has_double_migrations) continue;
     const size_t weight = base_weights.contains(action) ? base_weights.at(action) : 1;
     actions.insert(actions.end(), (weight << random() % 5) / 2, action);
   }
@@ -38,7 +39,8 @@ void RunSeed(Variant variant, uint64_t seed) {
   constexpr std::array kHostCounts{1, 2, 2, 3, 3, 4, 4, 5};
   std::mt19937_64 random(seed);
   World world(variant, /*is_tcp=*/seed % 2 != 0, kHostCounts[seed / 2 % kHostCounts.size()]);
-  const std::vector<Action> actions = DrawActionMix(random, /*has_evacuations=*/seed / 16 % 4 == 0);
+  const std::vector<Action> actions =
+      DrawActionMix(random, /*has_evacuations=*/seed / 16 % 4 == 0, /*has_double_migrations=*/seed / 16 % 16 == 8);
   const uint64_t idle_interval = 2 << random() % 5;
   for (int step = 1; step <= kStepCount; ++step) {
     const Action action = actions[random() % actions.size()];

@@ -33,8 +33,8 @@ EntryStatus World::GetCopyStatus(int port) const {
   return status;
 }
 
-// Only a wipe, a reboot, the delisting of an unread holder or the end of a table that has deferred one excuses the loss
-// of an entry.
+// Only a wipe, a reboot, the delisting of an unread holder or, for TCP, the end of a table that has deferred one
+// excuses the loss of an entry.
 void World::ObserveFault(bool may_lose_entries) {
   for (const int port : {0, 1}) {
     Retention& retention = oracle_.retentions[port];

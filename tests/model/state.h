@@ -25,9 +25,10 @@ struct Placement {
 
   Value host = 0;
   Value binding = 0;
-  ByHost<Value> listed_since{};  // Of the effective holders.
-  Value epoch = 0;               // Of the last change.
-  ByHost<Value> deferred_by{};   // The only Table::writer for which that holder's TCP entry is valid.
+  ByHost<Value> listed_since{};    // Of the effective holders.
+  Value epoch = 0;                 // Of the last change.
+  ByHost<Value> deferred_by{};     // The only Table::writer for which that holder's TCP entry is valid.
+  ByHost<Value> udp_kept_since{};  // If nonzero, replaces `listed_since` for that holder's UDP entry.
 };
 
 struct Policy {

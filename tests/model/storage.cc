@@ -24,8 +24,10 @@ bool World::HasTombstone(const Table& table, Value openers) {
 }
 
 // Whether `host` has been the port's host or holder ever since it last updated `partition`.
-bool World::IsListed(const Partition& partition, const Placement& placement, int host) {
-  const Value since = placement.listed_since[host];
+bool World::IsListed(const Partition& partition, const Placement& placement, int host) const {
+  const bool is_kept = placement.udp_kept_since[host] &&
+                       (is_tcp_ ? variant_ == kMissedBindingKeepsTcp : variant_ != kMissedBindingDiscardsUdp);
+  const Value since = is_kept ? placement.udp_kept_since[host] : placement.listed_since[host];
   return partition.table.binding == placement.binding ||
          (since && since <= std::max(partition.table.binding, partition.listing));
 }

@@ -16,6 +16,7 @@ enum class Variant {
   kNoChallenge,
   kNoAdoption,
   kDeferralAbandons,
+  kMissedBindingDiscardsUdp,
   // These count as caught only by a wrong verdict.
   kImportFile,
   kKeepTable,
@@ -48,6 +49,7 @@ enum class Variant {
   kSharedDeferral,
   kKeepDeferredReplica,
   kNoDeferredTombstone,
+  kMissedBindingKeepsTcp,
   kDeferUdp,
 };
 
@@ -59,6 +61,7 @@ inline constexpr auto kVariantNames = std::to_array<std::string_view>({"correct"
                                                                        "no_challenge",
                                                                        "no_adoption",
                                                                        "deferral_abandons",
+                                                                       "missed_binding_discards_udp",
                                                                        "import_file",
                                                                        "keep_table",
                                                                        "keep_replica",
@@ -90,6 +93,7 @@ inline constexpr auto kVariantNames = std::to_array<std::string_view>({"correct"
                                                                        "shared_deferral",
                                                                        "keep_deferred_replica",
                                                                        "no_deferred_tombstone",
+                                                                       "missed_binding_keeps_tcp",
                                                                        "defer_udp"});
 static_assert(kVariantNames.size() == static_cast<size_t>(Variant::kDeferUdp) + 1);
 

@@ -45,12 +45,14 @@ void World::Migrate(int port, int host) {
   ExpireLeasesBefore(boot_epochs_[port]);  // No VM boots and then migrates within one lease.
   exceptions_[port] = placement.listed_since;
   const bool has_deferred_holder = placement.deferred_by != ByHost<Value>{};
+  if (placement.deferred_by[placement.host] && !placement.udp_kept_since[placement.host])
+    placement.udp_kept_since[placement.host] = placement.listed_since[placement.host];
   if (std::exchange(placement.deferred_by[placement.host], 0) || !exceptions_[port][placement.host])
     exceptions_[port][placement.host] = placement.binding;
   placement.host = vms_[port].host = host;
   placement.binding = GetHead() + 1;
   AppendPlacements(placements);
-  ObserveFault(/*may_lose_entries=*/has_deferred_holder);
+  ObserveFault(/*may_lose_entries=*/is_tcp_ && has_deferred_holder);
 }
 
 // The operator declares it, so the port starts again without entries. The VM starts once that is committed and applied.
@@ -78,7 +80,18 @@ void World::DeferHolder(int port, int holder) {
   exceptions_[port][holder] = placement.listed_since[holder];
   placement.deferred_by[holder] = is_current ? table.writer : ++last_id_;
   AppendPlacements(placements);
-  ObserveFault(/*may_lose_entries=*/!is_current);
+  ObserveFault(/*may_lose_entries=*/is_tcp_ && !is_current);
+}
+
+// The previous host is deferred, misses its next binding, and then returns as a holder or as the port's host.
+void World::MigrateThroughDeferredHolder(int port, unsigned argument) {
+  const int previous_host = GetPlacement(port).host;
+  RunAction(kEvacuate, port, argument);
+  if (!GetPlacement(port).deferred_by[previous_host]) return;
+  Migrate(port, previous_host);
+  Migrate(port, argument / 32 % host_count_);
+  if (argument / 256 % 2 != 0) Migrate(port, previous_host);
+  hosts_[previous_host].is_cut_off = false;
 }
 
 void World::SetHolder(int port, int holder, bool is_listed) {
@@ -88,6 +101,7 @@ void World::SetHolder(int port, int holder, bool is_listed) {
   Value& host_listing = host_holders_[placement.host][holder];
   // The host's own listing of that holder must not make a deferred replica valid again.
   const bool was_deferred = std::exchange(placement.deferred_by[holder], 0);
+  placement.udp_kept_since[holder] = 0;
   const bool needs_new_listing =
       host_listing && (was_deferred || std::max(host_listing, placement.binding) < exception);
   (exception ? exception : host_listing) = is_listed || needs_new_listing ? GetHead() + 1 : 0;
@@ -207,6 +221,9 @@ void World::RunAction(Action action, int port, unsigned argument) {
         if (hosts_[holder].is_cut_off) DeferHolder(port, holder);
       }
       if (argument / 8 % 2 != 0) RunAction(kReuseTuple, argument / 16 % 2);
+      break;
+    case kMigrateThroughDeferredHolder:  // Another such sequence.
+      MigrateThroughDeferredHolder(port, argument);
       break;
     case kRebootVm:
       RebootVm(port, index);

@@ -36,6 +36,7 @@ enum Action {
   kReplay,
   // The exhaustive search omits the rest.
   kEvacuate,
+  kMigrateThroughDeferredHolder,
   kSendStraySynAck,
   kRefuse,
   kRestart,
@@ -80,6 +81,7 @@ class World {
   void Migrate(int port, int host);
   void RebootVm(int port, int host);
   void DeferHolder(int port, int holder);
+  void MigrateThroughDeferredHolder(int port, unsigned argument);
   void SetHolder(int port, int holder, bool is_listed);
   void ExpireLeasesBefore(Value epoch);
   void SendMessage(const Message& message);
@@ -90,7 +92,7 @@ class World {
   static bool IsRestored(const Table& table);
   static bool CanCreateEntry(const Table& table);
   static bool HasTombstone(const Table& table, Value openers);
-  static bool IsListed(const Partition& partition, const Placement& placement, int host);
+  bool IsListed(const Partition& partition, const Placement& placement, int host) const;
   static bool IsReplicated(Partition& partition);
   bool IsInEffect(int port, const Placement& placement) const;
   void ApplyEpoch(int host, Value epoch);

@@ -18,15 +18,25 @@ constexpr size_t kMaxPacketsPerSlice = 512;
 constexpr Duration kPassIntervalPerPacket = 2us;
 // Likewise for the passes of all queues that no event of their own port has caused.
 constexpr Duration kPollIntervalPerQueue = 50us;
+// A holder's answer causes a replay, so polling a queue that awaits only holders merely renews the wait.
+constexpr Duration kReplicationPollIntervalPerQueue = 200us;
+// Up to this many queues, each epoch and lease causes a pass of all.
+constexpr size_t kMaxEagerQueueCount = 64;
 // Less than a slice of revalidations takes, so the worker does not idle.
 constexpr Duration kRevalidationSliceInterval = 10us;
 
 // Well below every entry's timeout, so that a released packet cannot outlive its connection's other end.
 constexpr Duration kMaxExtendedWait = 10s;
 
-bool IsReplicationProgressing(const LocalPort* port, DropReason reason) {
-  return (reason == DropReason::kRestoreTimeout || reason == DropReason::kHolderTimeout) && port != nullptr &&
-         port->replicas->IsProgressing();
+// A stalled restore may last for minutes, and its packets would fill the queue that handshakes need.
+bool MayExtendWait(const LocalPort* port, DropReason reason) {
+  return reason == DropReason::kHolderTimeout ||
+         (reason == DropReason::kRestoreTimeout && port != nullptr && port->replicas->IsProgressing());
+}
+
+bool AwaitsHolders(const HeldPacket& packet, DropReason reason) {
+  return packet.stage != Stage::kFrame &&
+         (reason == DropReason::kRestoreTimeout || reason == DropReason::kHolderTimeout);
 }
 
 bool IsWithinLimits(TenantId tenant, size_t port_byte_count, size_t tenant_byte_count) {
@@ -41,8 +51,7 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
                         PacketDisposition& disposition) {
   const Instant arrival_time = replayed_ != nullptr ? replayed_->arrival_time : context_.now;
   if (arrival_time + disposition.timeout <= context_.now &&
-      (arrival_time + kMaxExtendedWait <= context_.now ||
-       !IsReplicationProgressing(ports_.Find(port), disposition.reason)))
+      (arrival_time + kMaxExtendedWait <= context_.now || !MayExtendWait(ports_.Find(port), disposition.reason)))
     return false;
   // A replayed packet stays where it is, unless it has reached a later stage or waits with another flow.
   const bool is_new = replayed_ == nullptr || replayed_->packet.stage != packet.stage ||
@@ -50,8 +59,11 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
   const size_t byte_count = bytes.size() + kOverheadPerPacket;
   Queue& queue = queues_[port];
   queue.retry_interval = std::min(queue.retry_interval, disposition.retry_interval);
+  const bool awaits_holders = AwaitsHolders(packet, disposition.reason);
+  if (!awaits_holders) policy_waiters_.insert(port);
   if (is_new) {
-    Schedule(port, queue, context_.now + disposition.retry_interval);
+    const Duration interval = disposition.retry_interval;
+    Schedule(port, queue, context_.now + (awaits_holders ? GetPollInterval(port, interval) : interval));
     const uint8_t class_index =
         (disposition.may_be_denied ? 1 : 0) + (packet.header.Has(PacketHeader::kExternal) ? 2 : 0);
     size_t& port_byte_count = queue.byte_counts[class_index];
@@ -115,6 +127,11 @@ void HoldQueue::Schedule(PortId port, Queue& queue, Instant time) {
   due_ports_.emplace(time, port);
 }
 
+Duration HoldQueue::GetPollInterval(PortId port, Duration retry_interval) const {
+  const Duration interval = policy_waiters_.contains(port) ? kPollIntervalPerQueue : kReplicationPollIntervalPerQueue;
+  return std::max<Duration>(retry_interval, interval * queues_.size());
+}
+
 void HoldQueue::RequestReplay(PortId port) {
   const auto found = queues_.find(port);
   if (found == queues_.end()) return;
@@ -123,12 +140,16 @@ void HoldQueue::RequestReplay(PortId port) {
 }
 
 void HoldQueue::RequestReplayOfAll() {
+  if (queues_.size() <= kMaxEagerQueueCount) {
+    for (const auto& [port, queue] : queues_) RequestReplay(port);
+    return;
+  }
   size_t index = 0;
-  for (auto& [port, queue] : queues_) {
+  for (const PortId port : policy_waiters_) {
     if (++index <= kMaxPacketsPerSlice) {
       RequestReplay(port);
     } else {
-      Schedule(port, queue, context_.now + kPollIntervalPerQueue * index);
+      Schedule(port, queues_.at(port), context_.now + kPollIntervalPerQueue * index);
     }
   }
 }
@@ -187,6 +208,7 @@ void HoldQueue::ReplayIfDue(Visitor process) {
       queue.remaining_count = queue.items.size();
       queue.needs_pass = false;
       queue.retry_interval = PacketDisposition().retry_interval;
+      policy_waiters_.erase(port);
       ++queue.pass;
     }
     for (; budget > 0 && queue.remaining_count > 0 && !is_slice_exhausted(); --budget, --queue.remaining_count) {
@@ -203,6 +225,7 @@ void HoldQueue::ReplayIfDue(Visitor process) {
     }
     if (queue.items.empty()) {
       due_ports_.erase({queue.due_time, port});
+      policy_waiters_.erase(port);
       queues_.erase(port);
       continue;
     }
@@ -210,7 +233,7 @@ void HoldQueue::ReplayIfDue(Visitor process) {
     if (std::exchange(queue.awaits_budget, false) || queue.remaining_count == 0)
       queue.earliest_pass = now + kPassIntervalPerPacket * std::exchange(queue.held_again_count, 0);
     if (is_slice_exhausted()) queue.earliest_pass = std::max(queue.earliest_pass, now + kRevalidationSliceInterval);
-    const Duration retry_interval = std::max<Duration>(queue.retry_interval, kPollIntervalPerQueue * queues_.size());
+    const Duration retry_interval = GetPollInterval(port, queue.retry_interval);
     Schedule(port, queue, queue.remaining_count > 0 || queue.needs_pass ? now : now + retry_interval);
   }
 }

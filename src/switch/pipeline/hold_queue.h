@@ -48,6 +48,7 @@ class HoldQueue {
 
   // Something that the port's packets may be waiting for has happened.
   void RequestReplay(PortId port);
+  // For a new epoch or lease. If many ports have packets, this skips those that await only their holders.
   void RequestReplayOfAll();
   // Replays a bounded number of packets.
   void ReplayIfDue(Visitor process);
@@ -88,6 +89,7 @@ class HoldQueue {
   };
 
   void Schedule(PortId port, Queue& queue, Instant time);
+  Duration GetPollInterval(PortId port, Duration retry_interval) const;
   void RemoveAtCursor(Queue& queue);
   void AttributeDrops(PortId id, Queue& queue) const;
 
@@ -96,6 +98,7 @@ class HoldQueue {
   std::map<PortId, Queue> queues_;
   absl::flat_hash_map<TenantId, ByteCounts> tenant_byte_counts_;
   absl::btree_set<std::pair<Instant, PortId>> due_ports_;
+  absl::btree_set<PortId> policy_waiters_;  // Since their last pass began, these have held a packet for another reason.
   const Item* replayed_ = nullptr;
   bool is_held_again_ = false;
 };

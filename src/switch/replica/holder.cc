@@ -37,6 +37,7 @@ struct Holder::Push {
 void Holder::PutReplica(Partition& partition, const policy::Placement& placement) {
   const conntrack::PartitionHeader& header = *partition.header;
   Replica& replica = replicas_[header.port];
+  if (!header.is_complete) incomplete_ports_.insert(header.port);
   if (replica.binding != placement.binding || replica.listing != header.listing) {
     replica = {&partition, placement.host, placement.binding, header.listing};
     RecordFillProgress(replica, placement.host != HostNumber{} ? kHostProgressTimeout : kFillProgressTimeout);
@@ -91,20 +92,23 @@ void Holder::RequestFill(PortId port) {
 
 void Holder::EraseReplica(PortId port) {
   replicas_.erase(port);
+  incomplete_ports_.erase(port);
   refills_.erase(port);
   early_opens_.erase(port);
   unfilled_ports_.erase(port);
 }
 
-size_t Holder::CountIncompleteReplicas() const {
-  return std::ranges::count_if(replicas_, [](const auto& item) { return !item.second.partition->header->is_complete; });
+size_t Holder::CountIncompleteReplicas() {
+  absl::erase_if(incomplete_ports_,
+                 [&](PortId port) { return replicas_.at(port).partition->header->is_complete != 0; });
+  return incomplete_ports_.size();
 }
 
 bool Holder::IsRefilling() const {
   // Slices delay both a port's first fill request and the one that starts its refill.
   const Duration round_duration = kFillRequestSliceInterval * (replicas_.size() / kMaxPortsPerSlice);
   return context_.now < fill_progress_deadline_ + 2 * round_duration &&
-         std::ranges::any_of(replicas_, [&](const auto& item) { return IsEmptiedByWipe(item.second); });
+         std::ranges::any_of(incomplete_ports_, [&](PortId port) { return IsEmptiedByWipe(replicas_.at(port)); });
 }
 
 bool Holder::IsEmptiedByWipe(const Replica& replica) const {

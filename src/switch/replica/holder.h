@@ -9,6 +9,7 @@
 #include <set>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "switch/replica/replica_refill.h"
 
 namespace epochwall::replica {
@@ -29,7 +30,7 @@ class Holder {
   bool HandleAnswer(Endpoint peer, MessageType type, PortId port, packet::Reader body);
   void Tick();
   Instant GetNextDeadline() const;
-  size_t CountIncompleteReplicas() const;
+  size_t CountIncompleteReplicas();
   // Replicas that a wipe has emptied are incomplete, and still arriving.
   bool IsRefilling() const;
 
@@ -79,7 +80,8 @@ class Holder {
 
   Context& context_;
   absl::flat_hash_map<PortId, Replica> replicas_;
-  std::set<PortId> unfilled_ports_;  // Replicas that their ports' hosts have yet to fill.
+  absl::flat_hash_set<PortId> incomplete_ports_;  // May include complete replicas.
+  std::set<PortId> unfilled_ports_;               // Replicas that their ports' hosts have yet to fill.
   StreamWindow refill_window_;
   std::map<PortId, ReplicaRefill> refills_;
   Instant next_refill_run_ = Instant::max();

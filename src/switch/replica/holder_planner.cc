@@ -24,6 +24,9 @@ constexpr size_t kLongPlanPortCount = 1024;
 // Such a plan is followed by a pause of this many times its duration, up to a limit.
 constexpr int kLongPlanPauseFactor = 10;
 constexpr Duration kMaxLongPlanPause = 150ms;
+// After a long plan without any action, the next one waits this long for each port.
+constexpr Duration kIdlePlanIntervalPerPort = 200us;
+constexpr Duration kMaxIdlePlanInterval = 2s;
 // After this many quick rounds of pings, the candidates that have not answered count as unavailable.
 constexpr int kQuickPingCount = 3;
 constexpr Duration kQuickPingInterval = 20ms;
@@ -59,6 +62,7 @@ void HolderPlanner::SetCandidates(std::vector<HostNumber> candidates) {
   std::erase_if(probes_, [&](const auto& item) { return std::ranges::count(candidates_, item.first) == 0; });
   ping_count_ = 0;
   next_ping_ = context_.now;
+  idle_until_ = Instant::min();
   needs_plan_ = true;
 }
 
@@ -315,7 +319,7 @@ void HolderPlanner::PingSilentHosts() {
   }
 }
 
-void HolderPlanner::Tick() {
+void HolderPlanner::Tick(bool has_silent_stream) {
   const Instant now = context_.now;
   if (now < GetNextDeadline()) return;
   const Duration interval = kMinPlanInterval + kPlanIntervalPerPort * ports_.size();
@@ -327,10 +331,24 @@ void HolderPlanner::Tick() {
     next_plan_ = std::max(next_plan_, earliest_plan_);
     return;
   }
-  awaits_plan_end_time_ = ports_.size() >= kLongPlanPortCount;
-  needs_plan_ = false;
-  next_plan_ = Instant::max();
   const policy::HostPlacement placement = context_.store.GetHostPlacement(context_.host);
+  needs_plan_ = false;
+  if (now < idle_until_ && !has_silent_stream && placement.epoch == idle_placement_epoch_) {
+    next_plan_ = idle_until_;
+    return;
+  }
+  awaits_plan_end_time_ = ports_.size() >= kLongPlanPortCount;
+  next_plan_ = Instant::max();
+  MakePlan(placement);
+  const bool is_idle = awaits_plan_end_time_ && next_plan_ == Instant::max() && silent_hosts_.empty() &&
+                       context_.IsCommitted(placement.epoch);
+  idle_until_ = is_idle ? now + std::min<Duration>(kIdlePlanIntervalPerPort * ports_.size(), kMaxIdlePlanInterval)
+                        : Instant::min();
+  idle_placement_epoch_ = placement.epoch;
+}
+
+void HolderPlanner::MakePlan(const policy::HostPlacement& placement) {
+  const Instant now = context_.now;
   SelectProbingPort();
   FindSilentHosts();
   PingSilentHosts();

@@ -30,7 +30,7 @@ class HolderPlanner {
   // `ping_time` is what the pong echoes of the ping. Release 0.3.0 echoes nothing.
   void HandlePong(HostNumber host, std::optional<Instant> ping_time = std::nullopt);
   void RequestPlan() { needs_plan_ = true; }
-  void Tick();
+  void Tick(bool has_silent_stream);
   Instant GetNextDeadline() const {
     if (awaits_plan_end_time_) return context_.now;
     return needs_plan_ ? earliest_plan_ : next_plan_;
@@ -64,6 +64,7 @@ class HolderPlanner {
   // Whether a replica on `host` is not filled, or is lagging.
   bool HasOutdatedReplica(HostNumber host);
   void PingSilentHosts();
+  void MakePlan(const policy::HostPlacement& placement);
   bool HasFailed(const Stream& stream) const;
   bool IsOverdue(const Stream& stream) const;
   HolderStates SummarizeHolders(const policy::HostPlacement& placement) const;
@@ -94,6 +95,9 @@ class HolderPlanner {
   Instant next_ping_ = Instant::min();
   Instant next_commit_ping_ = Instant::min();
   Instant earliest_plan_ = Instant::min();
+  // Set by a long plan that had nothing to do. Only silence, or a change of hosts or holders, causes an earlier one.
+  Instant idle_until_ = Instant::min();
+  Epoch idle_placement_epoch_ = 0;
   Instant next_plan_ = Instant::max();
   Instant next_request_ = Instant::min();
   // The last request's holders_epoch and first delisted port. Both stay the same until it takes effect.

@@ -75,6 +75,11 @@ void Replicator::AdoptCommittedEpoch(Epoch epoch) {
     SetCommittedEpoch(std::min(epoch, context_.GetAppliedEpoch()));
 }
 
+ReplicatedPort* Replicator::FindPort(PortId id) const {
+  const auto found = port_index_.find(id);
+  return found != port_index_.end() ? found->second : nullptr;
+}
+
 bool Replicator::CanActivate() const {
   const conntrack::PageStore::Progress& progress = context_.pages.progress();
   return !NeedsStartEpoch() && context_.host != HostNumber{} &&
@@ -233,6 +238,7 @@ void Replicator::ErasePort(PortId id) {
   if (!ports_.contains(id)) return;
   StopServing(id);
   if (ports_.at(id).HasPendingImport()) imported_records_[id] = ports_.at(id).TakeImportedRecords();
+  port_index_.erase(id);
   ports_.erase(id);
   restoring_ports_.erase(id);
   planner_.RequestPlan();
@@ -282,6 +288,7 @@ ReplicatedPort& Replicator::AddPort(Partition& partition) {
   Shard& shard = GetShard(header.port);
   const auto [position, is_new] = ports_.try_emplace(header.port, shard.context, shard.scheduler, partition);
   if (is_new) context_.table.AttachPartition(partition);
+  port_index_[header.port] = &position->second;
   restoring_ports_.insert(header.port);
   if (context_.store.FindPort(header.port) == nullptr) {
     StopServing(header.port);
@@ -298,42 +305,41 @@ bool Replicator::HandleMessage(Endpoint peer, MessageType type, packet::Reader b
   if (type >= MessageType::kOpen && type <= MessageType::kLookup) {
     const PortId id{packet::Reader(body).Read<uint64_t>()};
     Holder& holder = GetShard(id).holder;
-    if (context_.table.FindPartition(id) != nullptr || imported_records_.contains(id))
+    if (holder.HasReplica(id) || context_.table.FindPartition(id) != nullptr || imported_records_.contains(id))
       return holder.HandleMessage(peer, type, body);
     return holder.ReportAbsence(peer, body);
   }
   const PortId id{body.Read<uint64_t>()};
-  const auto found = ports_.find(id);
+  ReplicatedPort* const port = FindPort(id);
   if (type < MessageType::kOpened || type > MessageType::kFillRequest || !body.is_valid()) return false;
-  if (found == ports_.end()) return GetShard(id).holder.HandleAnswer(peer, type, id, body);
+  if (port == nullptr) return GetShard(id).holder.HandleAnswer(peer, type, id, body);
   // A replay costs as much as the port's held packets, so one for each message would starve a restore.
-  const uint64_t old_progress_count = found->second.GetProgressCount();
-  const bool is_valid = found->second.HandleMessage(peer, type, body);
-  if (found->second.GetProgressCount() != old_progress_count && served_ports_.contains(id))
-    listener_.HandleProgress(id);
+  const uint64_t old_progress_count = port->GetProgressCount();
+  const bool is_valid = port->HandleMessage(peer, type, body);
+  if (port->GetProgressCount() != old_progress_count && served_ports_.contains(id)) listener_.HandleProgress(id);
   return is_valid;
 }
 
 void Replicator::RunStreams(size_t shard_index) {
   Scheduler& scheduler = shards_[shard_index].scheduler;
   context_.table.TakeChangedPorts(shard_index, [&](PortId id) {
-    if (const auto found = ports_.find(id); found != ports_.end()) found->second.HandleChange();
+    if (ReplicatedPort* const port = FindPort(id)) port->HandleChange();
   });
   // These go first, so that ports take turns.
   while (!scheduler.window_waiters.empty() && scheduler.window.HasRoomForLargeRound()) {
-    const auto found = ports_.find(scheduler.window_waiters.front());
+    ReplicatedPort* const port = FindPort(scheduler.window_waiters.front());
     scheduler.window_waiters.pop_front();
-    if (found != ports_.end()) found->second.RunAfterWindowWait();
+    if (port != nullptr) port->RunAfterWindowWait();
   }
   for (size_t count = 0; count < kMaxPortsPerSlice; ++count) {
     const std::optional<PortId> id = scheduler.window.FindAdmissiblePort();
     if (!id) break;
-    ports_.at(*id).Run();
+    FindPort(*id)->Run();
   }
   const auto& due_ports = scheduler.due_ports;
   const Instant now = shards_[shard_index].context.now;
   for (size_t count = 0; count < kMaxPortsPerSlice && !due_ports.empty() && due_ports.begin()->first <= now; ++count) {
-    ports_.at(due_ports.begin()->second).Run();
+    FindPort(due_ports.begin()->second)->Run();
   }
 }
 
@@ -344,7 +350,8 @@ void Replicator::Tick() {
     next_allocation_ = Instant::max();
     for (const PortId id : std::exchange(unallocated_ports_, {})) ApplyPlacement(id);
   }
-  planner_.Tick();
+  planner_.Tick(
+      std::ranges::any_of(shards_, [](const Shard& shard) { return shard.scheduler.window.HasSilentStream(); }));
 }
 
 Instant Replicator::GetNextDeadline() const {
@@ -360,9 +367,9 @@ Instant Replicator::GetShardDeadline(size_t shard_index) const {
                   holder.GetNextDeadline());
 }
 
-size_t Replicator::CountIncompleteReplicas() const {
+size_t Replicator::CountIncompleteReplicas() {
   size_t count = 0;
-  for (const Shard& shard : shards_) count += shard.holder.CountIncompleteReplicas();
+  for (Shard& shard : shards_) count += shard.holder.CountIncompleteReplicas();
   return count;
 }
 

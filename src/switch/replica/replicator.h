@@ -17,6 +17,7 @@
 #include <set>
 #include <span>
 
+#include "absl/container/flat_hash_set.h"
 #include "common/prefetch_list.h"
 #include "switch/conntrack/imported_entry.h"
 #include "switch/replica/holder.h"
@@ -75,7 +76,7 @@ class Replicator {
   bool HasRestoringPort();
   bool IsRefilling() const;
   bool HasBlockingHolder();
-  size_t CountIncompleteReplicas() const;
+  size_t CountIncompleteReplicas();
   bool HasPendingImport() const;
   HolderPlanner& planner() { return planner_; }
   void ListHotMemory(PrefetchList& list) const {
@@ -94,6 +95,7 @@ class Replicator {
   };
 
   Shard& GetShard(PortId id) { return shards_[context_.table.GetShardIndex(id)]; }
+  ReplicatedPort* FindPort(PortId id) const;
   bool CanActivate() const;
   void ServeUnchangedTables();
   void ApplyPlacement(PortId id);
@@ -116,7 +118,9 @@ class Replicator {
   Epoch import_epoch_ = policy::kInitialBinding;
   std::deque<Shard> shards_;
   std::map<PortId, ReplicatedPort> ports_;
-  std::set<PortId> served_ports_;  // Those that the listener has. The others are replicated, but lack their policy.
+  absl::flat_hash_map<PortId, ReplicatedPort*> port_index_;  // Of `ports_`, for each message and each run.
+  absl::flat_hash_set<PortId>
+      served_ports_;  // Those that the listener has. The others are replicated, but lack their policy.
   absl::btree_set<PortId> restoring_ports_;  // Includes each of `ports_` that is not restored or not served.
   SavedPlacements saved_placements_{context_.pages};
   std::set<PortId> uncommitted_ports_;

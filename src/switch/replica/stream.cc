@@ -16,6 +16,8 @@ constexpr Duration kLinkSilenceTime = 200ms;
 // must be silent for this long.
 constexpr size_t kBusyLinkStreamCount = 1024;
 constexpr Duration kBusyLinkSilenceTime = 1500ms;
+// With this many rounds outstanding, one is not repeated while the holder still answers earlier ones.
+constexpr size_t kMinQueuedRoundCount = 16;
 // About four rounds.
 constexpr uint64_t kMaxBacklogChangeCount = 4096;
 // A round of this size needs no room in the window.
@@ -114,9 +116,16 @@ Duration Stream::GetTimeout() const {
              : timeout;
 }
 
+bool Stream::PostponeRetry() {
+  if (link_.active_count < kMinQueuedRoundCount || link_.answered_request_time > last_attempt_time_ || IsSilent())
+    return false;
+  deadline_ = link_.answer_time + GetTimeout();
+  return context_.now < deadline_;
+}
+
 bool Stream::Advance(bool may_scan, Duration probe_interval) {
   if (round_ != Round::kNone) {
-    if (context_.now < deadline_) return true;
+    if (context_.now < deadline_ || PostponeRetry()) return true;
     // An absent holder's answer stays current only if each open has a new nonce.
     const bool is_answered_absence = round_ == Round::kOpen && is_round_answered_;
     if (!is_answered_absence &&
@@ -141,7 +150,9 @@ bool Stream::Advance(bool may_scan, Duration probe_interval) {
 
   const uint64_t change_count = partition_.header->version - sent_version_;
   const bool has_changes = flush_version_ > sent_version_ || change_count >= kFullRoundChangeCount;
-  const bool has_lookups = !IsRead() && can_look_up_ && answered_lookup_end_ < lookups_.GetEnd();
+  // A small replica arrives in one round too, and then needs no lookup.
+  const bool skips_lookups = !link_.waiters.empty() && replica_entry_count_ <= kSmallRoundRecordCount;
+  const bool has_lookups = !IsRead() && can_look_up_ && !skips_lookups && answered_lookup_end_ < lookups_.GetEnd();
   const bool can_read = !IsRead() && (window_.HasRoomForLargeRound() || replica_entry_count_ <= kSmallRoundRecordCount);
   const bool needs_scan = may_scan && IsRead() && scan_cursor_ != Table::kScanEnd;
   const bool can_scan = needs_scan && (window_.HasRoomForLargeRound() || partition_.pages.size() <= 1);
@@ -249,6 +260,7 @@ void Stream::BeginRound(Round round, bool uses_window) {
 
 void Stream::SendRequests() {
   if (attempt_count_++ == 0) first_attempt_time_ = context_.now;
+  last_attempt_time_ = context_.now;
   recent_attempt_count_ = std::min(recent_attempt_count_ + 1, attempt_count_);
   deadline_ = context_.now + GetTimeout();
   if (IsSilent() && link_.answer_time <= context_.now - kLinkSilenceTime && !link_.silence_start)
@@ -266,6 +278,7 @@ void Stream::SendRequests() {
 
 void Stream::RecordAnswer() {
   link_.answer_time = context_.now;
+  link_.answered_request_time = std::max(link_.answered_request_time, first_attempt_time_);
   link_.silence_start.reset();
   wait_start_.reset();
   attempt_count_ = 0;

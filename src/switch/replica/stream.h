@@ -115,6 +115,8 @@ class Stream {
   void StopWaiting();
   void SetLinkState(bool is_active, bool is_silent);
   Duration GetTimeout() const;
+  // Moves an expired `deadline_` if the round's requests are probably still in the holder's queue.
+  bool PostponeRetry();
   void StartOpen();
   void StartLookup();
   void StartProbe();
@@ -169,6 +171,7 @@ class Stream {
   int attempt_count_ = 0;         // Since the holder last answered.
   int recent_attempt_count_ = 0;  // Of those, since RestartAttempts.
   Instant first_attempt_time_;
+  Instant last_attempt_time_;
   Instant round_time_;
   Instant answered_round_time_ = Instant::min();
   Instant min_answered_round_time_ = Instant::min();

@@ -2,6 +2,7 @@
 // answer would wait so long that its request is repeated, or its holder counts as silent.
 #pragma once
 
+#include <algorithm>
 #include <map>
 #include <optional>
 
@@ -27,6 +28,7 @@ struct HolderLink {
   size_t silent_count = 0;  // These repeat a round.
   absl::btree_set<Waiter> waiters;
   Instant answer_time = Instant::min();
+  Instant answered_request_time = Instant::min();  // The latest first attempt of any answered round.
   // Set while a stream is silent and no stream gets answers. The waiters then count as silent too.
   std::optional<Instant> silence_start;
 };
@@ -38,6 +40,10 @@ struct StreamWindow {
   explicit StreamWindow(size_t shard_count = 1) : max_active_count(std::max<size_t>(256 / shard_count, 16)) {}
 
   bool HasRoomForLargeRound() const { return large_round_count < kMaxLargeRoundCount; }
+  bool HasSilentStream() const {
+    return std::ranges::any_of(
+        links, [](const auto& item) { return item.second.silent_count > 0 || item.second.silence_start; });
+  }
   // A waiting port that would be admitted now.
   std::optional<PortId> FindAdmissiblePort() const {
     if (waiter_count == 0) return std::nullopt;

@@ -44,4 +44,4 @@ An independent tester (a model) measured two more costs. With 6,000 ports and on
 With 10,000 ports, a delisted holder that returned at once was refilled after about 3 s instead of under 1.
 
 **Later.** Streams now have [flow control](../many-ports.md), and a holder starts no refill while the host is filling its other replicas. After a wipe with 44,000 ports, `status` stayed failing for over 60 s before, and
-is now clear after 4 to 6 s with one worker and 20 s with eight on one core. The three open rows were not run again. `RestoreRepeatsNoRequestToAHolderThatQueuesThem` tests the window.
+is now clear after 4 to 6 s with one worker and 20 s with eight on one core. The three open rows were not run again. `RestoreRepeatsFewRequests` tests the window.

@@ -69,7 +69,12 @@ TEST_F(ManyPortsTest, SlowHostFillsReplicasDespiteItsBacklog) {
   for (const size_t index : {0, 1}) EXPECT_EQ(fleet.GetDatapath(index).GetStatus().missing_replica_count, 0);
 }
 
-TEST_F(ManyPortsTest, RestoreRepeatsNoRequestToAHolderThatQueuesThem) {
+// The parameter is the number of milliseconds in which the holder reads one datagram.
+class QueuingHolderTest : public ManyPortsTest, public ::testing::WithParamInterface<int> {};
+
+INSTANTIATE_TEST_SUITE_P(, QueuingHolderTest, ::testing::Values(1, 4));
+
+TEST_P(QueuingHolderTest, RestoreRepeatsFewRequests) {
   BindPorts();
   fleet.Run(2s);
   std::deque<TunnelSend> socket_queue;
@@ -85,8 +90,7 @@ TEST_F(ManyPortsTest, RestoreRepeatsNoRequestToAHolderThatQueuesThem) {
   };
   fleet.Wipe(0);
   fleet.Start(0);
-  // The holder reads one datagram a millisecond.
-  for (int turn = 0; turn < 3000; ++turn, fleet.Run(1ms)) {
+  for (int turn = 0; turn < 3000; ++turn, fleet.Run(GetParam() * 1ms)) {
     if (socket_queue.empty()) continue;
     fleet.SendTunnel(1, socket_queue.front().bytes);
     socket_queue.pop_front();

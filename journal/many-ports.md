@@ -19,8 +19,6 @@ The window was expected to suffice. `perf` showed that replaying 22,000 queues t
 A dead holder must not cost 240 ms for each window of ports. At first, all waiting streams then started as silent ones. One overflow of the socket thus removed the window,
 and the switch did not recover, even with one worker. Now they keep waiting, and merely count as silent until the holder answers any stream.
 
-**Open.** Eight workers on one core still need more than the 10 s. A plan still visits every port.
-
 ## Under load
 
 `restore-many-ports` has six switches with 5,000 ports each, 300 edits/s and 122,000 connections. Single runs on four cores, which other work shared; the changes accumulate.
@@ -35,5 +33,32 @@ and the switch did not recover, even with one worker. Now they keep waiting, and
 Timers took most of each turn of the event loop, while input gets 0.5 ms of it. Late answers then made holders look silent, and each replacement added 5,000 streams.
 The last change was expected to end that, because the one run that recovered had replaced no holder. It did not, and that run was not traced.
 
-**Open.** The workload fails with a third of a core for each switch, and has not run on an idle machine. Next to try: bound the timers' share of a turn while
-input waits, and one stream for each holder instead of one for each port.
+## The cause
+
+The profile was flat, and suggested one stream for each holder instead of one for each port. Counting messages by type every 250 ms showed something else: the wiped switch
+used 160 ms of CPU time in such an interval and often read **no** peer message at all. Its holders had answered.
+
+Each of the 300 edits a second, and each lease, visited all 5,000 queues of held packets and replayed the first 512. A turn of the event loop then took about 10 ms, and input, which yields to
+edits twice, got one batch in three turns. Unread answers caused retries, then refills of 15,000 replicas, then new holders. The streams themselves need only about 230,000 messages.
+
+Single runs on four shared cores; the changes accumulate, and those in one row were not timed apart.
+
+| Change | Packets lost | Longest stall | Redundancy returns after |
+| --- | --- | --- | --- |
+| none (two runs) | 1,903 and 111,741 | 10.8 s; no recovery | 17.5 s; not within 32 s |
+| an epoch or a lease replays no port that awaits only holders, and those are polled a quarter as often; a round is not repeated while the holder answers earlier ones; a plan that had nothing to do is followed by 200 µs for each port; ports are found by a hash table | 1 | 5.3 s | 6.3 s |
+| an edit prefetches its tenant's ports in batches of 32; a small replica is read without lookups while others wait; incomplete replicas are counted from a set | 0 | 3.0 s | 4.3 s |
+
+The one lost packet belonged to a short connection on a reused 5-tuple, and was not traced. An edit's visit of its tenant's local ports was the largest single cost without any fault:
+in the seconds after the wipe, the other five switches spent 510 ms a second on it, and 100 ms with the prefetch.
+
+Refreshing a port lazily, at its lookup, would make an edit's cost constant. It was not built: the control thread looks ports up without their shard's lock, and a missed refresh is a wrong verdict.
+One stream for each holder was not built either.
+
+The wipe with 44,000 ports now loses nothing, and all connections pass after 2.4 s. Six hosts with 50,000 VMs and 1,100 edits/s lose nothing either.
+
+## Waiting for a holder
+
+On real machines, the only allowed packets that switches dropped were 253 same-host opens on two machines whose network had stalled for 3 to 30 s. Their queues had room.
+A wait for an acknowledgement now lasts 10 s whether or not the holders answer. It cannot be longer, because a released packet must not outlive the other end's entry, whose shortest timeout is 30 s.
+A stalled restore keeps its 2 s: it may last 10 minutes, and its datagrams would fill the queue that deferred handshakes need.

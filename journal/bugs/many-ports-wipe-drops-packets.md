@@ -6,4 +6,6 @@ Two earlier runs on that machine failed too.
 
 **Cause.** The restore outlasts the 10 s for which packets wait. [A window for each holder](../many-ports.md) made it fast enough in its author's runs with one worker.
 
-**Open.** It has no test in the suite, because the result depends on the machine's speed.
+**Fix.** Most of the time went to [replaying packets that could not pass yet](../many-ports.md#the-cause). All connections now pass after 2.4 s, without a drop.
+
+**Test.** `HoldQueueTest` and `QueuingHolderTest` count the replays and the repeated requests, in virtual time.

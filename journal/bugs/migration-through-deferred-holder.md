@@ -5,10 +5,15 @@
 **Symptom.** "port 47 abandoned a replica that it needed". The port deferred a cut-off holder, migrated to that holder, and migrated again 0.5 s later.
 Every other copy of several entries had been wiped, so this end lost them.
 
-**Cause.** The controller cannot know whether that host applied its binding. If it did, its TCP entries are valid; if not, they are void. `ChangeHost` therefore lists it
-from that binding on, so a host that missed it discards its replica, including the entries of other protocols, which were valid. The model excuses any loss at such a migration.
+**Cause.** The controller cannot know whether that host applied its binding. If it did, its TCP entries are valid; if not, they are void. `ChangeHost` therefore listed it
+from that binding on, so a host that missed it discarded its replica, including the entries of other protocols, which were valid. The model excused any loss at such a migration.
 
-**Open.** Keeping the listing deferred would let handshakes pass while that host may hold a lease (`early_deferral` in the model). A listing could instead say that the
-holder keeps all but its TCP entries, as a renewal keeps all. That needs a new field.
+**Fix.** That listing also has `non_tcp_kept_since`, the start of the deferred one. A holder whose copy is older than the listing, but not than that epoch, deletes only its TCP entries.
+Renewals, deferrals and further migrations carry the field on. An unbinding and a change of `udp_address` had the same fault, and take the same path.
 
-**Test.** None. The oracle does not excuse the loss, so a seed of that profile can fail.
+Keeping the listing deferred would let handshakes pass while that host may hold a lease (`early_deferral` in the model). Keeping its old epoch, with a second one for TCP,
+would need a mark in the table that the deletion is done. Here the raised listing is that mark.
+
+**Test.** The scripted runs `HoldersThatMissTheirBindingsKeepUdpEntries` and `HoldersThatMissTheirBindingsKeepNoTcpEntries`, each with a mutant.
+The model excuses only TCP entries now, and catches `missed_binding_discards_udp` and `missed_binding_keeps_tcp`. The second survived 1M seeds, and 800,000 with
+two migrations as one action. It was caught once that action also began with the evacuation and ended with the holder's return.

@@ -38,3 +38,8 @@ Its capture missed 2M arrivals, which voids every proof towards it, and missed d
 | The switches dropped 253 packets of same-host opens as `holder_timeout`, on two machines whose network stalled for over 2 s. Three of the six other losses are these. | See [many-ports.md](many-ports.md). |
 | The other three could not be traced, because the report had five examples for the whole run. | Each host lists its own. |
 | The switches appeared to use 1.3 cores, because the rolling restart reset their counters. | CPU time is taken over the steady period. |
+
+## The region's question
+
+Does the design hold 10,000 hosts and 100M connections through a zone's partition, loss and return? A host needs about 110 MiB with its simulated VMs, so the region needs
+1.1 TiB, and one machine has an eighth of that. The fewest machines that hold it are 45 of 32 GiB, with 222 hosts on each.

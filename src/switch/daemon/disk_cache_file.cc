@@ -1,6 +1,7 @@
 #include "switch/daemon/disk_cache_file.h"
 
 #include <fcntl.h>
+#include <malloc.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -42,6 +43,9 @@ bool DiskCacheFile::WriteAt(size_t offset, std::string_view bytes) {
 }
 
 bool DiskCacheFile::Replace(std::string_view contents) {
+  // The compaction has built and freed a second copy of the edited scopes, eight times `contents`, which glibc keeps.
+  constexpr size_t kMinTrimmedBytes = size_t{256} << 10;
+  if (contents.size() >= kMinTrimmedBytes) malloc_trim(0);
   file_ = FileDescriptor();
   read_file_ = FileDescriptor();
   try {

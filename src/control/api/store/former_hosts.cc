@@ -4,34 +4,66 @@
 #include <map>
 #include <set>
 
+#include "control/api/store/cluster_version_row.h"
+
 namespace epochwall::api {
+namespace {
+
+// A row is rewritten for each new host, so that of a project on 10,000 hosts must not hold them all.
+constexpr uint64_t kRowCount = 127;
+
+void VisitRowsOfProject(const RowStore& store, uint64_t project,
+                        absl::FunctionRef<void(std::string_view key, std::string_view value)> visit) {
+  const std::string prefix = MakeKey(RowType::kFormerHosts, project);
+  store.VisitRowsFrom(prefix, [&](std::string_view key, std::string_view value) {
+    if (key.starts_with(prefix)) visit(key, value);
+    return key.starts_with(prefix);
+  });
+}
+
+// A controller of the previous release reads only the row without an index.
+std::string MakeKeyOfHost(const RowStore& store, uint64_t project, uint64_t host) {
+  return ReadClusterVersion(store) > policy::kPreviousClusterVersion
+             ? MakeKey(RowType::kFormerHosts, project, host % kRowCount)
+             : MakeKey(RowType::kFormerHosts, project);
+}
+
+}  // namespace
 
 std::vector<uint64_t> ReadFormerHosts(const RowStore& store, uint64_t project) {
-  return ReadNumbers(store.Find(MakeKey(RowType::kFormerHosts, project)).value_or(""));
+  std::set<uint64_t> hosts;
+  VisitRowsOfProject(store, project, [&](std::string_view, std::string_view value) {
+    for (const uint64_t host : ReadNumbers(value)) hosts.insert(host);
+  });
+  return {hosts.begin(), hosts.end()};
 }
 
 void UpdateFormerHosts(Edit& edit, std::span<const proto::ResourceChange> changes,
                        std::span<const uint64_t> changed_projects) {
   const RowStore& store = edit.GetStore();
   const auto exists = [&](uint64_t number) { return store.Contains(MakeKey(RowType::kResource, number)); };
-  std::map<uint64_t, std::set<uint64_t>> hosts_by_project;
+  std::map<std::string, std::set<uint64_t>> hosts_by_key;
   for (const proto::ResourceChange& change : changes) {
     const uint64_t host = change.before().port().host().number();
-    if (host == 0 || host == change.after().port().host().number()) continue;
-    hosts_by_project[change.before().project().number()].insert(host);
+    const uint64_t project = change.before().project().number();
+    if (host == 0 || host == change.after().port().host().number() || !exists(project)) continue;
+    hosts_by_key[MakeKeyOfHost(store, project, host)].insert(host);
   }
-  for (auto& [project, hosts] : hosts_by_project) {
-    const std::vector<uint64_t> stored_hosts = ReadFormerHosts(store, project);
-    if (!exists(project) || std::ranges::includes(stored_hosts, hosts)) continue;
+  for (auto& [key, hosts] : hosts_by_key) {
+    const std::vector<uint64_t> stored_hosts = ReadNumbers(store.Find(key).value_or(""));
+    if (std::ranges::includes(stored_hosts, hosts)) continue;
     hosts.insert(stored_hosts.begin(), stored_hosts.end());
     std::string value;
     for (const uint64_t host : hosts) {
       if (exists(host)) AppendNumber(value, host);
     }
-    edit.SetRow(MakeKey(RowType::kFormerHosts, project), std::move(value));
+    edit.SetRow(key, std::move(value));
   }
   for (const uint64_t project : changed_projects) {
-    if (!exists(project)) edit.SetRow(MakeKey(RowType::kFormerHosts, project), std::nullopt);
+    if (exists(project)) continue;
+    std::vector<std::string> keys;
+    VisitRowsOfProject(store, project, [&](std::string_view key, std::string_view) { keys.emplace_back(key); });
+    for (std::string& key : keys) edit.SetRow(std::move(key), std::nullopt);
   }
 }
 

@@ -47,8 +47,10 @@ CatalogReplica::Progress CatalogReplica::ConsumeRead(StoreReadResult result, boo
   } catch (const StoreError& error) {
     problem_ = error.what();
     Unload();
+    catalog_.BuildIndexes();
     return {};
   }
+  if (!defers_rows) catalog_.BuildIndexes();
   while (!defers_rows && ApplyRows()) {
   }
   return progress;
@@ -107,7 +109,7 @@ void CatalogReplica::CheckPosition() const {
 
 void CatalogReplica::StartLoading() {
   next_catalog_ = std::make_unique<api::Catalog>(MakeCatalogOptions());
-  const auto load_row = std::bind_front(&api::Catalog::LoadRow, next_catalog_.get());
+  const auto load_row = std::bind_front(&api::Catalog::LoadRowWithoutIndexes, next_catalog_.get());
   if (const proto::PolicyCheckpoints& policy = head_.fields.policy(); defers_history_ && policy.has_checkpoint()) {
     next_catalog_->DeferHistory(policy.checkpoint().epoch());
     loader_.emplace(policy.checkpoint(), CheckpointKind::kPolicy, load_row);

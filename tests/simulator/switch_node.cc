@@ -47,6 +47,7 @@ void SwitchNode::DestroyProcess() {
   if (std::exchange(pending_task_count_, 0) > 0) policy_lost_at_ = world().now();
   // Queued preloads end with their process. An injected stall of the policy queue continues.
   queue_end_times_.erase(vswitch::BackgroundQueue::kPreload);
+  queue_end_times_.erase(vswitch::BackgroundQueue::kLag);
   earlier_contact_time_ = GetRelayContactTime();
   core_.reset();
   transport_.reset();

@@ -49,6 +49,10 @@ class Subscriber final : public LinkEndpoint {
     virtual void ApplyUpdate(Instant now, QueuedUpdate update) = 0;
     // Runs and destroys `work`, which may take seconds, then calls `finish` unless it is empty.
     virtual void RunPreloadWork(Instant now, std::function<void()> work, std::function<void(Instant)> finish) = 0;
+    // The same for a lagging tenant, which must not wait for a build that an earlier relay has started.
+    virtual void RunLagWork(Instant now, std::function<void()> work, std::function<void(Instant)> finish) {
+      RunPreloadWork(now, std::move(work), std::move(finish));
+    }
     // A relay's lease, for LeaseSet::Add. Its epoch may be above the applied one.
     virtual void AddLease(Instant now, lease::Lease lease) = 0;
     // Calls SendAnswer, inside this call or later.

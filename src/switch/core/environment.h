@@ -12,6 +12,7 @@ enum class BackgroundQueue {
   kPolicy,   // Builds large updates. Edits wait for it.
   kStorage,  // Owns the policy cache, and frees what updates replace. May lag.
   kPreload,  // Builds large tenants that are new to this host.
+  kLag,      // Builds the edits of lagging tenants, whose leases do not outlast a build on kPreload.
   kQuery,    // Builds dry runs and encodes large answers.
 };
 

@@ -167,6 +167,10 @@ void SwitchCore::RunPreloadWork(Instant /*now*/, std::function<void()> work, std
   environment_.RunInBackground(BackgroundQueue::kPreload, std::move(work), std::move(finish));
 }
 
+void SwitchCore::RunLagWork(Instant /*now*/, std::function<void()> work, std::function<void(Instant)> finish) {
+  environment_.RunInBackground(BackgroundQueue::kLag, std::move(work), std::move(finish));
+}
+
 void SwitchCore::ApplyUpdate(Instant now, replication::QueuedUpdate queued) {
   const bool fits_one_slice = UpdateLog::FitsOneSlice(queued);
   if (fits_one_slice && queued.update.deltas().empty() && queued.preloads.empty())

@@ -110,6 +110,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
 
   void ApplyUpdate(Instant now, replication::QueuedUpdate queued) override;
   void RunPreloadWork(Instant now, std::function<void()> work, std::function<void(Instant)> finish) override;
+  void RunLagWork(Instant now, std::function<void()> work, std::function<void(Instant)> finish) override;
   void AddLease(Instant now, lease::Lease lease) override;
   void HandleQuery(Instant now, uint64_t query_id, std::string_view payload) override;
   std::unique_ptr<policy::Scope> CopyScope(ScopeId id) override;

@@ -242,7 +242,7 @@ void SwitchDaemon::StartHandoverServer(FileDescriptor listener) {
 WorkerThread& SwitchDaemon::GetThread(BackgroundQueue queue) {
   if (queue == BackgroundQueue::kPolicy) return *policy_thread_;
   if (queue == BackgroundQueue::kStorage) return *storage_thread_;
-  return other_threads_.try_emplace(queue, queue == BackgroundQueue::kPreload ? "preload" : "query").first->second;
+  return other_threads_.try_emplace(queue, queue == BackgroundQueue::kQuery ? "query" : "preload").first->second;
 }
 
 void SwitchDaemon::RunInParallel(size_t count, const std::function<void(size_t)>& task) {

@@ -32,8 +32,10 @@ e2e-test: build
 	@tools/build_guest.sh
 	EPOCHWALL_BUILD_DIR=$(BUILD_DIR) $(PYTHON) -m pytest --numprocesses $(E2E_JOBS) --dist loadfile $(PYTEST_FLAGS)
 
-lint: configure
+# The packages come first, because CMake leaves out a component whose libraries are missing.
+lint:
 	@tools/install_packages.sh lint
+	$(MAKE) configure
 	@tools/install_clang_tidy.sh
 	tools/lint.sh $(BUILD_DIR) $(JOBS)
 

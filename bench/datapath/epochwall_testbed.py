@@ -66,7 +66,7 @@ class EpochwallTestbed(Testbed):
         self.tenant.create_rule(self.group_id, protocol="tcp", dst_port=80,
                                 remote_address_group_id=self.address_group_id)
         switches = cluster.get_nodes("switch")[:1 if layout.has_cheap_peers else layout.peer_count + 1]
-        self.hosts = [self._create_host(index, switch) for index, switch in enumerate(switches)]
+        self.hosts = [self._create_host(index, switch) for index, switch in enumerate(switches) if layout.has_udp_ports]
         cluster.admin.wait_until_enforced()
         cluster.wait_until_switches_recovered()
         if layout.has_cheap_peers:
@@ -99,6 +99,11 @@ class EpochwallTestbed(Testbed):
 
     def add_addresses(self, prefixes: Sequence[str]) -> None:
         self.api.call("PUT", f"/v2.0/address-groups/{self.address_group_id}/add_addresses", {"addresses": prefixes})
+
+    def allow_services(self) -> None:
+        self.api.create_resource(
+            "security_group_rule", security_group_id=self.group_id, direction="ingress", protocol="tcp",
+            port_range_min=SERVICE_PORTS[0], port_range_max=SERVICE_PORTS[-1], remote_ip_prefix="10.0.0.0/8")
 
     def get_metric(self, name: str) -> float:
         return self.cluster.fetch_metrics("switch-0")[f"epochwall_{name}"]
@@ -193,7 +198,5 @@ def connect_epochwall_guests(worker_count: int, pair_count: int, build_directory
                              is_polling: bool = False) -> Iterator[list[GuestPair]]:
     layout = Layout(worker_count, peer_count=1)
     with run_epochwall(layout, build_directory, is_polling) as testbed, ExitStack() as stack:
-        testbed.api.create_resource(
-            "security_group_rule", security_group_id=testbed.group_id, direction="ingress", protocol="tcp",
-            port_range_min=SERVICE_PORTS[0], port_range_max=SERVICE_PORTS[-1], remote_ip_prefix="10.0.0.0/8")
+        testbed.allow_services()
         yield [(testbed.attach_guest(stack, 0), testbed.attach_guest(stack, 1)) for _ in range(pair_count)]

@@ -7,6 +7,9 @@ from dataclasses import dataclass
 from support.namespace_vm import Namespace
 
 OVERLAY_MTU = 1400
+# The destination and the source of the load generator's Ethernet frames.
+HOST_MAC_ADDRESS = "02:00:00:00:00:01"
+GENERATOR_MAC_ADDRESS = "02:00:00:00:00:02"
 SERVICE_PORTS = range(5120, 5152)  # Every system allows connections to these. One OpenFlow mask matches them.
 
 

@@ -6,12 +6,14 @@ VXLAN has no threads: a packet crosses both hosts on its sender's core.
 """
 
 import enum
+import tempfile
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
-from guests import SERVICE_PORTS, Guest, GuestPair, add_namespace, configure_guest, run_command
-from load_driver import get_vm_address
+from guests import (GENERATOR_MAC_ADDRESS, HOST_MAC_ADDRESS, SERVICE_PORTS, Guest, GuestPair, add_namespace,
+                    configure_guest, run_command)
+from load_driver import Layout, Testbed, get_vm_address
 from support.namespace_vm import Namespace
 from support.waiting import wait_until
 
@@ -21,7 +23,7 @@ table inet firewall {{
   chain forward {{
     type filter hook forward priority 0; policy drop;
     ct state established,related accept
-    ct state new ip saddr 10.0.0.0/8 tcp dport {SERVICE_PORTS[0]}-{SERVICE_PORTS[-1]} accept
+    ct state new ip saddr 10.0.0.0/8 tcp dport {{ 80, {SERVICE_PORTS[0]}-{SERVICE_PORTS[-1]} }} accept
   }}
 }}
 """
@@ -77,6 +79,24 @@ def configure_hosts(stack: ExitStack, tunnel: Tunnel) -> list[Namespace]:
                 address add 10.0.{index}.1/24 dev guests
             """)
     return hosts
+
+
+@contextmanager
+def run_tuned_vxlan(layout: Layout) -> Iterator[Testbed]:
+    """Host 1 has the VMs of all peers."""
+    with ExitStack() as stack:
+        hosts = configure_hosts(stack, Tunnel.TUNED_VXLAN)
+        interfaces = [f"vm{host.name[-12:]}" for host in hosts]
+        for host, interface, prefix in zip(hosts, interfaces, ["10.0.0.0/24", "10.0.0.0/8"]):
+            run_command(f"ip link add {interface} up type veth peer vm netns {host.name} address {HOST_MAC_ADDRESS}")
+            run_command(f"ip -n {host.name} -batch -", f"""
+                link set vm up
+                neighbour add 172.29.0.1 dev vm lladdr {GENERATOR_MAC_ADDRESS}
+                route add {prefix} via 172.29.0.1 dev vm onlink
+            """)
+        run_command(f"ip -n {hosts[0].name} route add 10.0.0.0/8 via 172.30.0.2")
+        yield Testbed(Path(stack.enter_context(tempfile.TemporaryDirectory())), layout.list_ethernet_hosts(interfaces),
+                      layout, lambda: 0, open_rate=30_000)
 
 
 @contextmanager

@@ -36,6 +36,7 @@ class Layout:
     has_one_vm: bool = False  # On host 0. All shards then share one UDP address.
     is_light_load: bool = False
     is_routed: bool = False  # Host 0's VMs are in a network of their own, so every packet crosses a router.
+    has_udp_ports: bool = True  # Otherwise the testbed starts without VMs.
     has_cheap_peers: bool = False  # The load generator stands in for their switches. Each has one VM.
 
     @property
@@ -56,6 +57,12 @@ class Layout:
             return [get_vm_address(0, 0)] * self.shard_count
         vm_count = VMS_PER_HOST if host_index == 0 or self.peer_count <= FEW_PEER_COUNT else 1
         return [get_vm_address(host_index, index) for index in range(vm_count + -vm_count % self.shard_count)]
+
+    def list_ethernet_hosts(self, interfaces: list[str]) -> list[Report]:
+        """Return the plan's hosts, if host 0's VMs are behind the first interface and all others behind the second."""
+        return [{"interface": interfaces[min(host_index, 1)],
+                 "vms": [{"address": address, "port_number": 0} for address in self.list_vm_addresses(host_index)]}
+                for host_index in range(1 if self.has_cheap_peers else self.peer_count + 1)]
 
     def list_cheap_peers(self, first_address: str) -> list[Report]:
         """Return each peer's VM. Peer 1 has the tunnel address `first_address`."""

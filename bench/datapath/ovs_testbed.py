@@ -15,7 +15,7 @@ from pathlib import Path
 
 from guests import (OVERLAY_MTU, SERVICE_PORTS, Guest, GuestPair, add_namespace, configure_guest, disable_offloads,
                     run_command)
-from load_driver import Layout, Report, Testbed, get_vm_address
+from load_driver import Layout, Testbed, get_vm_address
 from support.waiting import wait_until
 
 FLOWS = f"""
@@ -98,10 +98,7 @@ def run_open_vswitch(layout: Layout) -> Iterator[Testbed]:
         for switch, interface in zip(switches, interfaces):
             run_command(f"ip link add {interface} up {queues} type veth peer vm netns {switch.namespace.name} {queues}")
             switch.start([cores.pop() for _ in range(layout.worker_count)], layout.peer_count)
-        hosts: list[Report] = [
-            {"interface": interfaces[min(host_index, 1)],
-             "vms": [{"address": address, "port_number": 0} for address in layout.list_vm_addresses(host_index)]}
-            for host_index in range(1 if layout.has_cheap_peers else layout.peer_count + 1)]
+        hosts = layout.list_ethernet_hosts(interfaces)
         testbed = Testbed(directory, hosts, layout, lambda: switches[0].process_id, open_rate=30_000)
         if layout.has_cheap_peers:
             hosts += layout.group_cheap_peers(layout.list_cheap_peers(get_tunnel_address(1)), interface=peer_interface)

@@ -43,10 +43,11 @@ def list_runs(arguments: argparse.Namespace) -> list[tuple[str, str, Setup]]:
     systems = {name: SYSTEMS[name] for name in arguments.systems}
     if arguments.baseline:
         systems["baseline"] = describe_epochwall(arguments.baseline.resolve())
+    # A system without workers gets the load generator of the largest worker count.
     return [(suite, f"{name} x {count}" if system.has_workers else name,
              Setup(system, count, arguments.peer_count, arguments.rate, arguments.seconds))
             for suite in arguments.suites for name, system in systems.items() if name in SUITES[suite][1]
-            for count in (arguments.workers if system.has_workers else [1])]
+            for count in (arguments.workers if system.has_workers else [max(arguments.workers)])]
 
 
 def main() -> None:

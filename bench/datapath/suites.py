@@ -182,12 +182,12 @@ def run_flood_suite(setup: Setup) -> Results:
 
 EPOCHWALL_SYSTEMS = ["epochwall", "baseline"]
 PACKET_SYSTEMS = [*EPOCHWALL_SYSTEMS, "ovs", "null", "loopback"]
-GUEST_SYSTEMS = [*EPOCHWALL_SYSTEMS, "ovs", "kernel", "tuned", "wireguard"]
+GUEST_SYSTEMS = [*EPOCHWALL_SYSTEMS, "ovs", "kernel", "tuned", "wireguard", "ethernet", "cached"]
 
 # Each suite, and the systems that it can measure.
 SUITES: dict[str, tuple[Callable[[Setup], Results], list[str]]] = {
     "roofline": (run_roofline_suite, ["loopback"]),
-    "small": (run_small_suite, PACKET_SYSTEMS),
+    "small": (run_small_suite, [*PACKET_SYSTEMS, "tuned", "ethernet", "cached"]),
     "mixed": (run_mixed_suite, PACKET_SYSTEMS),
     "busy-vm": (run_busy_vm_suite, PACKET_SYSTEMS),
     "routed": (run_routed_suite, ["epochwall"]),

@@ -1,31 +1,3 @@
-#include <sys/prctl.h>
+#include "switch/daemon/switch_main.h"
 
-#include <CLI/CLI.hpp>
-
-#include "common/daemon.h"
-#include "common/logging.h"
-#include "common/process.h"
-#include "switch/daemon/switch_daemon.h"
-
-int main(int argc, char** argv) {
-  prctl(PR_SET_NAME, program_invocation_short_name);  // After ExecuteOwnProgram it is "exe".
-  epochwall::vswitch::SwitchDaemon::Arguments arguments;
-  const auto add_options = [&](CLI::App& application) {
-    application.get_option("--config")->each([&](const std::string& path) { arguments.config_file = path; });
-    CLI::Option* take_over =
-        application.add_flag("--take-over", arguments.takes_over, "Replace the running switch without losing a packet");
-    application.add_option("--pid-file", arguments.pid_file, "Write this file after taking over")->needs(take_over);
-  };
-  int exit_code = 0;
-  const auto run = [&](epochwall::Daemon& daemon) {
-    try {
-      epochwall::vswitch::SwitchDaemon(daemon, arguments).Run();
-    } catch (const epochwall::vswitch::HandoverUnavailable& error) {
-      spdlog::warn("cannot take over: {}", error.what());
-      exit_code = epochwall::kHandoverUnavailableExitCode;
-    }
-  };
-  const int daemon_exit_code = epochwall::RunDaemonMain(
-      argc, argv, "Epochwall's switch: the overlay and the firewall of one host.", run, add_options);
-  return daemon_exit_code != 0 ? daemon_exit_code : exit_code;
-}
+int main(int argc, char** argv) { return epochwall::vswitch::RunSwitchMain(argc, argv); }

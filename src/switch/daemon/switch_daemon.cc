@@ -115,7 +115,13 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
       links_(daemon.loop(), daemon.tls(), daemon.local_address()),
       segment_check_timer_(daemon.loop()),
       poll_timer_(daemon.loop()) {
+  if (arguments.make_extension) extension_ = arguments.make_extension(daemon, options_.datapath);
   arguments.takes_over ? TakeOver() : StartAlone();
+  if (extension_) {
+    extension_->Start(core_->datapath(), *io_, arguments.takes_over);
+    io_->SetBarrierParticipant(*extension_);
+    for (WorkerProcessor& processor : processors_) processor.SetExtension(*extension_);
+  }
   keeper_.Start();
   const datapath::Status status = core_->datapath().GetStatus();
   if (status.discarded_state_file) spdlog::warn("discarded a damaged connection table");
@@ -125,6 +131,7 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
   daemon.AddReloadReader([this] { reloaded_keys_ = ReadTunnelKeys(daemon_.config().switch_()); });
   daemon.AddReloadHandler([this] {
     core_->SetKeys(reloaded_keys_);
+    if (extension_) extension_->SetKeys(reloaded_keys_);
     keys_fingerprint_ = packet::ComputeKeysFingerprint(reloaded_keys_);
   });
   daemon.AddMetricsSource([this](MetricsWriter& writer) {

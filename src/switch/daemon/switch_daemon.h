@@ -25,7 +25,8 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   struct Arguments {
     std::string config_file;
     bool takes_over = false;
-    std::string pid_file;  // Written after taking over, unless empty.
+    std::string pid_file;               // Written after taking over, unless empty.
+    Extension::Factory make_extension;  // May be empty.
   };
 
   // Throws if the configuration is invalid, or if state_dir or an address is in use. With `takes_over`, may throw
@@ -96,6 +97,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   std::optional<SwitchCore> core_;
   std::optional<AttachServer> attach_server_;
   std::optional<GatewayHeartbeat> heartbeat_;  // Only on a gateway.
+  std::unique_ptr<Extension> extension_;
   std::optional<HandoverServer> handover_server_;
   std::optional<HandoverClient> handover_client_;  // Until the predecessor has exited.
   std::vector<packet::TunnelKey> reloaded_keys_;

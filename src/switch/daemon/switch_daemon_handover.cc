@@ -63,6 +63,7 @@ void SwitchDaemon::FlushCache(std::function<void()> on_flushed) {
 
 bool SwitchDaemon::ExportState(proto::HandoverState& state, DescriptorList& descriptors) {
   io_->Drain();
+  if (extension_) extension_->PrepareHandover();
   FinishPass();
   state.set_lock_descriptor(descriptors.Add(lock_));
   if (keeper_.connection().is_open()) state.set_keeper_descriptor(descriptors.Add(keeper_.connection()));

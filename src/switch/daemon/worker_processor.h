@@ -2,6 +2,7 @@
 #pragma once
 
 #include "switch/core/switch_core.h"
+#include "switch/daemon/extension.h"
 #include "switch/io/packet_processor.h"
 
 namespace epochwall::vswitch {
@@ -12,13 +13,21 @@ class WorkerProcessor final : public PacketProcessor {
   WorkerProcessor(std::optional<SwitchCore>& core, size_t worker_index, std::function<void()> on_pass_finished)
       : core_(core), worker_index_(worker_index), on_pass_finished_(std::move(on_pass_finished)) {}
 
+  // Before the first packet.
+  void SetExtension(Extension& extension) { extension_ = &extension; }
+
   void ProcessVmFrames(Instant now, std::span<const datapath::Datagram> frames) override {
+    if (extension_ != nullptr) extension_->InspectFrames(worker_index_, now, frames);
     core_->ProcessVmFrames(now, frames, worker_index_);
   }
   void ProcessTunnelDatagrams(Instant now, std::span<const datapath::Datagram> datagrams) override {
+    if (extension_ != nullptr) datagrams = extension_->ConvertDatagrams(worker_index_, now, datagrams);
     core_->ProcessTunnelDatagrams(now, datagrams, worker_index_);
   }
-  void FinishPass() override { on_pass_finished_(); }
+  void FinishPass() override {
+    if (extension_ != nullptr) extension_->FinishPass(worker_index_);
+    on_pass_finished_();
+  }
   Instant GetDeliveryExpiry(Epoch effective_epoch) const override {
     return core_->datapath().GetDeliveryExpiry(effective_epoch, worker_index_);
   }
@@ -40,6 +49,7 @@ class WorkerProcessor final : public PacketProcessor {
  private:
   std::optional<SwitchCore>& core_;
   const size_t worker_index_;
+  Extension* extension_ = nullptr;
   const std::function<void()> on_pass_finished_;
 };
 

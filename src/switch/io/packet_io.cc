@@ -220,10 +220,12 @@ uint64_t PacketIo::StartDeliveryBarrier() {
 uint64_t PacketIo::StartTenantBarrier(absl::FunctionRef<bool(TenantId)> is_affected) {
   tun_ports_.slow_writers().StartBarrier(++last_barrier_, is_affected);
   for (const auto& worker : workers_) worker->vm_output().StartBarrier(last_barrier_);
+  if (barrier_participant_ != nullptr) barrier_participant_->StartBarrier(last_barrier_, is_affected);
   return last_barrier_;
 }
 
 bool PacketIo::HasPassedBarrier(uint64_t barrier) const {
+  if (barrier_participant_ != nullptr && !barrier_participant_->HasPassedBarrier(barrier)) return false;
   return std::ranges::all_of(workers_,
                              [&](const auto& worker) { return worker->vm_output().HasPassedBarrier(barrier); });
 }

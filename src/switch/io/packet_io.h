@@ -11,6 +11,15 @@
 
 namespace epochwall::vswitch {
 
+// Something besides the workers that delivers frames. Its methods are as in datapath::Output, with rising numbers.
+class BarrierParticipant {
+ public:
+  virtual ~BarrierParticipant() = default;
+
+  virtual void StartBarrier(uint64_t barrier, absl::FunctionRef<bool(TenantId)> is_affected) = 0;
+  virtual bool HasPassedBarrier(uint64_t barrier) const = 0;
+};
+
 // The loop must not run once this is destroyed.
 class PacketIo final : public datapath::Output {
  public:
@@ -52,6 +61,7 @@ class PacketIo final : public datapath::Output {
   uint64_t StartTenantBarrier(absl::FunctionRef<bool(TenantId)> is_affected) override;
   bool HasPassedBarrier(uint64_t barrier) const override;
   Instant GetTunnelReadTime(Instant now) const override { return std::min(now, tunnel_.GetMinArrivalTime()); }
+  void SetBarrierParticipant(BarrierParticipant& participant) { barrier_participant_ = &participant; }
   // Sends what was reserved outside a pass, and does periodic work. Call it at least once a second.
   void Flush();
   // Processes and sends every packet that has been read, so that another process can continue. Until the loop runs
@@ -74,6 +84,7 @@ class PacketIo final : public datapath::Output {
   std::vector<uint64_t> ListWorkerPacketCounts() const;
   uint64_t queue_move_count() const { return queue_move_count_; }
   TunPorts& tun_ports() { return tun_ports_; }
+  SourceSockets& source_sockets() { return source_sockets_; }
 
  private:
   struct Port : datapath::PortQueueKeys {
@@ -107,6 +118,7 @@ class PacketIo final : public datapath::Output {
   std::vector<std::jthread> threads_;
   absl::flat_hash_map<PortId, Port> ports_;
   uint64_t last_barrier_ = 0;
+  BarrierParticipant* barrier_participant_ = nullptr;
   uint64_t tun_overflow_count_ = 0;
   // Reported by a device before the switch knew its port's tenant, as at a start.
   absl::flat_hash_map<PortId, uint64_t> early_overflow_counts_;

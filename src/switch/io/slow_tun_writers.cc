@@ -282,6 +282,13 @@ std::vector<SlowTunWriters::Backlog> SlowTunWriters::ListBacklogs() const {
   return backlogs;
 }
 
+bool SlowTunWriters::HasUnfinishedMessages(TenantId tenant) const {
+  if (writer_count_ == 0) return false;
+  const std::lock_guard lock(mutex_);
+  const auto found = writers_.find(tenant);
+  return found != writers_.end() && (!found->second.queues.empty() || found->second.current_message != nullptr);
+}
+
 std::vector<TenantId> SlowTunWriters::ListBackloggedTenants() const {
   const std::lock_guard lock(mutex_);
   std::vector<TenantId> tenants;

@@ -78,6 +78,7 @@ class SlowTunWriters {
   void StartWriter(TenantId tenant, Duration write_time);
   // Returns false if the tenant has no writer, and then all of its earlier messages are finished.
   bool TryEnqueue(TenantId tenant, absl::FunctionRef<Message()> make_message);
+  bool HasUnfinishedMessages(TenantId tenant) const;
   bool has_finished_messages() const { return has_finished_messages_.load(std::memory_order_relaxed); }
   std::vector<Message> TakeFinishedMessages();
   void StartBarrier(uint64_t barrier, absl::FunctionRef<bool(TenantId)> is_affected);

@@ -44,6 +44,7 @@ class PendingPackets;
 namespace epochwall::datapath {
 
 class Dispatcher;
+class Shard;
 
 struct TableVersion {
   PortId port{};
@@ -91,6 +92,8 @@ class Datapath {
   Instant GetDeliveryExpiry(Epoch effective_epoch, size_t worker_index = 0) const;
   // As datapath::Readmit. For threads that are not workers.
   Readmission Readmit(Instant now, const Admission& admission) const;
+  // Calls `work`, which must not send, unless the port's shard is stalled. For any thread that has locked no shard.
+  void TryLockShard(PortId port, absl::FunctionRef<void(Shard&)> work) const;
   // The worker's packets and messages since the last call have made Tick due at this time at the earliest.
   Instant TakeWorkerDeadline(size_t worker_index);
 

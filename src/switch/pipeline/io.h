@@ -48,7 +48,8 @@ struct Datagram {
   Endpoint source;
   std::span<uint8_t> bytes;
   packet::Ecn outer_ecn = packet::Ecn::kNotEct;  // Of a tunnel datagram.
-  uint16_t gso_size = 0;                         // If nonzero, the frame has a plain burst (packet/tcp_burst.h).
+  bool is_counted = true;  // Its sender has counted the tunnel datagram for the path (path_monitor.h).
+  uint16_t gso_size = 0;   // If nonzero, the frame has a plain burst (packet/tcp_burst.h).
   CoarseInstant min_arrival_time = CoarseInstant::max();  // Of a frame from the external device.
 };
 

@@ -62,7 +62,7 @@ void Worker::DecryptDatagrams(std::span<const Datagram> datagrams) {
   const packet::PacketHeader& header = datagram.header;
   const bool is_packet = datagram.kind == TunnelDatagram::Kind::kPacket;
   // A redirected packet does not name the switch that passed it on, so neither end counts that hop.
-  if (is_packet && !header.Has(packet::PacketHeader::kRedirected)) [[likely]] {
+  if (is_packet && !header.Has(packet::PacketHeader::kRedirected) && outer.is_counted) [[likely]] {
     auto& counts = host_inbox.received_counts;
     if (counts.empty() || counts.back().peer != header.sender || counts.back().send_time != header.send_time) {
       counts.push_back({header.sender, header.send_time});

@@ -1,0 +1,45 @@
+# The kernel flow cache
+
+**Problem.** Every packet crosses two switches in user space, with four wake-ups and four copies. Parallel TCP reached a tenth to a third of the kernel's VXLAN.
+A tc eBPF prototype without a policy was the only design that reached it.
+
+**Decision.** `src/switch/flow_cache` caches the switch's verdicts in tc programs. It is an **experiment**: only the development program `epochwall-cached-switch` has it.
+The audit's VMs and the simulator use the UDP VM link, which the cache does not serve, so neither can check it. Its only evidence is `tests/e2e/ethernet/test_flow_cache.py`.
+
+## Design
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| Edits | The control thread reads every entry's verdict again, at each delivery barrier and every 250 ms. An edit counts as enforced after that, and after an RCU grace period if an entry was removed. Allowed flows never leave the kernel. | An epoch check that sends stale flows to the switch: the prototype lost 27% of allowed packets at 10 edits/s. A change log in the kernel: it cannot describe address groups. |
+| Leases | An entry has the expiry of the lease for its verdict's epoch, and every packet compares it with the clock. | One lease for the host: an entry may have adopted a newer stamp, and a tenant may lag. |
+| Order at installation | A missed packet gets a token, added to its IPv4 header checksum. The kernel forwards only while the switch has sent the packet with the last token. | Counting misses: one overflow breaks the count for ever. A fingerprint of the last miss: unconnected UDP repeats it. A time: the kernel may enqueue long after reading the clock. |
+| Order between the two senders | The header has a run number, which changes after each of the sender's misses. A new run starts with a miss at the receiver. | Parsing the switch's own datagrams in the kernel: they come in GSO batches of several flows. |
+| Packet sockets see a frame before tc | They accept only a marked copy, which the program sends through the device again. | A lookup in the socket filter too: a change between the two lookups loses or duplicates the frame. |
+| The tag | SipHash-2-4 of the header, the outer addresses and the inner 5-tuple. An entry has the state after the constant words, so a packet costs 10 rounds instead of 28. | A constant AES tag for each flow: every new stamp would be a miss at the receiver. Linux 6.1 offers programs no AES. |
+| The pipeline | Unchanged. A wrapper around each worker's input finds busy flows, and seals the kernel's datagrams again in the ordinary format. | Hooks in the fast path, which every user would pay for. |
+| Closes | A SYN, FIN or RST removes both directions before the pipeline sees it. The kernel's last sequence numbers go to the table, so that a RST is still checked. | |
+| Restarts | A handover removes all entries first. After a kill, the new process reports no barrier for 1.8 s, because the old programs may still send. | Adopting the old maps, which needs `CAP_SYS_ADMIN` and a stable layout. |
+
+A flow is busy after 8 packets in 4 s, and its entry ends after 10 idle seconds. There are 262,144 entries, one for each direction. A tenant gets none while it has as many as are free.
+
+The datagram has option type `0x89` and the layout of `layout.h`. It has no sequence number, because a burst's segments share a header. So whoever captures one can inject any payload into
+that flow for as long as it is allowed. Its source port is the one that the switch uses, so both take one path through the underlay.
+
+## Wrong guesses
+
+- I expected a saturating stream never to leave user space, because the last token always has successors in the queue, and designed a way to delay its ACKs. It was not needed:
+  all 16 streams were cached after about 100 packets each. Nothing guarantees that, and a stream that misses its chance is only slow.
+- The first packets vanished on loopback. They kept the guest's `PACKET_OTHERHOST`.
+- The first benchmark gave 7.5 Gbit/s against 28 for VXLAN. The loopback device cannot offload a tunnel's segmentation, while VXLAN's underlay was a veth pair. `veth_underlay.py` gives both the same one.
+  A NIC that cannot segment behind 100 bytes of headers would behave like loopback.
+- A test changed the VNI of a captured datagram and expected a drop. The kernel delivered it to the right port, because it reads no field that the entry already has.
+
+## What it lacks
+
+- The audit, the fault workloads and a model in the simulator. They need VMs on Ethernet devices.
+- A run on a NIC, or with TAP devices. Debian's Linux 6.1 accepts both programs (checked once under QEMU), but has forwarded no packet.
+  It cannot remove the headers of a whole burst, so on a virtual underlay its receiver leaves bursts to the switch.
+- IPv6, TUN and UDP ports, routers, gateways, addresses with several owners, and connections within one host. They stay in user space.
+- Order for a packet with IPv4 options, which the programs do not parse.
+- A gate for mixed clusters: an installed switch drops type `0x89`. A switch needs `CAP_BPF`, `CAP_NET_ADMIN` and `CAP_PERFMON`, which the package does not grant.
+- Path counts. Cached packets are in `flow_cache_packets_total`, but in no `tunnel_loss`. They also bypass the host's netfilter, the fair scheduler and every route but those of the tunnel address's device.

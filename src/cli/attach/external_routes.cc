@@ -25,6 +25,8 @@ ExternalRoutes::ExternalRoutes(const TunDevice& device) : device_(device) {
     for (const char* const path : {"/proc/sys/net/ipv4/ip_forward", "/proc/sys/net/ipv6/conf/all/forwarding"}) {
       if (std::filesystem::exists(path)) WriteAll(OpenFile(path, O_WRONLY | O_CLOEXEC), "1");
     }
+    // It would look for a local socket for each forwarded packet.
+    WriteAll(OpenFile("/proc/sys/net/ipv4/ip_early_demux", O_WRONLY | O_CLOEXEC), "0");
     route_table_ = OpenFile("/proc/thread-self/net/route", O_RDONLY | O_CLOEXEC);
   });
 }

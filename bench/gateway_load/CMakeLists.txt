@@ -1,0 +1,1 @@
+epochwall_component(gateway_load PROGRAM gateway-load DEVELOPMENT_ONLY DEPENDS epochwall_io)

@@ -1,0 +1,258 @@
+#!/usr/bin/python3
+"""Measures gateways: failover, a large deny, packet rates, TCP streams and a SYN flood.
+
+Run it as root after `make programs EXTRA_TARGETS=gateway-load`. It uses only network namespaces of its own.
+"""
+
+import argparse
+import ipaddress
+import json
+import os
+import statistics
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import ExitStack, closing, contextmanager
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "e2e"))
+
+from support.api import Json  # noqa: E402
+from support.cluster import Cluster  # noqa: E402
+from support.namespace_vm import NamespaceVm  # noqa: E402
+from support.network import PrivateNetwork  # noqa: E402
+from support.outside import OUTSIDE_ADDRESS, Outside  # noqa: E402
+from support.packets import ACK, SYN  # noqa: E402
+from support.programs import BUILD_DIRECTORY  # noqa: E402
+from support.vm import Tenant  # noqa: E402
+
+VM_COUNT = 48
+# The load's two TUN devices, and the prefixes behind them.
+DEVICE_PREFIXES = {"load": "198.51.100.128/25", "flood": "192.0.2.128/25"}
+DENIED_PREFIXES = [str(prefix) for prefix in ipaddress.ip_network("198.18.0.0/15").subnets(new_prefix=29)][:9999]
+
+
+def read_clock() -> float:
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+
+def read_cpu_seconds(process_id: int) -> float:
+    return sum(int((task / "schedstat").read_text().split()[0])
+               for task in Path(f"/proc/{process_id}/task").iterdir()) / 1e9
+
+
+class Testbed:
+    def __init__(self, options: argparse.Namespace, network: PrivateNetwork, outside: Outside) -> None:
+        self.options, self.network, self.outside, self.cluster = options, network, outside, outside.cluster
+        self.gateways = list(outside.gateways)
+        outside.run("sysctl", "net.ipv4.ip_forward=1", "net.ipv4.ip_early_demux=0")
+        for device, prefix in DEVICE_PREFIXES.items():
+            outside.run_ip(f"tuntap add {device} mode tun multi_queue", f"link set {device} txqueuelen 20000 up",
+                           f"route add {prefix} dev {device}")
+        self.tenant, self.internal_tenant = Tenant(self.cluster), Tenant(self.cluster)
+        self.deny_lists: dict[Tenant, str] = {}
+        outside.create_router(self.tenant)
+        self._create_vms(self.internal_tenant)
+        *self.vms, self.flooded_vm = (
+            ["--vm", port["binding:vif_details"]["port_number"], port["fixed_ips"][0]["ip_address"],
+             outside.create_floating_ip(self.tenant, port["id"])["floating_ip_address"],
+             port["binding:profile"]["udp_address"], vm_link] for port, vm_link in self._create_vms(self.tenant))
+        self.cluster.wait_until_switches_recovered()
+        self.wait_for_gateways(self.gateways)
+        for direction, flags in (("outbound", SYN), ("inbound", SYN | ACK)):
+            report = self.run_load("--direction", direction, "--flags", flags, "--rate", options.rate)
+            assert report["received"] == report["sent"], (direction, report, self.count_drops())
+        assert self.count_ended_connections() == 0
+
+    def start_load(self, *arguments: object, vms: Sequence[list[object]] = (), device: str = "load",
+                   connection_count: int = 0) -> subprocess.Popen[str]:
+        command = [BUILD_DIRECTORY / "bin/gateway-load", *(word for vm in vms or self.vms for word in vm),
+                   "--netns", self.outside.name, "--device", device, "--outside", DEVICE_PREFIXES[device].split("/")[0],
+                   "--connections", connection_count or self.options.connections, "--threads", self.options.threads,
+                   *arguments]
+        return subprocess.Popen(list(map(str, command)), stdout=subprocess.PIPE, text=True)
+
+    @staticmethod
+    def finish_load(process: subprocess.Popen[str]) -> Json:
+        report = json.loads(process.communicate()[0])
+        assert report["wrong"] == 0, report
+        return report
+
+    def run_load(self, *arguments: object) -> Json:
+        return self.finish_load(self.start_load(*arguments))
+
+    def count_ended_connections(self) -> int:
+        report = self.run_load("--rate", self.options.rate)
+        return report["sent"] - report["received"]
+
+    def count_drops(self) -> Counter[str]:
+        """Return the nonzero counts since each node's start, by role and reason."""
+        counts: Counter[str] = Counter()
+        for role in ("switch", "gateway"):
+            for name in self.cluster.get_node_names(role):
+                for sample, value in self.cluster.fetch_metrics(name).items():
+                    if sample.startswith("epochwall_switch_drops_total"):
+                        counts[role + " " + sample.split('"')[1]] += int(value)
+        return +counts
+
+    def use_gateways(self, count: int) -> None:
+        for name in self.gateways:
+            self.cluster.run_command("gateway", "drain", name, *(["--undo"] if name in self.gateways[:count] else []))
+        self.wait_for_gateways(self.gateways[:count])
+
+    def wait_for_gateways(self, names: Sequence[str]) -> None:
+        time.sleep(2)  # Each has a low preference until hosts have pinged it for a second.
+        self.outside.wait_for_next_hops(*names)
+
+    def _create_vms(self, tenant: Tenant) -> list[tuple[Json, str]]:
+        self.cluster.admin.call("PUT", f"/v2.0/quotas/{tenant.api.project_id}", {"quota": {"port": -1}})
+        group_id = tenant.create_open_security_group()
+        self.deny_lists[tenant] = tenant.api.create_resource("address_group", name="denied")["id"]
+        for direction in ("ingress", "egress"):
+            tenant.create_rule(group_id, direction, action="deny", remote_address_group_id=self.deny_lists[tenant])
+        vms = [tenant.create_vm(index % self.options.hosts, [group_id]) for index in range(VM_COUNT + 1)]
+        for vm in vms:
+            vm.socket.close()  # The load binds its address.
+        return [(vm.port, vm.vm_link) for vm in vms]
+
+
+def measure_failover(testbed: Testbed) -> None:
+    cluster, network, outside = testbed.cluster, testbed.network, testbed.outside
+    faults: dict[str, tuple[Callable[[str], object], Callable[[str], object]]] = {
+        "killed": (cluster.kill_nodes, cluster.start_nodes),
+        "paused": (cluster.pause_nodes, cluster.resume_nodes),
+        "underlay cut": (lambda name: network.isolate_nodes(cluster, name), lambda _: network.heal()),
+        "uplink cut": (lambda name: outside.set_uplink_lossy(name, True),
+                       lambda name: outside.set_uplink_lossy(name, False))}
+    for description, (inject_fault, remove_fault) in faults.items():
+        outages, ended_count = [], 0
+        for name in testbed.gateways:
+            load = testbed.start_load("--rate", testbed.options.rate, "--seconds", 3)
+            time.sleep(1)
+            fault_time = read_clock()
+            inject_fault(name)
+            outages.append(round(1000 * max(testbed.finish_load(load)["last_lost_time"] - fault_time, 0)))
+            ended_count += testbed.count_ended_connections()
+            remove_fault(name)
+            testbed.wait_for_gateways(testbed.gateways)
+        print(f"{description}: last loss after {outages} ms, {ended_count} ended", flush=True)
+
+
+def measure_deny(testbed: Testbed) -> None:
+    """The same edit in a tenant without a floating IP is the baseline. The load runs in both cases."""
+    def edit_list(tenant: Tenant, verb: str, prefix: str) -> float:
+        start_time = read_clock()
+        tenant.api.call("PUT", f"/v2.0/address-groups/{testbed.deny_lists[tenant]}/{verb}_addresses",
+                        {"addresses": [*DENIED_PREFIXES, prefix]})
+        assert not tenant.api.wait_until_enforced()["fenced_hosts"]
+        return 1000 * (read_clock() - start_time)
+
+    cases = {"external": (testbed.tenant, DEVICE_PREFIXES["load"]),
+             "internal": (testbed.internal_tenant, "10.0.0.0/16")}
+    times: dict[str, list[float]] = {name: [] for name in cases}
+    late_count = 0
+    for _ in range(testbed.options.edits):
+        for name, (tenant, prefix) in cases.items():
+            load = testbed.start_load("--rate", testbed.options.rate, "--seconds", 0.5)
+            time.sleep(0.25)
+            times[name].append(edit_list(tenant, "add", prefix))
+            enforced_time = read_clock()
+            late_count += testbed.finish_load(load)["last_received_time"] > enforced_time and name == "external"
+            edit_list(tenant, "remove", prefix)
+    for name, values in times.items():
+        print(f"{name} deny: median {statistics.median(values):.0f} ms, max {max(values):.0f} ms of {len(values)}")
+    print(f"denies that let a packet pass: {late_count}; {testbed.count_ended_connections()} ended", flush=True)
+
+
+def measure_rates(testbed: Testbed) -> None:
+    """Each gateway has one worker. The hosts' CPU time is for the same packets."""
+    cluster = testbed.cluster
+    for count in (1, len(testbed.gateways)):
+        testbed.use_gateways(count)
+        roles = [testbed.gateways[:count], cluster.get_node_names("switch")]
+        for direction in ("inbound", "outbound"):
+            def read_cpu_times() -> list[float]:
+                return [sum(read_cpu_seconds(cluster.get_process_id(name)) for name in names) for names in roles]
+
+            start_times = read_cpu_times()
+            report = testbed.run_load("--direction", direction, "--rate", count * testbed.options.peak_rate,
+                                      "--seconds", 2)
+            gateway_time, host_time = (end - start for start, end in zip(start_times, read_cpu_times()))
+            print(f"{count} gateways {direction}: {report['received'] / report['seconds'] / 1e3:.0f} of "
+                  f"{report['sent'] / report['seconds'] / 1e3:.0f} kpps; CPU us/packet: gateway "
+                  f"{1e6 * gateway_time / report['received']:.2f}, host {1e6 * host_time / report['received']:.2f}",
+                  flush=True)
+
+
+def measure_streams(testbed: Testbed) -> None:
+    """The kernel's TCP, with offloads, between the outside and a VM on each host."""
+    cluster, outside = testbed.cluster, testbed.outside
+    group_id = testbed.tenant.create_open_security_group()
+    with ExitStack() as stack:
+        vms = [stack.enter_context(closing(NamespaceVm(testbed.tenant, index, [group_id])))
+               for index in range(testbed.options.hosts)]
+        for index, vm in enumerate(vms):
+            cluster.run_command("port", "attach", vm.id, "--netns", vm.name)
+            outside.create_floating_ip(testbed.tenant, vm.id)
+            outside.start_server(5201 + index, "iperf3", "--server", "--port", 5201 + index)
+        for count in (1, len(testbed.gateways)):
+            testbed.use_gateways(count)
+            rates = []
+            for direction in (["--reverse"], []):
+                clients = [vm.start("iperf3", "--client", OUTSIDE_ADDRESS, "--port", 5201 + index, "--parallel", 8,
+                                    "--time", 3, "--json", *direction) for index, vm in enumerate(vms)]
+                rates.append(sum(json.loads(client.communicate()[0])["end"]["sum_received"]["bits_per_second"]
+                                 for client in clients) / 1e9)
+                time.sleep(0.5)  # Each server listens again.
+            print(f"{count} gateways, TCP: {rates[0]:.1f} Gbit/s inbound, {rates[1]:.1f} outbound", flush=True)
+
+
+def measure_flood(testbed: Testbed) -> None:
+    for rate in (testbed.options.peak_rate / 2, 3 * testbed.options.peak_rate):
+        flood = testbed.start_load("--direction", "inbound", "--flags", SYN, "--rate", rate, "--seconds", 3,
+                                   vms=[testbed.flooded_vm], device="flood", connection_count=5_000_000)
+        time.sleep(0.3)
+        report = testbed.run_load("--rate", testbed.options.rate, "--seconds", 2)
+        flood_report = testbed.finish_load(flood)
+        print(f"flood of {flood_report['sent'] / flood_report['seconds'] / 1e3:.0f} kpps: other ports lost "
+              f"{report['sent'] - report['received']} of {report['sent']}", flush=True)
+
+
+@contextmanager
+def create_testbed(options: argparse.Namespace) -> Iterator[Testbed]:
+    with ExitStack() as stack:
+        network = PrivateNetwork()
+        directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="epochwall-gateways-")))
+        cluster = Cluster(directory / "cluster")
+        stack.callback(cluster.destroy)
+        cluster.start("--hosts", options.hosts, "--gateways", 3, "--workers", 1)
+        outside = Outside(cluster, directory)
+        stack.callback(outside.close)
+        outside.connect_gateways()
+        yield Testbed(options, network, outside)
+
+
+def main() -> None:
+    suites = {"failover": measure_failover, "deny": measure_deny, "rates": measure_rates, "streams": measure_streams,
+              "flood": measure_flood}
+    core_count = len(os.sched_getaffinity(0))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--suite", choices=suites, action="append")
+    parser.add_argument("--connections", type=int, default=100_000)
+    parser.add_argument("--hosts", type=int, default=max(core_count // 4, 3))
+    parser.add_argument("--threads", type=int, default=max(core_count // 3, 1), help="of the load")
+    parser.add_argument("--rate", type=int, default=100_000, help="packets a second, except at the peak")
+    parser.add_argument("--peak-rate", type=int, default=800_000, help="packets a second for each gateway")
+    parser.add_argument("--edits", type=int, default=20)
+    options = parser.parse_args()
+    with create_testbed(options) as testbed:
+        for name in options.suite or suites:
+            suites[name](testbed)
+        print("drops:", dict(testbed.count_drops()))
+
+
+if __name__ == "__main__":
+    main()

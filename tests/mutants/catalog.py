@@ -36,6 +36,8 @@ TCP_HANDSHAKE = "switch/conntrack/tcp_handshake.cc"
 OUTBOUND = "switch/pipeline/outbound.cc"
 TRACKER = "switch/pipeline/tracker.cc"
 REPLICATED_PORT = "switch/replica/replicated_port.cc"
+REPLICATOR = "switch/replica/replicator.cc"
+STREAM = "switch/replica/stream.cc"
 LEASE_SET = "protocol/lease/lease_set.cc"
 LEASE_FINDER = "control/relay/quorum_lease_finder.cc"
 NO_STAMP_ADOPTION = [
@@ -136,7 +138,7 @@ MUTANTS = [
     Mutant("deliver_before_replication", "recovery",
            [Edit(INBOUND, "packet.port->replicas->AwaitReplication(slot)", ALWAYS_TRUE)]),
     Mutant("keep_delisted_replica", "recovery",
-           [Edit("switch/replica/replicator.cc", "listing == 0 || listing > old_listing", "!ACTIVE && (ORIGINAL)")]),
+           [Edit(REPLICATOR, "listing == 0 || listing > old_listing", "!ACTIVE && (ORIGINAL)")]),
     Mutant("dropped_packets_do_not_extend", "recovery",
            [Edit("switch/pipeline/tracker.h", "entry.last_seen = clock_;",
                  "if (!ACTIVE || entry.IsAllowed()) ORIGINAL")]),
@@ -145,7 +147,7 @@ MUTANTS = [
     Mutant("restore_never_delists", "recovery",
            [Edit(REPLICATED_PORT, "CountCompleteReplicas() >= GetRequiredCompleteCount()", ALWAYS_FALSE)]),
     Mutant("previous_host_discards_table", "recovery",
-           [Edit("switch/replica/replicator.cc", "partition->header->listing = listing;", """
+           [Edit(REPLICATOR, "partition->header->listing = listing;", """
                if (ACTIVE && partition->IsTable()) {
                  context_.table.DiscardPartition(id);
                  partition = context_.table.CreatePartition(id, false);
@@ -169,6 +171,29 @@ MUTANTS = [
     Mutant("lagging_tenant_at_switch_epoch", None,
            [Edit("switch/pipeline/ports.cc", "port.scope->max_epoch()", "(ACTIVE ? policy::kNoMaxEpoch : ORIGINAL)")],
            "pipeline_test", "*TenantEpochTest.*"),
+    Mutant("datagrams_skip_deferred_holders", None,
+           [Edit(REPLICATED_PORT, "AwaitLookup(key, Holders::kAll)",
+                 "AwaitLookup(key, ACTIVE ? Holders::kUndeferred : Holders::kAll)")],
+           "simulator_test", "*HandshakesPassAndTheOnlyCopiesReturn*"),
+    Mutant("deferred_copy_overrides_tombstone", None,
+           [Edit(STREAM, "entry.version == conntrack::kInitialVersion", ALWAYS_TRUE)],
+           "simulator_test", "*ReturningHoldersReviveNoEntry*"),
+    Mutant("any_table_uses_deferred_copy", None,
+           [Edit(STREAM, "if (IsDeferredByOtherTable())", "ORIGINAL if (!ACTIVE)")],
+           "simulator_test", "*LaterTableUsesNoDeferredCopy*"),
+    Mutant("new_host_keeps_deferred_copy", None,
+           [Edit(REPLICATOR, "listing.deferred_by != 0", ALWAYS_FALSE)],
+           "simulator_test", "*HolderThatBecomesTheHostUsesNoDeferredCopy*"),
+    Mutant("missed_binding_discards_replica", None,
+           [Edit(REPLICATOR, "found->non_tcp_kept_since != 0", ALWAYS_FALSE)],
+           "simulator_test", "*HoldersThatMissTheirBindingsKeepUdpEntries*"),
+    Mutant("missed_binding_keeps_tcp_entries", None,
+           [Edit(REPLICATOR, "kept == KeptEntries::kNonTcp", ALWAYS_FALSE)],
+           "simulator_test", "*HoldersThatMissTheirBindingsKeepNoTcpEntries*"),
+    Mutant("holders_ignore_zones", None,
+           [Edit("switch/replica/holder_ranking.cc", "zone(absl::HashOf(host.zone))",
+                 "zone(ACTIVE ? 0 : absl::HashOf(host.zone))")],
+           "pipeline_test", "ZoneLossTest.*"),
     Mutant("stale_partial_group", "shared-groups",
            [Edit("control/relay/switch_stream.cc", "held->second != overlaps", ALWAYS_FALSE)]),
 

@@ -607,6 +607,21 @@ TEST_P(DeferredReversalTest, ReturningHoldersUndoNoReversal) {
   ExpectOpener(flow, kServer);
 }
 
+// Only the connection that caused the deferral remains.
+TEST_P(DeferredReversalTest, ReturningHoldersReviveNoEntryAfterTheReversedOneHasExpired) {
+  constexpr Duration kExpiryTime = 40s;
+  const size_t flow = ReverseConnection();
+  for (const size_t host : {0, 3}) Isolate(host, kExpiryTime);
+  vms.Close(flow, kClient, Vms::CloseMode::kReset);
+  world.RunFor(kExpiryTime + 5s);
+  EXPECT_EQ(fleet.switches[4]
+                .GetDatapath()
+                .GetTable()
+                .FindPartition(editor.GetAttachment(kTenant, 0).port)
+                ->usage.entry_count,
+            1);
+}
+
 TEST_P(DeferredReversalTest, LaterTableUsesNoDeferredCopy) {
   const size_t flow = ReverseConnection();
   DamageSwitches({1, 2, 4});

@@ -73,13 +73,13 @@ NodeList SelectActiveControllers(const NodeList& controllers) {
   return active;
 }
 
-// etcd does not bind the sockets that it opens to its peers, so no filter by address cuts a member off from them. A
-// paused member, like a partitioned one, neither answers the others nor commits its own zone's writes.
-void SignalEtcdOfPartitionedZone(const Fault& fault, const NodeList& nodes, int signal) {
-  if (!fault.IsPartition() || !fault.spec->whole_zone()) return;
-  for (const Node* node : nodes) {
-    if (node->role() == kEtcdRole) cluster::SignalNode(*node, signal);
-  }
+// etcd does not bind the sockets that it opens to its peers, so no filter by address cuts a member off from them. Its
+// Raft messages leave from its peer port, which the partition's filter includes. The member is then paused, because it
+// would fall back to connections of its own.
+NodeList SelectEtcdOfPartitionedZone(const Fault& fault, NodeList nodes) {
+  if (!fault.IsPartition() || !fault.spec->whole_zone()) return {};
+  std::erase_if(nodes, [](const Node* node) { return node->role() != kEtcdRole; });
+  return nodes;
 }
 
 }  // namespace
@@ -170,8 +170,10 @@ void FaultInjector::BeginFault(const Fault& fault, const NodeList& nodes, const 
   if (fault.IsPartition()) {
     NodeList others = type == Spec::CUT_OFF ? directory_.GetNodes(kRelayRole) : directory_.GetNodes();
     if (type == Spec::CUT_OFF) std::ranges::copy(directory_.GetNodes(kLeafRole), std::back_inserter(others));
-    controls_.network->Cut(name, nodes, ExcludeNodes(others, nodes), fault.spec->one_way());
-    return SignalEtcdOfPartitionedZone(fault, nodes, SIGSTOP);
+    const NodeList etcd_members = SelectEtcdOfPartitionedZone(fault, nodes);
+    controls_.network->Cut(name, nodes, ExcludeNodes(others, nodes), fault.spec->one_way(), etcd_members);
+    for (const Node* member : etcd_members) cluster::SignalNode(*member, SIGSTOP);
+    return;
   }
   for (const Node* node : nodes) {
     if (!cluster::SignalNode(*node, type == Spec::PAUSE ? SIGSTOP : SIGKILL)) {
@@ -187,7 +189,7 @@ void FaultInjector::BeginFault(const Fault& fault, const NodeList& nodes, const 
 }
 
 void FaultInjector::EndFault(const Fault& fault, const NodeList& nodes, const std::string& name) const {
-  SignalEtcdOfPartitionedZone(fault, nodes, SIGCONT);
+  for (const Node* member : SelectEtcdOfPartitionedZone(fault, nodes)) cluster::SignalNode(*member, SIGCONT);
   if (fault.UsesPacketFilter()) return controls_.network->Heal(name);
   cluster::ParallelFor(nodes, [&](const Node* node) {
     if (fault.spec->type() == Spec::PAUSE) {

@@ -84,11 +84,16 @@ PrivateNetwork::PrivateNetwork() {
 }
 
 void PrivateNetwork::Cut(const std::string& name, const cluster::NodeList& side, const cluster::NodeList& other_side,
-                         bool is_one_way) const {
+                         bool is_one_way, const cluster::NodeList& etcd_members) const {
   const auto format_rule = [](const cluster::NodeList& sources, const cluster::NodeList& destinations) {
     return fmt::format("ip saddr {} ip daddr {} drop\n", FormatAddressSet(sources), FormatAddressSet(destinations));
   };
-  AddInputRules(name, format_rule(side, other_side) + (is_one_way ? "" : format_rule(other_side, side)));
+  std::string rules = format_rule(side, other_side) + (is_one_way ? "" : format_rule(other_side, side));
+  for (const cluster::Node* member : etcd_members) {
+    rules += fmt::format("ip saddr {} tcp sport {} drop\n", member->address(),
+                         Endpoint::ParseField("peer_address", member->peer_address()).port);
+  }
+  AddInputRules(name, rules);
 }
 
 void PrivateNetwork::LosePackets(const std::string& name, const cluster::NodeList& switches, double share) const {

@@ -18,9 +18,9 @@ class PrivateNetwork {
   PrivateNetwork();
 
   // Drops all packets between the two sides until Heal is called with the same `name`. If `is_one_way`, drops only
-  // those from `side`. All are thread-safe.
-  void Cut(const std::string& name, const cluster::NodeList& side, const cluster::NodeList& other_side,
-           bool is_one_way) const;
+  // those from `side`. Also drops whatever `etcd_members` send from their peer ports. All are thread-safe.
+  void Cut(const std::string& name, const cluster::NodeList& side, const cluster::NodeList& other_side, bool is_one_way,
+           const cluster::NodeList& etcd_members) const;
   // Likewise drops a random `share` of the tunnel datagrams to `switches`.
   void LosePackets(const std::string& name, const cluster::NodeList& switches, double share) const;
   void Heal(const std::string& name) const;

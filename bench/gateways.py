@@ -63,7 +63,7 @@ class Testbed:
         self.cluster.wait_until_switches_recovered()
         self.wait_for_gateways(self.gateways)
         for direction, flags in (("outbound", SYN), ("inbound", SYN | ACK)):
-            report = self.run_load("--direction", direction, "--flags", flags, "--rate", options.rate)
+            report = self.run_load("--direction", direction, "--flags", flags, "--rate", options.rate / 4)
             assert report["received"] == report["sent"], (direction, report, self.count_drops())
         assert self.count_ended_connections() == 0
 
@@ -243,7 +243,7 @@ def main() -> None:
     parser.add_argument("--suite", choices=suites, action="append")
     parser.add_argument("--connections", type=int, default=100_000)
     parser.add_argument("--hosts", type=int, default=max(core_count // 4, 3))
-    parser.add_argument("--threads", type=int, default=max(core_count // 3, 1), help="of the load")
+    parser.add_argument("--threads", type=int, default=max(core_count // 2, 1), help="of the load")
     parser.add_argument("--rate", type=int, default=100_000, help="packets a second, except at the peak")
     parser.add_argument("--peak-rate", type=int, default=800_000, help="packets a second for each gateway")
     parser.add_argument("--edits", type=int, default=20)

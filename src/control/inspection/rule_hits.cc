@@ -60,7 +60,7 @@ void CountRuleHits(Inspection& inspection) {
   if (query.tenant() == 0) api::ThrowBadRequest("The operator must select a project with project_id.");
   query.mutable_rule_hits();
   FindCounterHosts(inspection, TenantId{query.tenant()}, [&inspection, query](const HostIds& hosts) {
-    inspection.SendQuery(hosts, query, [&inspection](Answers answers) {
+    inspection.SendQuery(inspection.RemoveGateways(hosts), query, [&inspection](Answers answers) {
       std::make_shared<HitCounter>(inspection, std::move(answers))->RunSlice();
     });
   });

@@ -7,6 +7,7 @@
 
 #include "switch/io/tun_offload.h"
 #include "switch/io/tun_reader.h"
+#include "switch/io/tun_writer.h"
 #include "switch/packet/builder.h"
 #include "switch/packet/tunnel.h"
 
@@ -180,6 +181,25 @@ TEST_F(TunPortsTest, ExternalPacketsAreOldUntilTheirQueueHasBeenEmpty) {
   PollQueues();
   WriteBurst(vm_sockets_[0], 2);
   EXPECT_GT(receive_arrival_time(), idle_time);
+}
+
+TEST_F(TunPortsTest, ExternalPacketsNeverWaitForASlowWriter) {
+  struct Listener : SendListener {
+    void HandleSent(uint32_t, Endpoint, size_t packet_count) override { sent_count += packet_count; }
+    void HandleUnsent(const OutgoingPacket&, SendResult) override {}
+    size_t sent_count = 0;
+  } listener;
+  constexpr TenantId kTenant{1};
+  AttachDevice(datapath::kExternalPort, 1);
+  ports_.slow_writers().StartWriter(kTenant, 1s);
+  const packet::Bytes frame = packet::BuildVmFrame(
+      datapath::kExternalPort, packet::PacketBuilder(IpAddress::FromV4(1), IpAddress::FromV4(2)).BuildUdp(1, 2));
+  TunWriter writer(ports_);
+  std::ranges::copy(frame, writer.Reserve(frame.size(), /*flow_hash=*/0, /*tag=*/0));
+  DeliveryGuard guard;
+  writer.Flush(guard, BootClock::now() + 60s, std::array{DeliveryGrant{.tenant = kTenant}}, /*passed_barrier=*/0,
+               listener);
+  EXPECT_EQ(listener.sent_count, 1);
 }
 
 TEST(ArrivalBoundTest, AQueueThatIsNeverEmptyIsBoundedByItsLength) {

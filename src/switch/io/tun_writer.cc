@@ -46,7 +46,10 @@ void TunWriter::Flush(DeliveryGuard& guard, Instant deadline, std::span<const De
       frames = frames.subspan(joined.size());
       const TenantId tenant = grants[joined.front().tag].tenant;
       SendResult result = SendResult::kNoDevice;
-      if (device) {
+      // All tenants share the external device's stack, and a gateway's frames cannot be readmitted.
+      if (device && device->port == datapath::kExternalPort) {
+        result = WriteTunMessage(*device, joined.front().flow_hash, builder_.GetBuffers(), guard, deadline);
+      } else if (device) {
         if (slow_writers.TryEnqueue(tenant, [&] { return CopyMessage(device, joined, grants, passed_barrier); }))
           continue;
         detector_.StartWrite();

@@ -50,17 +50,18 @@ class Site:
     def __init__(self, outside: Outside, stack: ExitStack) -> None:
         self.outside, self.cluster, self.tenant = outside, outside.cluster, Tenant(outside.cluster)
         self.group_id = self.tenant.create_open_security_group()
-        self.vm, private_vm = (stack.enter_context(closing(NamespaceVm(self.tenant, 0, [self.group_id])))
-                               for _ in range(2))
+        self.vm, self.private_vm = (stack.enter_context(closing(NamespaceVm(self.tenant, 0, [self.group_id])))
+                                    for _ in range(2))
         outside.create_router(self.tenant, enables_snat=True)
-        self.public_address = outside.create_floating_ip(self.tenant, self.vm.id)["floating_ip_address"]
-        for vm in (self.vm, private_vm):
+        self.floating_ip = outside.create_floating_ip(self.tenant, self.vm.id)
+        self.public_address = self.floating_ip["floating_ip_address"]
+        for vm in (self.vm, self.private_vm):
             self.cluster.run_command("port", "attach", vm.id, "--netns", vm.name)
         for namespace in (outside, self.vm):
             start_echo_server(namespace)
         self.wait_for_gateways(*GATEWAYS)
         self.clients = [EchoClient(outside, OUTSIDE_ADDRESS, self.public_address),
-                        *(EchoClient(vm, vm.address, OUTSIDE_ADDRESS) for vm in (self.vm, private_vm))]
+                        *(EchoClient(vm, vm.address, OUTSIDE_ADDRESS) for vm in (self.vm, self.private_vm))]
 
     def wait_for_gateways(self, *names: str) -> None:
         for name in names:
@@ -103,6 +104,8 @@ def test_connections_survive_each_failure_of_a_gateway(site: Site, private_netwo
 
     cluster.kill_nodes("gateway-0")
     check_failover("gateway-0")
+    for path in ("/v1/connections", "/v1/rule-hits"):
+        assert site.tenant.api.call("GET", path)["unanswered_hosts"] == []
     cluster.wipe_nodes("gateway-0")
     cluster.start_nodes("gateway-0")
     site.wait_for_gateways(*GATEWAYS)
@@ -177,3 +180,23 @@ def test_a_paused_gateway_discards_what_has_queued(site: Site) -> None:
     wait_until(lambda: count_stale_packets() >= 20, "the gateway has discarded the requests")
     assert count_echo_requests(site.vm) == 0
     site.exchange_data()
+
+
+def test_a_gateway_with_an_outdated_cache_misdelivers_nothing(site: Site, private_network: PrivateNetwork) -> None:
+    cluster, namespace = site.cluster, site.outside.gateways["gateway-0"]
+    cluster.kill_nodes("gateway-0")
+    site.tenant.api.update_resource("floatingip", site.floating_ip["id"], port_id=site.private_vm.id)
+    site.tenant.api.wait_until_enforced()
+    with private_network.partition(cluster, ["gateway-0"], cluster.get_node_names("relay")):
+        cluster.start_nodes("gateway-0")
+        wait_until(lambda: "metric" in namespace.run("ip", "route", "show", site.outside.public_prefix).stdout,
+                   "gateway-0 announces the prefix")
+        assert cluster.fetch_metrics("gateway-0")["epochwall_gateway_route_preference"] == 1
+        site.outside.wait_for_next_hops("gateway-1", "gateway-2")
+        namespace.run("ping", "-q", "-i", 0.01, "-c", 20, "-W", 0.5, site.public_address, check=False)
+        assert cluster.fetch_metrics("gateway-0")["epochwall_switch_forwarded_packets_total"] > 0
+        site.outside.run("ping", "-c", 1, "-w", 30, "-I", OUTSIDE_ADDRESS, site.public_address)
+        assert count_echo_requests(site.vm) == 0
+    site.wait_for_gateways(*GATEWAYS)
+    namespace.run("ping", "-c", 1, "-w", 30, site.public_address)
+    assert count_echo_requests(site.vm) == 0

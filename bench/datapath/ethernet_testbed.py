@@ -7,6 +7,7 @@ import time
 import uuid
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass
 
 from epochwall_testbed import EpochwallTestbed
 from guests import GENERATOR_MAC_ADDRESS, Guest, GuestPair, add_namespace, configure_guest, run_command
@@ -36,6 +37,11 @@ class EthernetHosts:
         time.sleep(0.5)  # The flow cache looks for new devices every 250 ms.
 
 
+@dataclass(kw_only=True)
+class EthernetTestbed(Testbed):
+    policy: EpochwallTestbed  # It has the tenant and its security group.
+
+
 @contextmanager
 def run_ethernet_hosts(layout: Layout, is_cached: bool) -> Iterator[Testbed]:
     """Each host has one port, whose address pairs cover its VMs. Host 1 has those of all peers."""
@@ -48,8 +54,9 @@ def run_ethernet_hosts(layout: Layout, is_cached: bool) -> Iterator[Testbed]:
                                                    "mac_address": GENERATOR_MAC_ADDRESS} for index in indexes])
             run_command(f"ip link set {interfaces[host_index]} up")
         hosts.wait_until_ready()
-        yield Testbed(hosts.testbed.directory, layout.list_ethernet_hosts(interfaces), layout,
-                      lambda: hosts.underlay.machines[0].get_process_id("switch-0"), open_rate=30_000)
+        yield EthernetTestbed(hosts.testbed.directory, layout.list_ethernet_hosts(interfaces), layout,
+                              lambda: hosts.underlay.machines[0].get_process_id("switch-0"), open_rate=30_000,
+                              policy=hosts.testbed)
 
 
 @contextmanager

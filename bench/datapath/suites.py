@@ -9,9 +9,11 @@ from functools import partial
 import applications
 import cases
 from epochwall_testbed import EpochwallTestbed
+from ethernet_testbed import EthernetTestbed
 from floods import measure_floods
 from guests import GuestPair, disable_offloads
 from load_driver import FEW_PEER_COUNT, Figures, Layout, Results, Testbed, find_peak, reserve_load_cores
+from support.traffic import edit_continuously
 
 SCATTERED_PEER_COUNT = 512
 STREAM_COUNT = 16
@@ -151,6 +153,17 @@ def run_storm_suite(setup: Setup) -> Results:
             yield f"light load, edit of {prefix_count:,}", cases.measure_edit(testbed, 50_000, prefix_count)
 
 
+def run_edit_suite(setup: Setup) -> Results:
+    """Each edit makes every entry stale."""
+    rate = setup.rate or setup.first_rate
+    with setup.start_testbed() as testbed:
+        assert isinstance(testbed, EthernetTestbed)
+        yield "first 4 s", cases.measure_at_rate(testbed, rate, 4)
+        yield "no edits", cases.measure_at_rate(testbed, rate, setup.seconds)
+        with edit_continuously(testbed.policy.tenant, testbed.policy.group_id, interval=0.18):
+            yield "10 edits/s", cases.measure_at_rate(testbed, rate, setup.seconds)
+
+
 def run_idle_suite(setup: Setup) -> Results:
     with setup.start_epochwall(is_light_load=True) as testbed:
         yield "20,000 entries", cases.measure_idle(testbed)
@@ -199,6 +212,7 @@ SUITES: dict[str, tuple[Callable[[Setup], Results], list[str]]] = {
     "http": (run_http_suite, GUEST_SYSTEMS),
     "applications": (run_application_suite, [*GUEST_SYSTEMS, "polling"]),
     "storm": (run_storm_suite, EPOCHWALL_SYSTEMS),
+    "edits": (run_edit_suite, ["ethernet", "cached"]),
     "idle": (run_idle_suite, EPOCHWALL_SYSTEMS),
     "memory": (run_memory_suite, EPOCHWALL_SYSTEMS),
     "restart": (run_restart_suite, EPOCHWALL_SYSTEMS),

@@ -1,6 +1,8 @@
 """The experimental kernel flow cache keeps the promises for the packets that it forwards."""
 
 import json
+import os
+import signal
 import socket
 import sys
 import time
@@ -15,7 +17,7 @@ from support.api import Json
 from support.cluster import Cluster
 from support.ethernet import AttachGuest, EthernetGuest
 from support.flow_cache import CACHED_SWITCH, link_cached_build
-from support.namespace_vm import STREAM_PORT, NamespaceVm, Stream
+from support.namespace_vm import STREAM_PORT, NamespaceVm, Stream, list_holder_processes
 from support.network import PrivateNetwork
 from support.traffic import edit_continuously
 from support.veth_underlay import run_veth_underlay
@@ -111,6 +113,15 @@ def test_flows_lose_and_reorder_nothing_at_installation_edits_rotation_and_resta
     assert not any(drops["counts"].values()), drops
 
 
+def test_no_cached_datagram_overtakes_the_fragments_that_wait_at_a_paused_switch(pair: Pair) -> None:
+    flows = Flows(pair.client, pair.server)
+    for name in ("switch-0", "switch-1"):
+        pair.wait_until_cached()
+        with pair.cluster.keep_paused(name):
+            time.sleep(0.6)
+    flows.finish_and_verify()
+
+
 def test_a_stream_is_cached_in_both_directions_and_its_close_is_tracked(pair: Pair) -> None:
     """The loopback device splits bursts and finishes their checksums, as a physical underlay does."""
     stream = Stream(pair.client, pair.server)
@@ -186,14 +197,16 @@ def test_flows_continue_on_a_cut_off_host(pair: Pair, private_network: PrivateNe
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_a_deletion_ends_a_cached_connection(pair: Pair, is_killed: bool) -> None:
     Stream(pair.client, pair.server)
-    pair.wait_until_cached()
-    if is_killed:
-        pair.cluster.kill_nodes("switch-0", "switch-1")
-        pair.cluster.start_nodes("switch-0", "switch-1")
+    pair.wait_until_cached((1, "outbound"), (0, "inbound"))
+    if is_killed:  # Without its holder, the server's device keeps the program of the killed process.
+        for process_id in list_holder_processes(pair.server):
+            os.kill(process_id, signal.SIGKILL)
+        pair.cluster.kill_nodes("switch-1")
+        pair.cluster.start_nodes("switch-1")
     wait_until(lambda: not pair.tenant.api.call("DELETE", "/v1/connections?all=true")["unanswered_hosts"],
                "every host has deleted its entries")
     segment_count = pair.client.count_received_segments()
-    time.sleep(0.5)
+    time.sleep(1)
     assert pair.client.count_received_segments() == segment_count
 
 

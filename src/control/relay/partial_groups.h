@@ -1,4 +1,5 @@
-// The part of a large shared group that a switch needs at once when a tenant that it holds names the group.
+// The part of a large shared group that a switch needs at once when a tenant that it holds names the group, or
+// when an edit has changed much of it.
 //
 // A verdict looks up only addresses that the tenant's ports own. So the members that overlap those addresses give the
 // same verdicts as the whole group. The update carries only them, as a partial SNAPSHOT, and the whole group is

@@ -1,4 +1,4 @@
-// A held tenant's new rule names a large shared group.
+// A held tenant's new rule names a large shared group, or an edit changes much of one.
 #include "control/relay/partial_groups.h"
 
 #include <gmock/gmock.h>
@@ -28,6 +28,13 @@ proto::ScopeDelta ChangeAssignment(uint64_t tenant, bool exists) {
   delta.set_scope(tenant);
   *delta.add_changes() = exists ? policy::testing::PutAssignment(tenant + 4000, tenant, "10.0.0.1", "192.0.2.1")
                                 : policy::testing::DeleteAssignment(tenant + 4000);
+  return delta;
+}
+
+proto::ScopeDelta RemoveAddresses(uint64_t group, uint32_t first_index, uint32_t count) {
+  proto::ScopeDelta delta = AddAddresses(group, first_index, count);
+  proto::AddressGroupUpdate& update = *delta.mutable_changes(0)->mutable_update_address_group();
+  update.mutable_removed()->Swap(update.mutable_added());
   return delta;
 }
 
@@ -86,6 +93,54 @@ TEST_P(PartialGroupTest, SlowLinkLetsNoLeaseLapse) {
   EXPECT_TRUE(RunUntil(300ms, [&] { return switches[1]->position.epoch == epoch; }));
   EXPECT_TRUE(RunWithoutLapse(10s));
   EXPECT_TRUE(HasConverged());
+}
+
+TEST_P(PartialGroupTest, LargeEditsOfAHeldGroupLetNoLeaseLapseOnASlowLink) {
+  Append({PutRule(kTenant, kRule, 1, kGroup)});
+  ASSERT_TRUE(WaitForConvergence(1s));
+  network.bottleneck_time_per_byte = 8us;
+  network.GetNode("switch-1").is_behind_bottleneck = true;
+  for (const proto::ScopeDelta& edit : {AddAddresses(kGroup, 60'000, 60'000), RemoveAddresses(kGroup, 0, 50'000),
+                                        RemoveAddresses(kGroup, 50'000, 69'990)}) {
+    const Epoch epoch = Append({edit});
+    EXPECT_TRUE(RunUntil(300ms, [&] { return switches[1]->position.epoch == epoch; }));
+    EXPECT_FALSE(HasWrongMembership());
+    EXPECT_TRUE(RunWithoutLapse(15s));
+    EXPECT_TRUE(HasConverged());
+  }
+}
+
+TEST_P(PartialGroupTest, EditOfASmallShareOfAGroupReloadsNothing) {
+  Append({AddAddresses(kGroup, 60'000, 140'000), PutRule(kTenant, kRule, 1, kGroup)});
+  ASSERT_TRUE(WaitForConvergence(2s));
+  switches[1]->is_preload_slow = true;
+  Append({AddAddresses(kGroup, 200'000, 11'000)});
+  EXPECT_TRUE(WaitForConvergence(1s));
+}
+
+TEST_P(PartialGroupTest, MembershipIsExactDuringLargeEditsDespiteRestarts) {
+  Append({AddAddresses(kGroup + 1, 20'000, 5000), PutPort(kTenant + 1, kPort + 2, 1),
+          PutRule(kTenant, kRule, 1, kGroup + 1), PutRule(kTenant + 1, kRule + 1, 1, kGroup + 1)});
+  ASSERT_TRUE(WaitForConvergence(1s));
+  std::mt19937_64 random(3);
+  size_t partial_step_count = 0;
+  for (uint32_t step = 0; step < 150; ++step) {
+    const uint64_t index = random() % 4;
+    const uint32_t count = random() % 4 == 0 ? 11'000 : 1;
+    const std::array edits = {PutPort(kTenant + index % 2, kPort + 2 * index, 1),
+                              AddAddresses(kGroup + 1, kPort / 2 + index, count),
+                              RemoveAddresses(kGroup + 1, kPort / 2 + index, count)};
+    switches[1]->is_preload_slow = true;
+    Append({edits[random() % edits.size()]});
+    if (random() % 3 == 0 && switches[1]->finish_preload) std::exchange(switches[1]->finish_preload, {})(now());
+    if (random() % 40 == 0) StartRelay(MakeRelay(random() % 3).name());
+    if (random() % 20 == 0) StartSwitch(1, /*keeps_cache=*/true);
+    ASSERT_FALSE(RunUntil(random() % 30 * 1ms, [&] { return HasWrongMembership(); })) << "step " << step;
+    partial_step_count += switches[1]->store.ListPartialGroups().empty() ? 0 : 1;
+  }
+  EXPECT_GT(partial_step_count, 10);
+  StartSwitch(1, /*keeps_cache=*/true);
+  EXPECT_TRUE(WaitForConvergence(3s));
 }
 
 TEST_P(PartialGroupTest, RepeatedFailoversDuringABuildLetNoLeaseLapse) {

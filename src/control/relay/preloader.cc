@@ -16,6 +16,8 @@ constexpr size_t kMaxLastPieceBytes = size_t{16} << 10;
 constexpr size_t kMaxExtensionCount = 8;
 // About the mean in a snapshot.
 constexpr size_t kBytesPerItem = 16;
+// A shared group's snapshot, with 7 bytes for each IPv4 member, may be about 14 times the deltas that it replaces.
+constexpr size_t kMaxReloadedMembersPerDeltaByte = 2;
 constexpr size_t kMinResumePointDistance = size_t{64} << 10;
 const policy::ExportCursor kEndCursor{policy::ExportCursor::Section::kEnd};
 
@@ -38,6 +40,11 @@ void EncodeResumePoint(const SliceStart& start, proto::ResumePoint& point) {
 size_t GetItemCount(const policy::Store& store, ScopeId id) {
   const policy::Scope* const scope = store.FindScope(id);
   return scope == nullptr ? 0 : scope->GetItemCount();
+}
+
+bool IsSharedGroup(const policy::Store& store, ScopeId id) {
+  const policy::Scope* const scope = store.FindScope(id);
+  return scope != nullptr && scope->port_item_count() == 0 && scope->GetSharedAddresses() != nullptr;
 }
 
 // `groups` is sorted.
@@ -119,6 +126,18 @@ bool Preloader::IsWorthLagging(const policy::Store& store, ScopeId scope, std::o
   };
   return delta_size.value_or(kBytesPerItem * GetItemCount(store, scope)) >= min_lag_size_ &&
          (lagging_tenants_.contains(scope) || std::ranges::none_of(transfers_, is_building));
+}
+
+bool Preloader::IsWorthReloading(const replication::PolicyHistory& policy, ScopeId scope, Epoch epoch) const {
+  const size_t delta_size = policy.FindDeltaSize(scope, epoch).value_or(SIZE_MAX);
+  if (min_item_count_ == 0 || min_lag_size_ == SIZE_MAX || delta_size < min_lag_size_) return false;
+  return IsSharedGroup(policy.store(), scope) &&
+         GetItemCount(policy.store(), scope) / kMaxReloadedMembersPerDeltaByte <= delta_size;
+}
+
+bool Preloader::IsSnapshotSmaller(const replication::PolicyHistory& policy, ScopeId scope, size_t delta_size) const {
+  return delta_size >= min_lag_size_ && IsSharedGroup(policy.store(), scope) &&
+         kBytesPerItem * GetItemCount(policy.store(), scope) < delta_size;
 }
 
 // The switch builds and installs one scope at a time.

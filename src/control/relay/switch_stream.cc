@@ -102,9 +102,16 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
   std::vector<ScopeId>& pending_scopes = selection.pending_scopes;
   // A held tenant's new rule may name a pending shared group, and its new port may overlap a partial one.
   if (!preloader_.pending_scopes().empty()) InvalidateScopes();
+  // A shared group's large edit would hold up later epochs, so the group counts as new, and may become partial.
+  const auto is_reloaded = [&](ScopeId scope) {
+    return preloader_.IsWorthReloading(replica.GetPolicy(), scope, sent_epoch_);
+  };
+  if (std::ranges::any_of(scopes_, is_reloaded)) InvalidateScopes();
   if (!has_current_scopes_) {
     listed_scopes = ListScopes(replica);
-    selection = preloader_.SelectPendingScopes(replica.GetPolicy(), scopes_, listed_scopes, overlaps_);
+    std::vector<ScopeId> kept_scopes = scopes_;
+    std::erase_if(kept_scopes, is_reloaded);
+    selection = preloader_.SelectPendingScopes(replica.GetPolicy(), kept_scopes, listed_scopes, overlaps_);
     std::erase_if(listed_scopes, [&](ScopeId scope) { return std::ranges::binary_search(pending_scopes, scope); });
   }
   const bool has_new_scopes = !has_current_scopes_ && (!has_started_ || listed_scopes != scopes_ ||
@@ -260,7 +267,7 @@ bool SwitchStream::AppendScopes(const replication::Replica& replica, const std::
     const Epoch base_epoch = built_epoch.value_or(held_epoch);
     const std::optional<size_t> delta_size =
         is_held || built_epoch ? policy.FindDeltaSize(scope, base_epoch) : std::nullopt;
-    const bool has_deltas = delta_size.has_value();
+    const bool has_deltas = delta_size && (built_epoch || !preloader_.IsSnapshotSmaller(policy, scope, *delta_size));
     const bool is_large = is_held && preloader_.IsWorthLagging(policy.store(), scope, delta_size);
     const policy::Host* const host = is_large ? policy.store().FindHostById(host_id_) : nullptr;
     const bool lags = host != nullptr && CanTenantLag(policy, host->number, scope, base_epoch, scopes_);

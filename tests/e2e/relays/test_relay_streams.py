@@ -9,7 +9,6 @@ from support.cluster import Cluster
 from support.connection import Connection
 from support.control_plane import EditStream
 from support.delaying_proxy import DelayingProxy
-from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.packets import SYN
 from support.preload import build_addresses, limit_control_link
@@ -44,7 +43,6 @@ def test_a_large_edit_delays_no_neighbour_on_a_slow_link(
         Connection(client, server).assert_refused()
 
 
-@known_issue
 def test_a_large_shared_edit_delays_no_neighbour_on_a_slow_link(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)
@@ -58,7 +56,7 @@ def test_a_large_shared_edit_delays_no_neighbour_on_a_slow_link(
     cluster.admin.call("PUT", f"/v2.0/address-groups/{shared_id}/add_addresses",
                        {"addresses": build_addresses(199_000)})
     neighbour.api.create_resource("security_group_rule", security_group_id=neighbour_group_id, direction="ingress")
-    check_promise(not neighbour.api.wait_until_enforced()["fenced_hosts"], "the neighbour's edit took over 2 s")
+    assert neighbour.api.wait_until_enforced()["fenced_hosts"] == []
 
 
 @pytest.fixture

@@ -109,6 +109,8 @@ class Subscriber final : public LinkEndpoint {
   void HandleClose(Instant now, LinkId link) override;
   Instant Poll(Instant now) override;
 
+  // As of the last received update, which may not be applied yet.
+  bool HasLaggingTenant() const { return !updates_.received().lagging_tenants.empty(); }
   // Empty while there is no subscription.
   std::string GetRelayName() const;
   // What is wrong, or an empty string.
@@ -133,9 +135,7 @@ class Subscriber final : public LinkEndpoint {
 
   // The policy cache does not show whether the previous process was preloading.
   bool MayLackTenant() const { return !has_received_update_ || IsLoading(); }
-  bool IsLoading() const {
-    return !updates_.received().pending_scopes.empty() || !updates_.received().lagging_tenants.empty();
-  }
+  bool IsLoading() const { return !updates_.received().pending_scopes.empty() || HasLaggingTenant(); }
   void AddSubscription(LinkId link, proto::ControlMessage& message);
   bool HandleUpdate(Instant now, proto::PolicyUpdate update);
   void ReportCommittedEpoch(Instant now);

@@ -57,6 +57,12 @@ class CatchUpTest : public VirtualCluster, public ::testing::WithParamInterface<
   uint32_t priority_ = 0;
 };
 
+TEST_P(CatchUpTest, SwitchThatLacksManyEpochsGetsNoSnapshotOfItsUnchangedTenants) {
+  AppendRules(kSmallTenant, 1);
+  for (int round = 0; round < 200; ++round) AppendRules(kOtherTenant, kLogRecordCount - 1);
+  EXPECT_EQ(CountSnapshotsAfterReturn(), 0);
+}
+
 TEST_P(CatchUpTest, SwitchOlderThanTheLogGetsTheSmallerOfDeltasAndSnapshot) {
   AppendRules(kLargeTenant, 4 * kLogRecordCount);
   AppendRules(kSmallTenant, 4 * kLogRecordCount);

@@ -19,6 +19,8 @@ constexpr int kDirectUpdateTokenCount = 20;
 constexpr int kTokensPerPoll = 3200;
 // Testing this many ports, addresses and group memberships against an edit's reach costs about as much as one update.
 constexpr size_t kPortItemsPerUpdate = 500;
+// The first update of a switch that lacks more epochs takes a hundred times as long to build as a usual one.
+constexpr Epoch kMaxInlineCatchUpEpochCount = 8192;
 
 }  // namespace
 
@@ -315,8 +317,10 @@ bool FanOut::SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, 
     if (listing != Listing::kNeedsBuildUpdate) return listing == Listing::kListed;
   }
   std::vector<ScopeId> missing_scopes;
-  std::optional<absl::Cord> update =
-      stream.state.BuildUpdate(replica_, committed_epoch_, sends_watermark, missing_scopes);
+  std::optional<absl::Cord> update;
+  // ContinueSnapshots builds one in each turn, so that a returning zone does not delay the other switches' edits.
+  if (stream.state.has_started() || replica_.head().epoch <= stream.state.sent_epoch() + kMaxInlineCatchUpEpochCount)
+    update = stream.state.BuildUpdate(replica_, committed_epoch_, sends_watermark, missing_scopes);
   if (!update) {
     stream.awaits_snapshots = true;
     // A running switch that gained a tenant has edits waiting behind it, so it passes those that are starting.

@@ -46,6 +46,7 @@ class SwitchStream {
   Preloader& preloader() { return preloader_; }
   // As in proto::Subscription.
   size_t min_deferring_port_count() const { return min_deferring_port_count_; }
+  Epoch sent_epoch() const { return sent_epoch_; }
   bool has_started() const { return has_started_; }
 
  private:

@@ -34,4 +34,18 @@ If the next edits are large too, the installing update leaves the tenant lagging
 **Test.** The simulator's small limits make tenants lag about 50 times in a seed. Yet 60 seeds did not catch a port that uses its switch's epoch, so `TenantEpochTest` guards that.
 The end-to-end test once failed because no tenant lagged. It has passed in every run since a rebuild, and the cause was not found.
 
-**Open.** A large edit of a shared group still precedes later epochs.
+**A build from before a failover.** A relay does not let a tenant begin to lag while its switch builds another scope. But the next relay does not know of that build, and the lagging tenant's own
+waited behind it until the lease had lapsed (`shared-groups`, seed 27). Lagging tenants now have a thread of their own.
+
+## Large edits of a shared group
+
+| Option | Outcome |
+| --- | --- |
+| lag the group and every tenant that names it | rejected above. It also fences those tenants, for an edit that none of them made. |
+| send only the changed members that overlap a port, and the rest later | the group would be a mixture of epochs that no restart or other relay can complete |
+| **treat the group as new to the switch** | the update replaces it by a [partial group](bugs/relays-shared-group-rule-stalls-neighbours.md), which is exact, and the whole group is preloaded |
+
+That needed no new message or state, and nobody is fenced: 199,000 new members on a link of 1 Mbit/s no longer delay a neighbour's edit. A removal that leaves the group small sends its snapshot instead.
+
+**Cost.** The whole group crosses the link in place of the edit, and its tenants' connections are revalidated twice. So a group is reloaded only if the edit is at least a fourteenth of it.
+A smaller share of a group of a million members can still be 500 kB, and the limits of partial groups apply.

@@ -31,8 +31,8 @@ after an edit of the tenant or the group while one of them is loading it. A new 
 
 **Rejected.** Making the held tenant pending would cut its allowed connections. Loading every large shared group on every host would send all their edits everywhere.
 
-**Open.** A large edit of a shared group that the switch holds still precedes later epochs. So does a whole group, once a switch's partial groups would exceed 32 KiB, or
-their tenants [a limit of ports](partial-limit-counts-tenant-per-group.md). `test_a_large_shared_edit_delays_no_neighbour_on_a_slow_link` shows the first.
+**Open.** A large edit of a held group now [makes it partial again](../lagging-tenants.md#large-edits-of-a-shared-group). The edit, or the whole group, still precedes later epochs once a switch's partial groups would exceed 32 KiB, or
+their tenants [a limit of ports](partial-limit-counts-tenant-per-group.md). `test_a_large_shared_edit_delays_no_neighbour_on_a_slow_link[wide-port]` shows that.
 A tenant's own large edit now makes [only that tenant lag](../lagging-tenants.md).
 
 **Test.** `test_a_rule_with_a_large_shared_group_delays_no_neighbour_on_a_slow_link`, `test_a_shared_group_denies_a_connection_before_all_of_it_has_arrived`,

@@ -5,10 +5,12 @@ from contextlib import closing
 
 import pytest
 
+from support.api import Json
 from support.cluster import Cluster
 from support.connection import Connection
 from support.control_plane import EditStream
 from support.delaying_proxy import DelayingProxy
+from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.packets import SYN
 from support.preload import build_addresses, limit_control_link
@@ -43,20 +45,23 @@ def test_a_large_edit_delays_no_neighbour_on_a_slow_link(
         Connection(client, server).assert_refused()
 
 
+# A port that may own every member needs the whole group at once.
+@pytest.mark.parametrize("address_pairs", [
+    pytest.param([], id="plain-port"), pytest.param([{"ip_address": "0.0.0.0/0"}], id="wide-port", marks=known_issue)])
 def test_a_large_shared_edit_delays_no_neighbour_on_a_slow_link(
-        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], address_pairs: list[Json]) -> None:
     cluster = start_cluster(2)
     tenant, neighbour = Tenant(cluster), Tenant(cluster)
     group_id, neighbour_group_id = tenant.create_security_group(), neighbour.create_security_group()
     shared_id = cluster.admin.create_resource("address_group", shared=True, addresses=["192.0.2.1/32"])["id"]
-    tenant.create_vm(0, [group_id])
+    tenant.create_vm(0, [group_id], allowed_address_pairs=address_pairs)
     tenant.create_rule(group_id, remote_address_group_id=shared_id)
     neighbour.create_vm(0, [neighbour_group_id])
     limit_control_link(cluster, "switch-0")
     cluster.admin.call("PUT", f"/v2.0/address-groups/{shared_id}/add_addresses",
                        {"addresses": build_addresses(199_000)})
     neighbour.api.create_resource("security_group_rule", security_group_id=neighbour_group_id, direction="ingress")
-    assert neighbour.api.wait_until_enforced()["fenced_hosts"] == []
+    check_promise(not neighbour.api.wait_until_enforced()["fenced_hosts"], "the neighbour's edit took over 2 s")
 
 
 @pytest.fixture

@@ -35,7 +35,8 @@ If the next edits are large too, the installing update leaves the tenant lagging
 The end-to-end test once failed because no tenant lagged. It has passed in every run since a rebuild, and the cause was not found.
 
 **A build from before a failover.** A relay does not let a tenant begin to lag while its switch builds another scope. But the next relay does not know of that build, and the lagging tenant's own
-waited behind it until the lease had lapsed (`shared-groups`, seed 27). Lagging tenants now have a thread of their own.
+waited behind it until the lease had lapsed (`shared-groups`, seed 27). A thread for the lagging tenants' own builds left 4 failures in 600 seeds: the relay had sent a smaller scope first,
+whose build waited. So every build that begins while a tenant lags uses that thread.
 
 ## Large edits of a shared group
 

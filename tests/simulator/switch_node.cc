@@ -209,9 +209,9 @@ void SwitchNode::RunInBackground(vswitch::BackgroundQueue queue, std::function<v
                                  std::function<void(Instant now)> finish) {
   ++pending_task_count_;
   RealTime& end_time = queue_end_times_[queue];
-  const bool is_group_preload =
-      queue == vswitch::BackgroundQueue::kPreload && !core_->store().ListPartialGroups().empty() &&
-      !core_->subscriber().HasLaggingTenant() && core_->store().GetPortCount() == kTenantCount * kSlotCount;
+  const bool is_group_preload = queue == vswitch::BackgroundQueue::kPreload &&
+                                !core_->store().ListPartialGroups().empty() &&
+                                core_->store().GetPortCount() == kTenantCount * kSlotCount;
   const Duration max_time = is_group_preload ? world().profile().max_group_preload_time : 10ms;
   end_time = std::max(end_time, world().now()) + world().random().DrawDuration(10us, max_time);
   world().ScheduleAt(end_time, [this, process = incarnation(), work = std::move(work), finish = std::move(finish)] {

@@ -42,8 +42,8 @@ bool Subscriber::HandlePreloadPiece(Instant now, proto::PreloadPiece& piece) {
       lag != updates_.applied().lagging_tenants.end() && lag->second == preload_->base_epoch) {
     preload_->base = owner_.CopyScope(preload_->scope_id);
   }
-  const bool is_lagging = updates_.received().lagging_tenants.contains(preload_->scope_id);
-  (owner_.*(is_lagging ? &Owner::RunLagWork : &Owner::RunPreloadWork))(
+  // A lagging tenant also waits for the smaller scopes that the relay sends before it.
+  (owner_.*(HasLaggingTenant() ? &Owner::RunLagWork : &Owner::RunPreloadWork))(
       now, [preload = preload_] { preload->BuildScope(); },
       [this, built = std::weak_ptr(preload_)](Instant finish_time) {
         if (preload_ && preload_ == built.lock()) FinishPreload(finish_time);

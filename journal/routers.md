@@ -86,4 +86,3 @@ An assignment names a network and an address, not a port, so that it follows a v
 ## Open
 
 - The rate of routed packets is unmeasured. The target is 90% of the rate within a network. `ForwardRouted` in `pipeline_bench` and the `routed` suite of `bench/datapath` exist for it, and neither has run.
-- No mutant covers routers, so it is not shown that the simulator's router profiles would catch a missed revalidation.

@@ -38,6 +38,10 @@ TRACKER = "switch/pipeline/tracker.cc"
 REPLICATED_PORT = "switch/replica/replicated_port.cc"
 REPLICATOR = "switch/replica/replicator.cc"
 STREAM = "switch/replica/stream.cc"
+EDGE = "switch/pipeline/edge.cc"
+EXTERNAL_INBOUND = "switch/pipeline/external_inbound.cc"
+EXTERNAL_OUTBOUND = "switch/pipeline/external_outbound.cc"
+SNAT_PORTS = "switch/pipeline/snat_ports.cc"
 LEASE_SET = "protocol/lease/lease_set.cc"
 LEASE_FINDER = "control/relay/quorum_lease_finder.cc"
 NO_STAMP_ADOPTION = [
@@ -49,6 +53,38 @@ APPLIES_TRANSITION = "(facts & (required_facts | excluded_facts)) == required_fa
 IS_DROPPED = "static int packet_number = 0; ACTIVE && ++packet_number % 200 == 0"
 
 MUTANTS = [
+    # Routers and gateways.
+    Mutant("router_edit_keeps_verdicts", "routers",
+           [Edit("protocol/policy/route_table.cc", "has_changed = true;", "has_changed = !ACTIVE;")]),
+    Mutant("route_without_its_router", "routers",
+           [Edit("protocol/policy/route_table.cc",
+                 "router.FindInterfaceToPort(responder, flow.responder_address) != nullptr", ALWAYS_TRUE)]),
+    Mutant("edit_ignores_outside_addresses", "gateways",
+           [Edit("protocol/policy/scope.cc", "set_matches_any_address(HasAssignments()", "ORIGINAL && !ACTIVE")]),
+    Mutant("external_packet_before_replication", "gateways",
+           [Edit(EXTERNAL_OUTBOUND, "result = core.pins.PollReplication(port, key, entry.remote_port);",
+                 "if (ACTIVE) return kForward; ORIGINAL")]),
+    Mutant("snat_port_before_restore", None,
+           [Edit(SNAT_PORTS, "if (!port.replicas->IsRestored()", "ORIGINAL && !ACTIVE")],
+           unit_test="pipeline_test", test_filter="*NoPortIsChosenWhileSilentHolders*"),
+    Mutant("snat_port_of_live_connection", "gateways",
+           [Edit(SNAT_PORTS, "FindUser(context.table, slots, tuple); user != kNoSlot", "ORIGINAL && !ACTIVE")]),
+    Mutant("snat_index_without_scan", "gateways",
+           [Edit(SNAT_PORTS, "entry.GetPublicL4Port() == 0", ALWAYS_TRUE)]),
+    Mutant("hairpin_without_senders_lease", "gateways",
+           [Edit(EXTERNAL_INBOUND, "header.hairpin_epoch != 0", ALWAYS_FALSE)]),
+    Mutant("outside_packet_without_lease", "gateways",
+           [Edit(EXTERNAL_INBOUND, "context.leases.GetDeliveryExpiry(epoch)", "ACTIVE ? Instant::max() : ORIGINAL")]),
+    Mutant("gateway_without_lease", "gateways",
+           [Edit(EDGE, "context_.leases.GetDeliveryExpiry(lease.epoch)", "ACTIVE ? Instant::max() : ORIGINAL")]),
+    Mutant("gateway_keeps_old_verdict", "gateways", [Edit(EDGE, "if (verdict.IsAllowed()", "ORIGINAL || ACTIVE")]),
+    Mutant("gateway_maps_stale_packet", None,
+           [Edit(EDGE, "now - kMaxExternalPacketAge >", "!ACTIVE && ORIGINAL")],
+           unit_test="pipeline_test", test_filter="*DiscardsAPacketThatWaited*"),
+    Mutant("address_without_quarantine", "gateways",
+           [Edit("control/api/resources/quarantine.cc",
+                 "void StartQuarantine(Edit& edit, const IpAddress& address, uint64_t project) {",
+                 "ORIGINAL if (ACTIVE) return;")]),
     # Epochs and leases.
     Mutant("commit_without_majority", "default",
            [Edit("protocol/replication/replicator.cc", "const size_t quorum =", "ORIGINAL ACTIVE ? 1 :")]),

@@ -13,7 +13,8 @@ from catalog import MUTANTS
 REPOSITORY = Path(__file__).resolve().parents[2]
 COPY = REPOSITORY / "build-mutants"
 # A run ends at its first failure. The rarest mutants fail about one seed in 250.
-SEED_COUNTS = {"default": 2000, "leases": 500, "recovery": 4000, "collisions": 1000, "shared-groups": 1000}
+SEED_COUNTS = {"default": 2000, "leases": 500, "recovery": 4000, "collisions": 1000, "shared-groups": 1000,
+               "routers": 1000, "gateways": 2000}
 
 
 def mutate_sources() -> dict[str, str]:

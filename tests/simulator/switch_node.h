@@ -79,7 +79,7 @@ class SwitchNode final : public Node,
   const Step& delivered_step() const { return delivered_step_; }
   size_t index() const { return index_; }
   bool is_gateway() const { return is_gateway_; }
-  std::string GetHostId() const { return fmt::format("host-{}", index_); }
+  std::string GetHostId() const { return is_gateway_ ? name() : fmt::format("host-{}", index_); }
   Endpoint GetTunnelAddress() const { return {static_cast<uint32_t>(0x7f010001 + index_), 6081}; }
   Epoch GetAppliedEpoch() const { return core_ ? core_->store().applied_epoch() : 0; }
   // The last time that any process of this switch heard from a relay.

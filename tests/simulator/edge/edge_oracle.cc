@@ -119,8 +119,9 @@ void EdgeOracle::CheckTranslation(size_t packet, const PublicEndpoint& endpoint)
 void EdgeOracle::CheckPassToOutside(size_t packet, const PublicEndpoint& source) {
   ++result_.delivered_count;
   packets[packet].has_passed = true;
-  if (flows[packets[packet].flow].peer == kHairpinPeer)
-    return ReportViolation("P3", packet, "left the cluster for a public address of its own");
+  // Its destination has no assignment at that gateway.
+  if (const EdgeFlow& flow = flows[packets[packet].flow]; flow.peer == kHairpinPeer)
+    return CheckPolicy(packet, flow.tenant, flow.slot, source.address, kVmOpened);
   CheckTranslation(packet, source);
 }
 

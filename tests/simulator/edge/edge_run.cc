@@ -12,7 +12,10 @@ constexpr Duration kIdlePeriod = 190s;
 
 class EdgeRun {
  public:
-  EdgeRun(const Profile& profile, uint64_t seed, bool is_tracing) : world_(profile, seed, is_tracing) {}
+  EdgeRun(const Profile& profile, uint64_t seed, bool is_tracing) : world_(profile, seed, is_tracing) {
+    fleet_.deployment.observe_write = [](const sequencer::StoreWrite&) {};
+    fleet_.deployment.observe_relay_step = [] {};
+  }
 
   RunResult Run() {
     try {

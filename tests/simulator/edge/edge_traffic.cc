@@ -139,6 +139,7 @@ void EdgeTraffic::DeliverToOutside(size_t packet, const packet::IpPacket& ip) {
   oracle_.CheckPassToOutside(packet, source);
   const EdgePacket& sent = oracle_.packets[packet];
   const EdgeFlow& flow = oracle_.flows[sent.flow];
+  if (flow.peer == kHairpinPeer) return;
   // A late SYN may have a translation that a wipe has lost.
   if (flow.is_vm_opener && (sent.kind != Kind::kSyn || !flow.translation)) sockets_[sent.flow].vm_endpoint = source;
   if (source == sockets_[sent.flow].vm_endpoint) ReceivePacket(sent);

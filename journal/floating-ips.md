@@ -28,6 +28,8 @@ An allocation reads the external network's row, which takes its project's lock. 
 | Four blocks of 256 ports for each address | Rejected. It has four times the assignments for the same ports. |
 | One block of 1,024, given with the fixed IP | Chosen. Only an edit releases it. |
 
+A switch asks for more blocks as it asks for a claim. It keeps no count for each destination: the length of its search for a free port shows the load.
+
 A SNAT address belongs to one router, because a later fragment has no port by which to tell projects apart.
 
 ## Quarantine

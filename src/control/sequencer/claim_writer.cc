@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "control/api/resources/snat.h"
+
 namespace epochwall::sequencer {
 namespace {
 
@@ -35,8 +37,10 @@ bool ClaimWriter::TrySubmit(Instant now, const std::string& host_id, const proto
   // A claim that the relays cannot commit would take effect later, when its VM may have given up the address.
   if (!log_.IsActive() || !log_.replicator().CanCommit(now)) return false;
   const auto port = log_.replica().catalog().FindResource({api::kOperatorTenant}, request.port());
-  if (port && request.replaced_claims().empty()) return TryActivateBinding(now, host_id, *port, request.binding());
+  if (port && request.replaced_claims().empty() && request.snat_port_count() == 0)
+    return TryActivateBinding(now, host_id, *port, request.binding());
   if (!port || port->port().host().id() != host_id || port->port().binding() > request.binding()) return false;
+  if (request.snat_port_count() != 0) return TryAddSnatPorts(now, *port, request.snat_port_count());
   const TenantId tenant{port->project().number()};
   if (!tenant_limiter_.Admit(tenant, kWritesPerSecondPerTenant, now)) return false;
 
@@ -96,6 +100,29 @@ bool ClaimWriter::TryActivateBinding(Instant now, const std::string& host_id, co
       .tenant = api::kOperatorTenant, .project_id = std::string(api::kOperatorProjectId), .token_id = "vm"};
   submit_(now, write, [this](Instant /*end*/, const HttpResponse& response) {
     ++(response.status == 200 ? granted_count_ : refused_count_);
+  });
+  return true;
+}
+
+bool ClaimWriter::TryAddSnatPorts(Instant now, const proto::Resource& port, uint32_t snat_port_count) {
+  const TenantId tenant{port.project().number()};
+  // Requests that a quota refuses must not use up the project's rate for claims.
+  const NetworkAddress throttle_key{NetworkId{port.port().network().number()}, {}};
+  if (snat_port_count <= api::GetSnatPortCount(port.port()) || throttled_addresses_.contains(throttle_key) ||
+      !tenant_limiter_.Admit(tenant, kWritesPerSecondPerTenant, now)) {
+    return false;
+  }
+  tenant_limiter_.Charge(tenant, 1);
+  const auto write = std::make_shared<api::ParsedRequest>(
+      HttpRequest{"PUT",
+                  "/v2.0/ports/" + port.id(),
+                  {{"if-match", fmt::format("revision_number={}", port.revision_number())}},
+                  serialize(boost::json::object{{"port", {{"snat_port_count", snat_port_count}}}})});
+  write->internal_caller = {.tenant = tenant, .project_id = port.project().id(), .token_id = "vm"};
+  submit_(now, write, [this, throttle_key](Instant end, const HttpResponse& response) {
+    ++(response.status == 200 ? granted_count_ : refused_count_);
+    if (response.status != 200 && throttled_addresses_.insert(throttle_key).second)
+      throttle_expiries_.emplace_back(end + kMinClaimInterval, throttle_key);
   });
   return true;
 }

@@ -28,6 +28,7 @@ class ClaimWriter {
 
   bool TrySubmit(Instant now, const std::string& host_id, const proto::ClaimRequest& request);
   bool TryActivateBinding(Instant now, const std::string& host_id, const proto::Resource& port, Epoch binding);
+  bool TryAddSnatPorts(Instant now, const proto::Resource& port, uint32_t snat_port_count);
 
   ReplicatedLog& log_;
   Submitter submit_;

@@ -87,6 +87,18 @@ TEST_F(ClaimWriterTest, OnlyTheDestinationOfAMigrationCanTakeAPort) {
   EXPECT_EQ(request_port(0), "host-1");
 }
 
+TEST_F(ClaimWriterTest, OnlyAPortsHostAddsSnatPortsAndNoneRemovesThem) {
+  const auto request_ports = [&](size_t switch_index, uint32_t port_count) {
+    const policy::ClaimRequest request{requests_[0].port, requests_[0].binding, {}, port_count};
+    switches_[switch_index].subscriber.RequestClaims({&request, 1});
+    RunFor(100ms);
+    return boost::json::parse(Call("GET", "/v2.0/ports/$90").body).at("port").at("snat_port_count").as_int64();
+  };
+  EXPECT_EQ(request_ports(1, 4096), 1024);
+  EXPECT_EQ(request_ports(0, 4096), 4096);
+  EXPECT_EQ(request_ports(0, 2048), 4096);
+}
+
 TEST_F(ClaimWriterTest, ARequestMustNameTheLatestClaim) {
   ASSERT_TRUE(RequestClaim(1, 1, 0));
   RunFor(2s);

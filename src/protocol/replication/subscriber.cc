@@ -115,6 +115,7 @@ void Subscriber::RequestClaims(std::span<const policy::ClaimRequest> requests) {
     proto::ClaimRequest& encoded = *routed.add_claim_requests();
     encoded.set_port(ToNumber(request.port));
     encoded.set_binding(request.binding);
+    encoded.set_snat_port_count(request.snat_port_count);
     for (const policy::AddressClaim& claim : request.replaced_claims) {
       policy::EncodeClaim(claim, *encoded.add_replaced_claims());
     }

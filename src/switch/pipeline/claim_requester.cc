@@ -19,7 +19,7 @@ constexpr int kMaxUnansweredProbeCount = 15;
 // For a restarted switch to load a port's tenant, and for the port's device to return.
 constexpr Duration kMaxStartDuration = 30s;
 constexpr Duration kCleanupInterval = 10s;
-constexpr size_t kMaxArrivalsPerMessage = 64;
+constexpr size_t kMaxPortRequestsPerMessage = 64;
 
 bool CanClaim(const policy::Scope& tenant, const policy::Port& port, const IpAddress& address) {
   return policy::IsActive(port) && tenant.HasLongestPrefix(port, address) && !tenant.IsSoleOwner(port, address);
@@ -124,17 +124,23 @@ ClaimRequester::PendingClaim* ClaimRequester::AddClaim(const policy::Port& port,
 void ClaimRequester::HandleArrival(Instant now, const policy::Port& port) {
   const std::lock_guard lock(mutex_);
   // The VM is without a network meanwhile, so its first request does not wait for kMessageInterval.
-  if (arrivals_.try_emplace(port.id, port.binding).second) deadline_ = now;
+  if (port_requests_.try_emplace(port.id, port.binding).second) deadline_ = now;
 }
 
-std::vector<policy::ClaimRequest> ClaimRequester::TakeArrivalRequests(Instant now) {
-  std::erase_if(arrivals_,
+void ClaimRequester::RequestSnatPorts(Instant now, const policy::Port& port, uint32_t snat_port_count) {
+  const std::lock_guard lock(mutex_);
+  port_requests_.try_emplace(port.id, port.binding, snat_port_count);
+  if (GetNextDeadline() == Instant::max()) deadline_ = now;
+}
+
+std::vector<policy::ClaimRequest> ClaimRequester::TakePortRequests(Instant now) {
+  std::erase_if(port_requests_,
                 [&](const auto& entry) { return entry.second.request_time.value_or(now) + kRetryInterval <= now; });
   std::vector<policy::ClaimRequest> requests;
-  for (auto& [id, arrival] : arrivals_) {
-    if (arrival.request_time || requests.size() == kMaxArrivalsPerMessage) continue;
-    arrival.request_time = now;
-    requests.push_back({id, arrival.binding});
+  for (auto& [id, request] : port_requests_) {
+    if (request.request_time || requests.size() == kMaxPortRequestsPerMessage) continue;
+    request.request_time = now;
+    requests.push_back({id, request.binding, {}, request.snat_port_count});
   }
   return requests;
 }
@@ -193,7 +199,7 @@ ClaimRequester::Messages ClaimRequester::Poll(Instant now, const policy::Store& 
   port_order.reserve(ports_.size());
   for (const auto& [id, state] : ports_) port_order.emplace_back(state.last_send_time, id);
   std::ranges::sort(port_order);
-  Messages messages{TakeArrivalRequests(now)};
+  Messages messages{TakePortRequests(now)};
   size_t address_count = messages.requests.size();
   for (const auto& [last_send_time, id] : port_order) {
     auto& claims = ports_.at(id).claims;
@@ -210,7 +216,7 @@ ClaimRequester::Messages ClaimRequester::Poll(Instant now, const policy::Store& 
     }
   }
   EraseFinishedAnnouncements();
-  deadline_ = ports_.empty() && arrivals_.empty() ? Instant::max() : now + kMessageInterval;
+  deadline_ = ports_.empty() && port_requests_.empty() ? Instant::max() : now + kMessageInterval;
   return messages;
 }
 

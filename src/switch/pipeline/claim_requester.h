@@ -46,6 +46,8 @@ class ClaimRequester {
                           const packet::AddressAnnouncement& announcement);
   // For any worker. The port's VM now runs on this host. It is requested once, so the caller repeats the call.
   void HandleArrival(Instant now, const policy::Port& port);
+  // Likewise.
+  void RequestSnatPorts(Instant now, const policy::Port& port, uint32_t snat_port_count);
   // For worker 0, which also calls it before each renewal of its lease.
   Messages Poll(Instant now, const policy::Store& store, bool has_relay_lease);
   Instant GetNextDeadline() const { return deadline_.load(std::memory_order_relaxed); }
@@ -69,8 +71,9 @@ class ClaimRequester {
     std::map<IpAddress, PendingClaim> claims;
     Instant last_send_time = Instant::min();
   };
-  struct Arrival {
+  struct PortRequest {
     Epoch binding = 0;
+    uint32_t snat_port_count = 0;  // 0 for an arrival.
     std::optional<Instant> request_time;
   };
 
@@ -84,7 +87,7 @@ class ClaimRequester {
   bool RefreshClaim(Instant now, const policy::Port& port, const IpAddress& address, PendingClaim& claim) const;
   // Returns how many addresses it has added.
   size_t AddDueMessages(Instant now, const policy::Port& port, PortState& state, Messages& messages);
-  std::vector<policy::ClaimRequest> TakeArrivalRequests(Instant now);
+  std::vector<policy::ClaimRequest> TakePortRequests(Instant now);
   void EraseExpiredVrrpAddresses(Instant now);
   void SaveAnnouncement(PortId port, const IpAddress& address, const PendingClaim& claim);
   void ResumeInheritedAnnouncements(Instant now, const policy::Store& store);
@@ -99,7 +102,7 @@ class ClaimRequester {
   std::map<PortId, PortState> ports_;
   // Until these times, only VRRP speaks for an address.
   std::map<PortId, std::map<IpAddress, Instant>> vrrp_expiries_;
-  std::map<PortId, Arrival> arrivals_;
+  std::map<PortId, PortRequest> port_requests_;
   std::atomic<Instant> deadline_ = Instant::max();
 };
 

@@ -10,6 +10,10 @@ constexpr Duration kScanIntervalPerEntry = 100ns;
 // Trying every port costs a lookup for each, so further opens to that destination fail at once for this long.
 constexpr Duration kExhaustionRetryInterval = 20ms;
 constexpr size_t kMinPruneSize = 1024;
+// A search meets this many used ports once a destination has about two thirds of them, and hardly ever below a third.
+constexpr uint32_t kGrowthProbeCount = 32;
+// A VM alone must not use up its project's public addresses.
+constexpr uint32_t kMaxGrownPortCount = 8192;
 
 uint32_t ReplaceLocalPort(uint32_t l4_ports, uint16_t local_port) {
   return uint32_t{local_port} << 16 | (l4_ports & 0xffff);
@@ -71,6 +75,14 @@ void AddHint(const Context& context, const LocalPort& port, const Key& key, Publ
   index.private_ports[MakePublicTuple(end, key)] = key.l4_ports >> 16;
 }
 
+void RequestMorePorts(Core& core, const LocalPort& port, std::span<const policy::Assignment* const> blocks) {
+  uint32_t port_count = 0;
+  for (const policy::Assignment* const block : blocks) port_count += block->l4_port_count;
+  if (port_count >= kMaxGrownPortCount) return;
+  core.claims.RequestSnatPorts(core.context.now, *port.policy, std::min(2 * port_count, kMaxGrownPortCount));
+  core.context.worker->deadline = std::min(core.context.worker->deadline, core.claims.GetNextDeadline());
+}
+
 }  // namespace
 
 std::optional<uint16_t> FindPrivatePort(Context& context, LocalPort& port, PublicEnd end, Key key) {
@@ -107,9 +119,11 @@ PacketDisposition AllocateSnatPort(Core& core, LocalPort& port, const Key& key, 
                                                        });
   const uint64_t random = core.context.random();
   Slot undeleted_tombstone = kNoSlot;
+  uint32_t probe_count = 0;
   for (size_t block_index = 0; block_index < blocks.size(); ++block_index) {
     const policy::Assignment& block = *blocks[((random >> 32) + block_index) % blocks.size()];
     for (uint32_t offset = 0; offset < block.l4_port_count; ++offset) {
+      if (probe_count++ == kGrowthProbeCount) RequestMorePorts(core, port, blocks);
       end = {PortId{block.number},
              static_cast<uint16_t>(block.first_l4_port + ((random & UINT32_MAX) + offset) % block.l4_port_count)};
       const SnatIndex::PublicTuple tuple = MakePublicTuple(end, key);

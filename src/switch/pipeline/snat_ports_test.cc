@@ -29,6 +29,21 @@ TEST_P(SnatTest, EveryPortIsUsedOnceForEachDestination) {
   for (const ExternalFlow& flow : flows) ExpectUnchanged(flow);
 }
 
+TEST_P(SnatTest, BusyDestinationRequestsTwiceThePorts) {
+  AddBlock(64);
+  const auto open_flows = [&](uint16_t first_l4_port, uint16_t count) {
+    for (uint16_t index = 0; index < count; ++index) {
+      const ExternalFlow flow = MakeFlow(first_l4_port + index);
+      SendFromVm(BuildPacket(flow.vm, flow.peer, kTcpSyn));
+    }
+    return fleet.GetDatapath(vm.host_index).TakeClaimRequests(fleet.GetTime().now);
+  };
+  EXPECT_TRUE(open_flows(1, 32).empty());
+  const std::vector<policy::ClaimRequest> requests = open_flows(100, 33);
+  ASSERT_EQ(requests.size(), 1);
+  EXPECT_EQ(requests[0].snat_port_count, 128);
+}
+
 TEST_P(SnatTest, OutsideOpensNothingThroughABlock) {
   AddBlock(1);
   ExternalFlow flow = MakeFlow();
@@ -85,6 +100,25 @@ TEST_P(SnatTest, PortIsReusedOnlyOnceEveryHolderHasDeletedItsConnection) {
   EXPECT_FALSE(PassesOutbound(second, kTcpSyn, 500ms));
   fleet.filter = nullptr;
   EXPECT_EQ(TakePackets(kExternalPort, 1s).size(), 1);
+}
+
+TEST_P(SnatTcpTest, NoPortIsChosenWhileSilentHoldersMayHaveItsConnection) {
+  AddBlock(1);
+  ExternalFlow first = MakeFlow(1), second = MakeFlow(2);
+  ASSERT_TRUE(ConnectOutbound(first));
+  fleet.Run(200ms);
+  std::set<size_t> silent_hosts = {0};
+  for (const auto& holder : fleet.GetHost(0).store.GetHostPlacement(HostNumber{GetHostNumber(0)}).holders)
+    silent_hosts.insert(ToNumber(holder.host) - GetHostNumber(0));
+  fleet.filter = [&](const TunnelSend& send) {
+    return !silent_hosts.contains(send.source) && !silent_hosts.contains(send.destination);
+  };
+  while (silent_hosts.contains(vm.host_index)) ++vm.host_index;
+  fleet.Commit(1, {vm.PutPort()});
+  for (int attempt = 0; attempt < 5; ++attempt) EXPECT_FALSE(PassesOutbound(second, kTcpSyn, 1s));
+  fleet.filter = nullptr;
+  fleet.Run(3s);
+  ExpectUnchanged(first);
 }
 
 TEST_P(SnatTcpTest, RestoredCloseFreesItsPortSoon) {

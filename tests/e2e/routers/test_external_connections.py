@@ -51,6 +51,14 @@ def test_private_vms_share_their_routers_address(outside: Outside, tenant: Tenan
     assert "From 10.0.0.1 " in vms[0].run("ping", "-n", "-c", 1, "-W", 10, "-t", 1, OUTSIDE_ADDRESS, check=False).stdout
 
 
+def test_snat_ports_grow_with_a_vms_connections(outside: Outside, tenant: Tenant, attach_vm: AttachVm) -> None:
+    outside.create_router(tenant, enables_snat=True)
+    vm = attach_vm(0, [tenant.create_open_security_group()])
+    for _ in range(3):  # A closed connection keeps its port for 30 s.
+        find_observed_address(vm, vm.address, OUTSIDE_ADDRESS, 800)
+    assert tenant.api.get_resource("port", vm.id)["snat_port_count"] in (4096, 8192)
+
+
 def test_streams_survive_a_wipe_a_floating_ip_and_a_migration(outside: Outside, cluster: Cluster, tenant: Tenant,
                                                               attach_vm: AttachVm) -> None:
     outside.create_router(tenant, enables_snat=True)
@@ -137,7 +145,8 @@ def test_only_a_subnet_of_the_pool_is_routed(outside: Outside, cluster: Cluster,
     start_echo_server(vm)
     assert find_observed_address(vm, vm.address6, OUTSIDE_ADDRESS6) == vm.address6
     assert find_observed_address(outside, OUTSIDE_ADDRESS6, vm.address6) == OUTSIDE_ADDRESS6
-    assert "ttl=" in vm.run("ping", "-n", "-c", 1, "-W", 10, "-s", 3000, OUTSIDE_ADDRESS6).stdout
+    # The first reply's fragments are too big for the gateway.
+    assert "ttl=" in vm.run("ping", "-n", "-c", 1, "-w", 10, "-i", 0.2, "-s", 3000, OUTSIDE_ADDRESS6).stdout
     assert private_vm.run("ping", "-n", "-c", 1, "-W", 0.3, OUTSIDE_ADDRESS6, check=False).returncode != 0
 
 

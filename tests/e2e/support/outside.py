@@ -21,7 +21,10 @@ protocol device {}
 protocol bfd { interface "*" { interval 100 ms; multiplier 3; }; }
 protocol static { ipv4; route 0.0.0.0/0 unreachable; }
 protocol static { ipv6; route ::/0 unreachable; }
-protocol kernel { merge paths on; ipv4 { export where source = RTS_BGP; }; }
+protocol kernel {
+  merge paths on;
+  ipv4 { export filter { if source != RTS_BGP then reject; krt_prefsrc = 198.51.100.1; accept; }; };
+}
 protocol kernel { merge paths on; ipv6 { export where source = RTS_BGP; }; }
 template bgp session {
   local as 64496; bfd on; passive on; error wait time 1, 1;

@@ -129,6 +129,8 @@ void RenderSnatSettings(const proto::RouterResource& router, json::object& gatew
   gateway["external_fixed_ips"] = std::move(addresses);
 }
 
+uint32_t GetSnatPortCount(const proto::PortResource& port) { return (1 + port.extra_snat_block_count()) * kBlockSize; }
+
 void ReadSnatPortCount(FieldReader& fields, proto::PortResource& port) {
   const auto count = fields.TakeInteger("snat_port_count", kBlockSize, kBlocksPerAddress * kBlockSize);
   if (!count) return;
@@ -190,7 +192,7 @@ void RenderSnatBlocks(const proto::PortResource& port, FieldWriter& fields) {
                                   {"port_range_max", assignment.first_l4_port() + assignment.l4_port_count() - 1}});
   }
   fields.Set("snat_blocks", std::move(blocks));
-  fields.Set("snat_port_count", (1 + port.extra_snat_block_count()) * kBlockSize);
+  fields.Set("snat_port_count", GetSnatPortCount(port));
 }
 
 }  // namespace epochwall::api

@@ -12,6 +12,8 @@ void ReadSnatSettings(Edit& edit, FieldReader& gateway, uint64_t old_network, Re
 void ReleaseSnatAddresses(Edit& edit, uint64_t network, Resource& router);
 void RenderSnatSettings(const proto::RouterResource& router, json::object& gateway);
 
+// For each fixed IPv4 address.
+uint32_t GetSnatPortCount(const proto::PortResource& port);
 // Takes `snat_port_count`.
 void ReadSnatPortCount(FieldReader& fields, proto::PortResource& port);
 // Gives `port` the blocks that it should have, and returns whether that has changed it. `routers` are those of

@@ -43,3 +43,22 @@ Its capture missed 2M arrivals, which voids every proof towards it, and missed d
 
 Does the design hold 10,000 hosts and 100M connections through a zone's partition, loss and return? A host needs about 110 MiB with its simulated VMs, so the region needs
 1.1 TiB, and one machine has an eighth of that. The fewest machines that hold it are 45 of 32 GiB, with 222 hosts on each.
+
+## Run 2: `region` at a8fbcf98
+
+45 machines of 8 cores with 222 hosts and a leaf each, three controllers, five relays and three zones. The hypervisors stole a median of 7%, at worst 32%.
+
+**It failed in its set-up,** before any tenant's packet. Registering the 10,000 hosts took 51 s. Binding the 400,000 ports then overloaded the relays' single threads, and the region did
+not recover in the four minutes until the benchmark gave up. Two feedback loops kept it there:
+
+- Over 80% of the switches left their slow but live leaf for a relay, where each needed its own copy of every snapshot. Leases lapsed again and again.
+- Each switch sent about 500 peer datagrams a second, against 5 when healthy. A machine's network carries about 40,000, so one interface dropped 11M, and its switches used 4.5 cores.
+
+The second is reproduced by 12 hosts with 40 ports each and a lossy tunnel. Every stream to a holder retried on a timer of its own, so it took a datagram, a wake-up and a plan.
+
+| For each switch | Datagrams/s at 99% loss | CPU | At 80% loss | CPU |
+| --- | --- | --- | --- | --- |
+| before | 220 | 1.5% | 340 to 400 | 4.5 to 5.8% |
+| silent streams retry together | 90 | 0.7% | 150 to 175 | 1.9 to 2.6% |
+
+The first five attempts keep their times, because they decide when a holder has failed. Pings for an uncommitted placement, 50 a second to each silent holder, now also back off.

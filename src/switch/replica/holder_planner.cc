@@ -30,6 +30,7 @@ constexpr Duration kMaxIdlePlanInterval = 2s;
 // After this many quick rounds of pings, the candidates that have not answered count as unavailable.
 constexpr int kQuickPingCount = 3;
 constexpr Duration kQuickPingInterval = 20ms;
+constexpr size_t kQuickCommitPingCount = 10;
 // While fewer than kHolderCount candidates are usable and listed.
 constexpr Duration kShortagePingInterval = 250ms;
 constexpr Duration kPingInterval = 1s;
@@ -312,10 +313,13 @@ void HolderPlanner::PlanDelistings(const ReplicatedPort& port, const HolderState
 
 // A departing holder falls silent once it knows of the commit. Its pong has the committed epoch.
 void HolderPlanner::PingSilentHosts() {
-  if (context_.IsCommitted(context_.pages.progress().placement_epoch) || context_.now < next_commit_ping_) return;
-  for (const HostNumber host : silent_hosts_) {
-    SendPing(context_, host);
-    next_commit_ping_ = context_.now + kQuickPingInterval;
+  if (context_.IsCommitted(context_.pages.progress().placement_epoch)) {
+    commit_ping_count_ = 0;
+  } else if (context_.now >= next_commit_ping_ && !silent_hosts_.empty()) {
+    for (const HostNumber host : silent_hosts_) SendPing(context_, host);
+    // Overloaded relays can delay the commit for seconds, at every switch.
+    next_commit_ping_ =
+        context_.now + (++commit_ping_count_ < kQuickCommitPingCount ? kQuickPingInterval : kShortagePingInterval);
   }
 }
 

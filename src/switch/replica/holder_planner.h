@@ -94,6 +94,7 @@ class HolderPlanner {
   int ping_count_ = 0;           // Rounds since a holder last failed.
   Instant next_ping_ = Instant::min();
   Instant next_commit_ping_ = Instant::min();
+  size_t commit_ping_count_ = 0;
   Instant earliest_plan_ = Instant::min();
   // Set by a long plan that had nothing to do. Only silence, or a change of hosts or holders, causes an earlier one.
   Instant idle_until_ = Instant::min();

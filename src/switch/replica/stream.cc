@@ -31,6 +31,12 @@ Duration GetRetryTimeout(int attempt_count) {
   return attempt_count <= kFrequentAttemptCount ? Duration(100ms) : Duration(500ms);
 }
 
+// The next multiple of `interval`, so that all streams act together. Switches that share a clock differ in phase.
+Instant AlignDeadline(const Context& context, Duration interval) {
+  const Duration phase(ToNumber(context.host) * policy::kFibonacciMultiplier >> 30);
+  return context.now + interval - (context.now.time_since_epoch() + phase) % interval;
+}
+
 }  // namespace
 
 Stream::Stream(Context& context, StreamWindow& window, Partition& partition, const LookupQueue& lookups, Epoch binding,
@@ -146,7 +152,7 @@ bool Stream::Advance(bool may_scan, Duration probe_interval) {
   }
   needs_probe_ |= deadline_ <= context_.now || AwaitsRequestedAnswer();
   // Aligned, so that the probes of all ports share datagrams.
-  deadline_ = context_.now + probe_interval - context_.now.time_since_epoch() % probe_interval;
+  deadline_ = AlignDeadline(context_, probe_interval);
 
   const uint64_t change_count = partition_.header->version - sent_version_;
   const bool has_changes = flush_version_ > sent_version_ || change_count >= kFullRoundChangeCount;
@@ -262,7 +268,10 @@ void Stream::SendRequests() {
   if (attempt_count_++ == 0) first_attempt_time_ = context_.now;
   last_attempt_time_ = context_.now;
   recent_attempt_count_ = std::min(recent_attempt_count_ + 1, attempt_count_);
-  deadline_ = context_.now + GetTimeout();
+  // Unaligned, the retries of each port would take a datagram and a plan of their own, and feed the overload that may
+  // have caused them.
+  deadline_ = recent_attempt_count_ >= kSilentAttemptCount ? AlignDeadline(context_, GetTimeout())
+                                                           : context_.now + GetTimeout();
   if (IsSilent() && link_.answer_time <= context_.now - kLinkSilenceTime && !link_.silence_start)
     link_.silence_start = std::max(first_attempt_time_, link_.answer_time);
   // A silent holder must not delay other streams. The first request advances the round, and the last is answered.

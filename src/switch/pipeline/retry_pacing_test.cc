@@ -1,0 +1,32 @@
+// Retries must not feed the overload that may have caused them.
+#include "tests/fixtures/pipeline/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+TEST(RetryPacingTest, PortsWithASilentHolderShareDatagrams) {
+  constexpr size_t kPortCount = 20;
+  Fleet fleet(2);
+  size_t datagram_count = 0;
+  fleet.filter = [&](const TunnelSend& send) {
+    bool has_open = false;
+    replica::ForEachMessage(fleet.OpenDatagram(send).payload, [&](MessageType type, packet::Reader) {
+      has_open |= type == MessageType::kOpen;
+      return true;
+    });
+    datagram_count += has_open ? 1 : 0;
+    return false;
+  };
+  for (size_t index = 0; index < kPortCount; ++index) {
+    fleet.Commit(1, {Vm{100 + index, 0, "10.1.0." + std::to_string(1 + index)}.PutPort()});
+    fleet.Run(13ms);
+  }
+  fleet.Run(5s);
+  datagram_count = 0;
+  fleet.Run(5s);
+  // One round every 500 ms.
+  EXPECT_EQ(datagram_count, 10);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

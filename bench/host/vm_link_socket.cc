@@ -52,20 +52,33 @@ void VmLinkSocket::Flush() {
     WritePacket(packet, segment + kPortNumberSize);
     segment += segment_size_;
   }
+  SendBuffer(segment_size_);
+  batch_.clear();
+  segment_size_ = 0;
+}
+
+void VmLinkSocket::SendCopies(uint64_t port_number, const VmPacket& packet, size_t count) {
+  const size_t size = kPortNumberSize + GetPacketSize(packet);
+  send_buffer_.assign(count * size, 0);
+  boost::endian::store_big_u64(send_buffer_.data(), port_number);
+  WritePacket(packet, &send_buffer_[kPortNumberSize]);
+  for (size_t index = 1; index < count; ++index) std::memcpy(&send_buffer_[index * size], send_buffer_.data(), size);
+  SendBuffer(size);
+}
+
+void VmLinkSocket::SendBuffer(size_t segment_size) {
   iovec data{send_buffer_.data(), send_buffer_.size()};
   alignas(cmsghdr) std::array<uint8_t, CMSG_SPACE(sizeof(uint16_t))> control{};
   msghdr header{.msg_name = &remote_, .msg_namelen = sizeof(remote_), .msg_iov = &data, .msg_iovlen = 1};
-  if (batch_.size() > 1) {
+  if (send_buffer_.size() > segment_size) {
     header.msg_control = control.data();
     header.msg_controllen = control.size();
     cmsghdr* option = CMSG_FIRSTHDR(&header);
     *option = {.cmsg_len = CMSG_LEN(sizeof(uint16_t)), .cmsg_level = SOL_UDP, .cmsg_type = UDP_SEGMENT};
-    const auto size = static_cast<uint16_t>(segment_size_);
+    const auto size = static_cast<uint16_t>(segment_size);
     std::memcpy(CMSG_DATA(option), &size, sizeof(size));
   }
   if (sendmsg(socket_.get(), &header, 0) < 0) ++send_error_count_;
-  batch_.clear();
-  segment_size_ = 0;
 }
 
 bool VmLinkSocket::Receive(absl::FunctionRef<void(std::span<const uint8_t>, Instant)> handle) {

@@ -21,6 +21,8 @@ class VmLinkSocket {
   // wake-up of the switch. Returns true if the batch before `packet` was full and has been sent.
   bool Queue(uint64_t port_number, const VmPacket& packet);
   void Flush();
+  // Sends `count` copies of `packet` as one batch, and serializes it only once. They must fit a batch.
+  void SendCopies(uint64_t port_number, const VmPacket& packet, size_t count);
   // Passes waiting datagrams to `handle`, each with the time at which the kernel got it from the switch. That time is
   // right even if this process was not scheduled for a while. Returns true if more may be waiting.
   bool Receive(absl::FunctionRef<void(std::span<const uint8_t>, Instant)> handle);
@@ -32,6 +34,8 @@ class VmLinkSocket {
   uint64_t send_error_count() const { return send_error_count_; }
 
  private:
+  void SendBuffer(size_t segment_size);
+
   FileDescriptor socket_;
   sockaddr_in remote_;
   std::vector<std::pair<uint64_t, VmPacket>> batch_;  // With their port numbers.

@@ -143,11 +143,22 @@ PacketStreamOutcome PacketStream::SendPackets(Instant end, const std::stop_token
     const bool is_window_full =
         outcome.sent_count - std::min(outcome.sent_count, outcome.delivered_count) >= max_in_flight_count;
     const uint64_t count = is_window_full ? 0 : std::min(due_count - outcome.sent_count, kMaxPacketsPerTurn);
-    for (uint64_t index = 1; index <= count; ++index) {
-      host::VmPacket packet = MakeLoadPacket(outcome.sent_count++);
+    const auto make_packet = [&](uint64_t index) {
+      host::VmPacket packet = MakeLoadPacket(index);
       packet.label->send_time = static_cast<int32_t>(encode_time(now));
-      sender_.socket.Queue(sender_.port.number, packet);
-      if (index % options_.batch_size == 0 || index == count) sender_.socket.Flush();
+      return packet;
+    };
+    for (const uint64_t end_count = outcome.sent_count + count; outcome.sent_count < end_count;) {
+      const uint64_t batch_size = std::min<uint64_t>(options_.batch_size, end_count - outcome.sent_count);
+      // Serializing each packet would make this thread barely twice as fast as the worker that it must overload.
+      if (options_.kind == Kind::kUdp) {
+        sender_.socket.SendCopies(sender_.port.number, make_packet(0), batch_size);
+      } else {
+        for (uint64_t index = 0; index < batch_size; ++index)
+          sender_.socket.Queue(sender_.port.number, make_packet(outcome.sent_count + index));
+        sender_.socket.Flush();
+      }
+      outcome.sent_count += batch_size;
     }
     while (receiver_.socket.Receive(count_delivery)) {
     }

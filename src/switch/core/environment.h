@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "common/clock.h"
+#include "common/ip_address.h"
 
 namespace epochwall::vswitch {
 
@@ -31,6 +32,8 @@ class Environment {
   }
   // Called for an update that adds, changes or removes ports, before any worker processes a packet under it.
   virtual void CheckAttachedDevices() {}
+  // Whether a NAT rule leads from `udp_address`, to which no socket is bound, to a receiver.
+  virtual bool HasTranslatedListener(Endpoint /*udp_address*/) { return false; }
   // Follows each applied update that added, changed or removed ports, once its cache write is queued.
   virtual void HandlePortChanges(bool /*includes_local_port*/) {}
 };

@@ -287,7 +287,9 @@ std::unique_ptr<policy::Scope> SwitchCore::CopyScope(ScopeId id) {
 uint64_t SwitchCore::GetConnectionCount() { return datapath_.GetTable().GetUsage().entry_count; }
 
 bool SwitchCore::HasDevice(const policy::Port& port) {
-  return output_.GetDeviceState(port.id, port.udp_address) == datapath::DeviceState::kPresent;
+  const datapath::DeviceState state = output_.GetDeviceState(port.id, port.udp_address);
+  return state == datapath::DeviceState::kPresent ||
+         (state == datapath::DeviceState::kUnknown && environment_.HasTranslatedListener(port.udp_address));
 }
 
 std::vector<std::string> SwitchCore::ListProblems(Instant now) const {

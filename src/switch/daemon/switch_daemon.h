@@ -42,6 +42,9 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   void RunInBackground(BackgroundQueue queue, std::function<void()> work, std::function<void(Instant)> finish) override;
   void RunInParallel(size_t count, const std::function<void(size_t)>& task) override;
   void CheckAttachedDevices() override { attach_server_->RefuseReplacedPorts(); }
+  bool HasTranslatedListener(Endpoint udp_address) override {
+    return io_->listeners().HasTranslatedListener(udp_address);
+  }
   void HandlePortChanges(bool includes_local_port) override;
 
   void HandleMessage(Instant now, replication::LinkId link, std::string_view message) override;

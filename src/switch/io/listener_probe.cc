@@ -12,6 +12,11 @@ namespace {
 
 constexpr Duration kCacheTime = 50ms;
 constexpr Duration kTranslationCacheTime = 1s;
+constexpr Duration kIdleTranslationCacheTime = 2s;
+constexpr Duration kIdleTranslationRetention = 60s;
+// Each probe may take an entry of the host's connection tracking for 30 s.
+constexpr Duration kDebtPerProbe = 20ms;
+constexpr Duration kMaxProbeDebt = 1s;
 // Of every network namespace. Without it the kernel would skip the sockets with SO_BINDTODEVICE.
 constexpr uint32_t kLoopbackInterfaceIndex = 1;
 
@@ -52,6 +57,21 @@ bool ListenerProbe::HasSocket(UdpFlow flow) {
   return response.header.nlmsg_type != NLMSG_ERROR || response.body.error != -ENOENT;
 }
 
+// A probe with the frames' 5-tuple would fix their translation before the hypervisor has installed its rule.
+bool ListenerProbe::HasTranslatedListener(Endpoint address) {
+  if (!socket_.is_open()) return false;
+  const Instant now = BootClock::now();
+  Translation& translation = idle_translations_[address];
+  if (now >= translation.expiry_time && probe_debt_time_ < now + kMaxProbeDebt) {
+    probe_debt_time_ = std::max(probe_debt_time_, now) + kDebtPerProbe;
+    // The cache lasts for a turn of all addresses, so that the first ones cannot use up the probes.
+    const Duration turn_time = kDebtPerProbe * static_cast<int64_t>(2 * idle_translations_.size());
+    translation = {FindNatTranslation({{source_.address, 0}, address}),
+                   now + std::max(kIdleTranslationCacheTime, turn_time)};
+  }
+  return translation.flow && translation.flow->destination != address && MayHaveTranslatedListener(translation.flow);
+}
+
 bool ListenerProbe::MayHaveListener(Endpoint address) {
   if (!socket_.is_open()) return true;
   const Instant now = BootClock::now();
@@ -71,6 +91,9 @@ bool ListenerProbe::MayHaveListener(Endpoint address) {
 void ListenerProbe::ClearCache() {
   expiry_times_.clear();
   translations_.clear();
+  absl::erase_if(idle_translations_, [now = BootClock::now()](const auto& entry) {
+    return now >= entry.second.expiry_time + kIdleTranslationRetention;
+  });
 }
 
 }  // namespace epochwall::vswitch

@@ -24,6 +24,9 @@ class ListenerProbe {
   bool is_available() const { return socket_.is_open(); }
   // False also if the kernel cannot tell.
   bool HasBoundSocket(Endpoint address) { return is_available() && HasSocket({source_, address}); }
+  // Whether a NAT rule leads from `address` to a socket or out of this namespace, also for an idle VM. A change of the
+  // rules shows after 2 s, or later with over 50 such addresses.
+  bool HasTranslatedListener(Endpoint address);
   // For a frame that is about to be sent: false only if the kernel shows that no socket will receive it. A positive
   // answer is cached for 50 ms, and a translation for 1 s.
   bool MayHaveListener(Endpoint address);
@@ -45,6 +48,9 @@ class ListenerProbe {
   FileDescriptor socket_;
   absl::flat_hash_map<uint64_t, Instant> expiry_times_;
   absl::flat_hash_map<uint64_t, Translation> translations_;  // Of the addresses without a socket.
+  // The same for HasTranslatedListener, whose probes have other source ports than the frames.
+  absl::flat_hash_map<Endpoint, Translation> idle_translations_;
+  Instant probe_debt_time_{};  // A leaky bucket for those probes, which is empty from this time on.
 };
 
 }  // namespace epochwall::vswitch

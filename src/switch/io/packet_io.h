@@ -83,6 +83,7 @@ class PacketIo final : public datapath::Output {
   // The packets and peer messages that each worker has sent, on all links.
   std::vector<uint64_t> ListWorkerPacketCounts() const;
   uint64_t queue_move_count() const { return queue_move_count_; }
+  ListenerProbe& listeners() { return first_worker_->vm_output().listeners(); }
   TunPorts& tun_ports() { return tun_ports_; }
   SourceSockets& source_sockets() { return source_sockets_; }
 

@@ -6,7 +6,6 @@ from collections.abc import Callable
 from support.api import ApiClient
 from support.attachment import attach_port
 from support.cluster import Cluster
-from support.known_issues import check_promise, known_issue
 from support.namespace_vm import AttachVm
 from support.network import PrivateNetwork
 from support.vm import Tenant
@@ -56,7 +55,6 @@ def test_status_follows_the_socket_and_the_host(start_cluster: Callable[..., Clu
         cluster.wait_until_healthy(name)
 
 
-@known_issue
 def test_a_port_behind_nat_is_active(private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(1)
     vm = Tenant(cluster).create_vm(0, [])
@@ -66,4 +64,13 @@ def test_a_port_behind_nat_is_active(private_network: PrivateNetwork, start_clus
         f"add rule ip vm output ip daddr 127.0.0.9 udp dport 9 dnat to {address}:{port}\n"))
     cluster.admin.update_resource("port", vm.id, **{"binding:profile": {"udp_address": "127.0.0.9:9"}})
     cluster.admin.wait_until_enforced()
-    check_promise(cluster.admin.get_resource("port", vm.id)["status"] == "ACTIVE", "the port is DOWN")
+    assert cluster.admin.get_resource("port", vm.id)["status"] == "ACTIVE"
+
+    # The probes of an address must not keep a later rule from applying to it.
+    cluster.admin.update_resource("port", vm.id, **{"binding:profile": {"udp_address": "127.0.0.9:10"}})
+    wait_for_status(cluster.admin, vm.id, "DOWN")
+    subprocess.run(["nft", f"add rule ip vm output ip daddr 127.0.0.9 udp dport 10 dnat to {address}:{port}"],
+                   check=True)
+    wait_for_status(cluster.admin, vm.id, "ACTIVE")
+    vm.socket.close()
+    wait_for_status(cluster.admin, vm.id, "DOWN")

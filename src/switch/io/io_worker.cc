@@ -24,6 +24,7 @@ IoWorker::IoWorker(EventLoop& loop, size_t index, const Shared& shared, PacketPr
       vm_output_(shared.vm_link_socket, shared.tun_ports, scheduler_, processor),
       tunnel_output_(shared.tunnel_socket, shared.source_sockets, scheduler_, processor),
       on_pass_end_(std::move(on_pass_end)),
+      batching_interval_(shared.batching_interval),
       moderator_(shared.coalescing_interval),
       poll_timer_(loop),
       busy_poller_(loop, shared.busy_poll_time, shared.polls_adaptively),
@@ -125,6 +126,7 @@ void IoWorker::RunPass() {
     tunnel_output_.FlushPromptQueue();
     if (HasInput() ? tunnel_output_.IsBulkDue(now) : tunnel_output_.HasBulk()) tunnel_output_.SendBulkSlice();
   });
+  if (load_meter_.RecordPass(start_time, now, std::exchange(pass_datagram_count_, 0))) tun_reader_.RequestOffload(now);
   if (tun_reader_.HasMovingQueue() && !deferred_turn_) {
     now = RunChargedSend(now, [&] { SendReserved(); });
     tun_reader_.MoveQueues();
@@ -174,6 +176,7 @@ Instant IoWorker::ProcessDatagrams(Instant start_time, const FairScheduler::Turn
     schedule_time_ = now;  // The loop's other handlers are slow, and must not starve forwarding.
   }
   deferral_count_ = 0;
+  if (turn.source.link != Link::kTun) pass_datagram_count_ += datagrams_.size();
   const Duration earlier_flush_time = vm_output_.EstimateFlushTime();
   if (turn.is_heavy) tunnel_output_.SetHeavyTenant(turn.account);
   CallProcessor(now, turn.source.link == Link::kTunnel);
@@ -198,11 +201,14 @@ void IoWorker::ScheduleNextPass(Instant start_time, Instant now) {
   const bool has_written = std::exchange(last_tun_packet_count_, tun_packet_count) != tun_packet_count;
   const bool is_closed_loop = has_written || tun_reader_.has_read_home_queue();
   if (is_closed_loop) moderator_.StopPolling();
-  if (moderator_.is_polling()) {
-    poll_timer_.StartAt(start_time + moderator_.interval(), [this] { SchedulePass(); });
-    loop_.CoalesceInputUntil(start_time + moderator_.interval());
+  // A pass divides its input among its destinations, so short passes on a path multiply the messages.
+  const bool is_batching = batching_interval_ > Duration::zero() && load_meter_.has_high_rate() && !is_closed_loop;
+  if (moderator_.is_polling() || is_batching) {
+    const Instant poll_time = start_time + (is_batching ? batching_interval_ : moderator_.interval());
+    poll_timer_.StartAt(poll_time, [this] { SchedulePass(); });
+    loop_.CoalesceInputUntil(poll_time);
   }
-  busy_poller_.StartIdlePeriod(now, is_closed_loop);
+  if (!is_batching) busy_poller_.StartIdlePeriod(now, is_closed_loop);
 }
 
 }  // namespace epochwall::vswitch

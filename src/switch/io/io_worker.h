@@ -14,6 +14,7 @@
 
 #include "switch/io/busy_poller.h"
 #include "switch/io/link_reader.h"
+#include "switch/io/load_meter.h"
 #include "switch/io/tun_reader.h"
 #include "switch/io/tunnel_output.h"
 #include "switch/io/vm_output.h"
@@ -30,6 +31,7 @@ class IoWorker final : public datapath::Output {
     TunPorts& tun_ports;
     SourceSockets& source_sockets;
     Duration coalescing_interval{};
+    Duration batching_interval{};  // The least between passes while LoadMeter::has_high_rate.
     Duration busy_poll_time{};
     bool polls_adaptively = false;
     std::atomic<bool>& has_overflowed;  // Set when a socket has.
@@ -97,6 +99,9 @@ class IoWorker final : public datapath::Output {
   std::optional<FairScheduler::Turn> deferred_turn_;  // It has left `datagrams_` to the next pass.
   int deferral_count_ = 0;
   uint64_t last_tun_packet_count_ = 0;  // Written until the last idle period.
+  size_t pass_datagram_count_ = 0;      // From sockets.
+  const Duration batching_interval_;
+  LoadMeter load_meter_;
   WakeupModerator moderator_;
   Timer poll_timer_;
   BusyPoller busy_poller_;

@@ -14,6 +14,7 @@ using Link = PacketSource::Link;
 
 constexpr size_t kMinReceiveBufferSize = 4 << 20;
 constexpr Duration kDefaultCoalescingInterval = 200us;
+constexpr Duration kBatchingInterval = 300us;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kCleanupInterval = 60s;
 constexpr Duration kBalanceInterval = 100ms;
@@ -42,13 +43,15 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, const std::vector<Pa
   };
   for (size_t index = 0; index < processors.size(); ++index) {
     const bool forwards = index > 0 || processors.size() == 1;
+    const bool polls_adaptively = index > 0 && !options.busy_poll_time;
     const IoWorker::Shared shared{vm_link_.GetSocket(kDefaultQueueIndex),
                                   tunnel_.GetSocket(kDefaultQueueIndex),
                                   tun_ports_,
                                   source_sockets_,
                                   forwards ? GetCoalescingInterval(options, processors.size()) : 0us,
+                                  polls_adaptively && !options.coalescing_interval ? kBatchingInterval : 0us,
                                   forwards ? options.busy_poll_time.value_or(0us) : 0us,
-                                  index > 0 && !options.busy_poll_time,
+                                  polls_adaptively,
                                   has_export_changed_,
                                   on_flood};
     workers_.push_back(std::make_unique<IoWorker>(GetLoop(index), index, shared, *processors[index],

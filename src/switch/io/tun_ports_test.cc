@@ -126,6 +126,25 @@ TEST_F(TunPortsTest, QueuesWithABacklogMoveOnceTheirFramesAreSentAndReturnLater)
   EXPECT_THAT(readable_ids_, ElementsAre(SizeIs(3), IsEmpty(), IsEmpty()));
 }
 
+TEST_F(TunPortsTest, ABusyHomeOffloadsOneQueueForEachRecentRequest) {
+  const auto read_home_queues = [&] {
+    for (const uint64_t id : std::exchange(readable_ids_[0], {})) EXPECT_FALSE(readers_[0].Receive(id, frames_));
+    for (const FileDescriptor& socket : vm_sockets_) WriteBurst(socket, 2);
+    readers_[0].MoveQueues();
+    readers_[0].ResumeWatchers();
+    PollQueues();
+  };
+  AttachDevice(PortId{1}, 3);
+  PollQueues();
+  readers_[0].RequestOffload(BootClock::now() - 1s);
+  read_home_queues();
+  EXPECT_THAT(readable_ids_[0], SizeIs(3));
+  readers_[0].RequestOffload(BootClock::now() + 1h);
+  read_home_queues();
+  EXPECT_THAT(readable_ids_[0], SizeIs(2));
+  EXPECT_EQ(readable_ids_[1].size() + readable_ids_[2].size(), 1);
+}
+
 // The second read returns a message's size and writes none of its bytes, as older kernels do for a header's padding.
 TEST(TunReaderTest, BytesThatTheKernelSkipsAreNotFromAnotherDevice) {
   constexpr size_t kMessageSize = 200;

@@ -18,6 +18,9 @@ constexpr size_t kFramesPerReceive = 32;
 constexpr size_t kMaxFramesPerReceive = 256;
 constexpr size_t kMinBacklogFrameCount = 16;
 constexpr Duration kBacklogTimeout = 50ms;
+// From this rate on, a reader polls between packets, so the queue costs it no wake-ups.
+constexpr size_t kMinPacketCountPerTimeout = 128;
+constexpr Duration kOffloadTimeout = 5ms;
 constexpr Duration kProbeInterval = 100ms;
 
 // A larger burst is worth a turn of its own, and so needs no copy.
@@ -140,11 +143,21 @@ ssize_t TunReader::ReadMessage(uint64_t queue_id, const Queue& queue) {
   return size;
 }
 
-const TunReader* TunReader::SelectReader(Queue& queue, size_t packet_count) const {
+void TunReader::RequestOffload(Instant now) { offload_expiry_ = now + kOffloadTimeout; }
+
+const TunReader* TunReader::SelectReader(Queue& queue, size_t packet_count) {
   const bool has_backlog = packet_count >= kMinBacklogFrameCount;
-  if (this == queue.home_reader) return has_backlog ? queue.backlog_reader : this;
+  if (this == queue.home_reader) {
+    if (has_backlog) return queue.backlog_reader;
+    if (!offload_expiry_ || this == queue.backlog_reader) return this;
+    return BootClock::now() < std::exchange(offload_expiry_, std::nullopt) ? queue.backlog_reader : this;
+  }
   const Instant now = BootClock::now();
-  if (has_backlog) queue.backlog_time = now;
+  queue.packet_count += packet_count;
+  if (has_backlog || queue.packet_count >= kMinPacketCountPerTimeout) {
+    queue.backlog_time = now;
+    queue.packet_count = 0;
+  }
   return now < queue.backlog_time + kBacklogTimeout ? this : queue.home_reader;
 }
 

@@ -1,7 +1,8 @@
 // Watches and reads one worker's queues of TUN devices, and turns their messages into VM-link frames.
 //
 // A wake-up costs more than a small packet, so a device's light queues share one reader, its home. A queue with a
-// backlog moves to a reader that none of the others would move to, and returns once it is light again.
+// backlog moves to a reader that none of the others would move to, and returns once it is light again. Requests and
+// replies build no backlog in any one queue, so queues also leave a busy home, one at a time.
 #pragma once
 
 #include <unistd.h>
@@ -46,19 +47,22 @@ class TunReader {
   bool has_read_home_queue() const { return has_read_home_queue_; }
   // Watches the queues again that Receive has emptied.
   void ResumeWatchers();
+  // The next queue that is read at its home within a few milliseconds leaves it.
+  void RequestOffload(Instant now);
   bool HasMovingQueue() const { return !moving_queue_ids_.empty(); }
   // Gives those queues to their other reader. Every received frame must have been sent, so that none is overtaken.
   void MoveQueues();
 
  private:
   struct Queue : Assignment {
-    Instant backlog_time{};  // Of the last backlog, or of the move to this reader.
+    Instant backlog_time{};  // When it last had a backlog or a high rate, or moved to this reader.
+    size_t packet_count = 0;  // Since then.
     std::unique_ptr<ReadWatcher> watcher;
     std::list<packet::Bytes> pending_packets;  // The rest of a burst that had too many segments for one turn.
   };
 
   // Records a Receive of `packet_count` packets, and returns the reader for the next one.
-  const TunReader* SelectReader(Queue& queue, size_t packet_count) const;
+  const TunReader* SelectReader(Queue& queue, size_t packet_count);
   // Keeps the ArrivalBounds of idle queues recent, while there is an external device.
   void ProbeExternalQueues();
   // Reads into `read_buffer_`, and returns as `read` does.
@@ -71,6 +75,7 @@ class TunReader {
   uint8_t* StartFrame(const AttachedDevice& device, std::span<uint8_t> frame, std::vector<datapath::Datagram>& frames);
 
   bool has_read_home_queue_ = false;
+  std::optional<Instant> offload_expiry_;
   std::vector<uint64_t> emptied_queue_ids_;
   std::vector<uint64_t> moving_queue_ids_;
   EventLoop& loop_;

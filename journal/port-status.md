@@ -25,7 +25,9 @@ routed. So reads wait for 1 s, and then show `BUILD`. Silence counts only while 
 
 A switch of 0.3.0 reports no ports. `DOWN` would tell Nova that every running instance is unplugged, so its ports are `ACTIVE` while it reports.
 
-A `udp_address` without a socket is `DOWN`, although a NAT rule may lead to one. The switch cannot know that, and the opposite choice would hide every dead hypervisor.
+A `udp_address` without a socket was first `DOWN`, even if a NAT rule led to one. Calling it `ACTIVE` would hide every dead hypervisor. The probe that finds a frame's translation
+could not simply be reused: connection tracking keeps a 5-tuple's first translation, so polling an idle port would have disabled a later rule for good. The status therefore has probes from other
+source ports, at most 50 a second. They miss a rule that matches the source port. Their answer is cached, so `trace` does not use it.
 
 ## How no event is lost
 

@@ -55,7 +55,7 @@ class TunReader {
 
  private:
   struct Queue : Assignment {
-    Instant backlog_time{};  // When it last had a backlog or a high rate, or moved to this reader.
+    Instant backlog_time{};   // When it last had a backlog or a high rate, or moved to this reader.
     size_t packet_count = 0;  // Since then.
     std::unique_ptr<ReadWatcher> watcher;
     std::list<packet::Bytes> pending_packets;  // The rest of a burst that had too many segments for one turn.

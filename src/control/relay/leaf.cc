@@ -17,6 +17,8 @@ using replication::LinkId;
 constexpr Duration kUrgentFlushInterval = 500us;
 // Leaves room for the rest of a batch, so that one switch cannot make the upstream close the link of all.
 constexpr size_t kMaxSwitchMessageBytes = kMaxLinkMessageBytes - 16 * replication::kFragmentBytes;
+// Over two intervals between pings. A link's longest recent round trip is added.
+constexpr Duration kMaxPongAge = 500ms;
 
 }  // namespace
 
@@ -71,6 +73,7 @@ Instant Leaf::Poll(Instant now) {
     silent->second = {};
   SelectUpstream(now);
   if (has_hedging_) SelectHedgeLink(now);
+  if (AreGrantsLate(now) && ReachesRelays(now)) TellSwitchesToStay(now);
   for (const auto& [link, message] : deliveries_) transport_.Send(link, message);
   delivery_count_ += deliveries_.size();
   deliveries_.clear();
@@ -219,6 +222,7 @@ void Leaf::SendPings(Instant now, LinkId skipped_link) {
 void Leaf::HandlePong(Instant now, LinkId link, const proto::Pong& pong) {
   PingHistory& history = pings_[link];
   history.has_fresh_lease = pong.has_fresh_lease();
+  history.pong_time = now;
   if (candidates_.contains(link) && !history.unanswered_times.empty()) {  // The first pong answers the Hello.
     history.answered_time = history.unanswered_times.front();
     history.unanswered_times.pop_front();
@@ -249,7 +253,30 @@ void Leaf::HandleOverload(Instant now, LinkId link) {
     candidate->second.overloaded_until = now + lease::kLeaseDuration;
     candidate->second.stable_at = std::max(candidate->second.stable_at, GetStableTime(now));
   }
-  if (link != upstream_) return;
+  if (link == upstream_) TellSwitchesToStay(now);
+}
+
+bool Leaf::AreGrantsLate(Instant now) const {
+  const auto upstream = candidates_.find(upstream_);
+  return upstream == candidates_.end() || !upstream->second.IsGranting(now) ||
+         (ack_requested_at_ && now >= *ack_requested_at_ + lease::kOverloadNoticeInterval);
+}
+
+// Whether a switch could find no better relay than this leaf does. Only a pong shows that both directions work.
+bool Leaf::ReachesRelays(Instant now) const {
+  size_t answering_count = 0;
+  for (const auto& [link, history] : pings_) {
+    if (now >= history.pong_time + kMaxPongAge + std::min(history.round_trips.GetPeak(), lease::kLeaseDuration))
+      continue;
+    if (history.has_fresh_lease) return true;
+    ++answering_count;
+  }
+  return answering_count == relays_.peers().size();
+}
+
+void Leaf::TellSwitchesToStay(Instant now) {
+  if (now < next_notice_) return;
+  next_notice_ = now + lease::kOverloadNoticeInterval - lease::kRelayHeartbeatInterval;
   proto::ControlMessage notice;
   notice.set_is_overloaded(true);
   for (const auto& [switch_link, state] : switches_) {
@@ -374,6 +401,9 @@ void Leaf::SelectUpstream(Instant now) {
   const auto is_preloading = [](const auto& entry) { return entry.second.is_preloading; };
   // Rebalancing would restart a preload.
   if (is_rebalancing ? std::ranges::any_of(switches_, is_preloading) : !CanFailoverHelp(best_link)) return;
+  // The subscriptions will stall the next relay, and moving on from that would stall each in turn.
+  if (!is_rebalancing && upstream_ != LinkId::kNone && best_link != LinkId::kNone)
+    candidates_.at(best_link).overloaded_until = now + lease::kLeaseDuration;
   RestartSessions();
   upstream_ = best_link;
   ack_requested_at_.reset();

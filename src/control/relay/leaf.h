@@ -10,6 +10,8 @@
 // While the upstream is behind in reading, the leaf keeps only each switch's latest renewal. The relay's input is
 // thus bounded, and it does not spend its time on requests whose leases would have expired.
 //
+// While grants are late but relays answer, it tells its switches to stay.
+//
 // It keeps a link to every voting relay. When the upstream fails it has its switches restart their sessions, on the
 // links that they have, and the new channels go to another relay. It stays if the others answer no sooner.
 #pragma once
@@ -78,6 +80,7 @@ class Leaf final : public replication::LinkEndpoint {
     std::deque<Instant> unanswered_times;
     Instant answered_time = Instant::min();  // When the last ping that has been answered was sent.
     bool has_fresh_lease = false;            // As of that answer.
+    Instant pong_time = Instant::min();      // When it arrived.
     replication::RoundTripMeter round_trips;
   };
 
@@ -89,6 +92,9 @@ class Leaf final : public replication::LinkEndpoint {
   void SendPings(Instant now, replication::LinkId skipped_link);
   void HandlePong(Instant now, replication::LinkId link, const proto::Pong& pong);
   void HandleOverload(Instant now, replication::LinkId link);
+  bool AreGrantsLate(Instant now) const;
+  bool ReachesRelays(Instant now) const;
+  void TellSwitchesToStay(Instant now);
   Instant GetStableTime(Instant now) const;
   // Returns false if a frame is malformed.
   bool QueueFrames(replication::LinkId relay_link, const proto::ControlMessage& batch);
@@ -131,6 +137,7 @@ class Leaf final : public replication::LinkEndpoint {
   Instant next_urgent_flush_ = Instant::min();
   Instant next_heartbeat_ = Instant::min();
   Instant next_ping_ = Instant::min();
+  Instant next_notice_ = Instant::min();
 
   uint64_t upstream_count_ = 0;
   uint64_t received_batch_count_ = 0;

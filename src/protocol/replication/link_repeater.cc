@@ -8,8 +8,8 @@ namespace epochwall::replication {
 namespace {
 
 constexpr char kExporterLabel[] = "EXPORTER-epochwall-link-datagrams";
-// Each takes about 5 ms of the loop.
-constexpr size_t kMaxDatagramsPerTick = 1000;
+// 8,000 a second. If many links are late together, the cause is congestion, which more repetitions would prolong.
+constexpr size_t kMaxDatagramsPerTick = 200;
 constexpr int kMaxDatagramsPerRead = 256;
 constexpr int kReceiveBufferBytes = 1 << 20;
 

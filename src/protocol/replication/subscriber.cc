@@ -125,8 +125,13 @@ void Subscriber::RequestClaims(std::span<const policy::ClaimRequest> requests) {
 
 void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
   if (link == standby_.link()) {
-    if (standby_.HandleMessage(now, bytes) && IsFresh(now) && probe_.Start(now, transport_, subscribed_link_))
+    // A leaf that is passing on large transfers or a backlog may miss the probe's timeout.
+    const bool is_leaf_busy =
+        IsLeafLink(subscribed_link_) && (IsLoading() || now < leaf_notice_time_ + lease::kLeaseDuration);
+    if (standby_.HandleMessage(now, bytes) && IsFresh(now) && !is_leaf_busy &&
+        probe_.Start(now, transport_, subscribed_link_)) {
       standby_.SendPing(now);
+    }
     return;
   }
   probe_.HandleMessage(link);
@@ -144,6 +149,7 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
     return CloseLink(now, link);
   }
   if (message->restarts_session()) return RestartSession(now, link);
+  if (message->is_overloaded() && IsLeafLink(link)) HandleLeafNotice(now, link);
   if (message->has_lease_grant()) {
     found->second.has_fresh_lease =
         Duration(message->lease_grant().remaining_nanoseconds()) >= lease::kFreshGrantRemaining;

@@ -9,6 +9,9 @@
 // If the switch's own machine is slow, no relay's grants are fresh. It then moves only to one whose grants are clearly
 // ahead (round_trip_meter.h), and keeps the other links open for that comparison.
 //
+// A switch that bypasses its leaf needs its own copy of every update, so it stays while the leaf says that its grants
+// are merely late, even without a lease, and returns as soon as the leaf works. See journal/relay-overload.md.
+//
 // A standby link makes the usual failover faster: when its relay reports the serving one silent, and that one does not
 // answer a ping, the subscription moves at once. Every call is made on one thread.
 #pragma once
@@ -146,10 +149,12 @@ class Subscriber final : public LinkEndpoint {
   // In subscriber_failover.cc.
   void SetRelays(std::vector<proto::Relay> relays);
   size_t GetRank(const std::string& relay_name) const;
+  bool IsLeafLink(LinkId link) const;
   bool IsFresh(Instant now) const;
   bool IsSlow() const;
   Duration GetFailoverTimeout() const;
   bool IsPreloadStalled() const;
+  void HandleLeafNotice(Instant now, LinkId link);
   void TryNextRelay(Instant now);
   void ScheduleRebalance(Instant now);
   void Rebalance(Instant now);
@@ -195,7 +200,8 @@ class Subscriber final : public LinkEndpoint {
   int abandoned_transfer_count_ = 0;   // Moves that restarted a large message or preload that has yet to arrive.
   Instant fresh_until_ = Instant::min();
   Instant next_attempt_ = Instant::min();
-  std::optional<Instant> search_deadline_;  // Set from the first attempt until a fresh grant.
+  Instant leaf_notice_time_ = Instant::min();  // Of the subscribed link's last `is_overloaded`.
+  std::optional<Instant> search_deadline_;     // Set from the first attempt until a fresh grant.
   Instant next_renewal_ = Instant::min();
   Instant next_rebalance_ = Instant::min();
   std::string last_refusal_;

@@ -11,6 +11,8 @@ namespace {
 constexpr size_t kRoundsPerLinkTimeout = lease::kFirstAnswerTimeout / lease::kFailoverTimeout;
 // Enough for kFragmentBytes at 280 kbit/s.
 constexpr Duration kMaxFailoverTimeout = 2s;
+// Three of a leaf's notices. If they stop because it is cut off, the lease still has time for a failover.
+constexpr Duration kLeafNoticeLifetime = 3 * lease::kOverloadNoticeInterval;
 
 }  // namespace
 
@@ -26,6 +28,10 @@ void Subscriber::SetRelays(std::vector<proto::Relay> relays) {
 size_t Subscriber::GetRank(const std::string& relay_name) const {
   return std::ranges::find_if(options_.relays, [&](const proto::Relay& relay) { return relay.name() == relay_name; }) -
          options_.relays.begin();
+}
+
+bool Subscriber::IsLeafLink(LinkId link) const {
+  return link != LinkId::kNone && GetRank(links_.at(link).relay.name()) < options_.leaves.size();
 }
 
 bool Subscriber::IsFresh(Instant now) const { return subscribed_link_ != LinkId::kNone && now < fresh_until_; }
@@ -44,12 +50,28 @@ bool Subscriber::IsPreloadStalled() const {
   return MayLackTenant() && subscribed_link_ != LinkId::kNone && links_.at(subscribed_link_).is_behind;
 }
 
+// The leaf reaches the relays, so a link of the switch's own could only add to the load that delays its grants.
+void Subscriber::HandleLeafNotice(Instant now, LinkId link) {
+  if (link != subscribed_link_) {
+    if (IsFresh(now) || IsLeafLink(subscribed_link_)) return;
+    MoveSubscription(now, link);
+  }
+  leaf_notice_time_ = now;
+  if (IsFresh(now)) return;  // The other links are for rebalancing.
+  CloseOtherLinks();
+  search_deadline_.reset();
+}
+
 // Opens a link to the next relay in turn that has none, or whose link has timed out. A lease does not last for a turn
 // of five silent relays, so after each failover timeout all of them are tried together.
 //
 // Links that time out together are replaced over several rounds. The kernel repeats a SYN once a second, so they would
 // otherwise notice the end of a partition together: up to a second late, and with a handshake on every relay.
 void Subscriber::TryNextRelay(Instant now) {
+  if (IsLeafLink(subscribed_link_) && now < leaf_notice_time_ + kLeafNoticeLifetime) {
+    next_attempt_ = leaf_notice_time_ + kLeafNoticeLifetime;
+    return;
+  }
   if (const proto::Relay* const standby = standby_.FindReadyRelay()) next_relay_index_ = GetRank(standby->name());
   const bool tries_all = search_deadline_ && now >= *search_deadline_;
   if (tries_all || !search_deadline_) search_deadline_ = now + lease::kFailoverTimeout;
@@ -85,7 +107,9 @@ void Subscriber::ScheduleRebalance(Instant now) {
 void Subscriber::Rebalance(Instant now) {
   ScheduleRebalance(now);
   // HandleGrant compares the links that a slow one keeps open.
-  if (IsSlow() && links_.size() > 1 && !IsPreloadStalled()) return;
+  const bool lacks_leaf_link = !options_.leaves.empty() &&
+                               std::ranges::none_of(links_, [&](const auto& entry) { return IsLeafLink(entry.first); });
+  if (IsSlow() && links_.size() > 1 && !IsPreloadStalled() && !lacks_leaf_link) return;
   CloseOtherLinks();
   const size_t rank = GetRank(GetRelayName());
   const size_t end_rank = IsPreloadStalled() ? options_.relays.size() : rank;

@@ -77,9 +77,13 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
     const bool is_rebalancing = abandoned_transfer_count_ == 0 && !IsLoading() && !round_trips.IsSlow() &&
                                 GetRank(found->second.relay.name()) < GetRank(GetRelayName());
     const bool is_preferred = (is_rebalancing || IsPreloadStalled()) && !(MayLackTenant() && found->second.is_behind);
-    const bool is_better = !was_fresh || (is_preferred && !links_.at(subscribed_link_).decoder.is_between_fragments());
+    const bool returns_to_leaf =
+        IsLeafLink(link) && !IsLeafLink(subscribed_link_) && !(MayLackTenant() && found->second.is_behind);
+    const bool is_better =
+        !was_fresh || returns_to_leaf || (is_preferred && !links_.at(subscribed_link_).decoder.is_between_fragments());
     if (!is_better && !IsSlow()) return CloseLink(now, link);
-    if (!is_better || (!was_fresh && round_trips.IsSlow() && !is_ahead_by(round_trips.GetFailoverMargin()))) return;
+    const bool is_as_slow = !was_fresh && round_trips.IsSlow() && !is_ahead_by(round_trips.GetFailoverMargin());
+    if (!is_better || (is_as_slow && !returns_to_leaf)) return;
     MoveSubscription(now, link);
     CloseOtherLinks();
   }

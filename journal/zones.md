@@ -35,6 +35,12 @@ Under a deferral, handshakes do not wait for that holder, and the table's entrie
 then voids its TCP entries. UDP must still wait, because a first datagram cannot be told from a reply (`defer_udp`). So must a handshake with one of several owners of an address,
 because a deferred holder may store another pin. The model of pins has no deferrals, so that part is checked only by the simulator.
 
+Two further ideas for those waits were argued, and not built:
+
+- A datagram could pass without an entry if the rules allow both orientations. That needs a new kind of packet, and does not help a client that may only open flows, as for DNS.
+  Asking the peer does not help either: a denied flow's entry may have expired there, while this VM's dropped replies keep its own.
+- A handshake that an owner opens is safe, because the VM's SYN-ACK names its noted SYN. The VM's own SYN is not: it may have waited since before the previous host delivered another owner's SYN-ACK.
+
 The model passed 150,000 seeds that have deferrals and reboots, and catches six broken variants. Three of those were not caught in 15 s each until a whole evacuation became one action.
 
 The model also refuted an unconditional reboot. If the VM boots, and within one lease migrates back to a cut-off previous host, that host's old table disagrees with the new one.
@@ -49,12 +55,18 @@ Deferrals changed the other profiles' seeds too, and three of 2,000 then failed:
 - The oracle counted a port that was never bound as an owner.
 - The oracle forgot a held packet after 2 s, although it may now wait for 10 s.
 
-No mutant breaks a rule of deferral yet; the scripted `Deferral` and `DeferredReversal` runs have not been shown to fail without those rules.
+Six mutants each break a rule of deferral, and a scripted run catches each. The random profile missed two of three mutants in 100 seeds: holders that ignore zones, and a deferred
+copy that overrides a tombstone. The latter needs an outage that outlasts a closed connection's 30 s.
 
 ## Two wrong measurements
 
 Partitioned hosts seemed to admit connections 2.4 s after the cut. etcd does not bind its peer connections, so the benchmark's filter had left the zone's member in its cluster.
 The zone's controller kept writing for 0.7 s, and its relay's leases were valid. That also explained why edits stopped for 650 to 760 ms. The benchmark now pauses that member.
+
+The pause came only after `nft` had exited, so the filter now also drops what the member sends from its peer port. That did not change the gap measurably: six partitions
+of 12 hosts on four cores stopped edits for 209 to 293 ms before, and 223 to 281 ms after. The logs showed that a takeover began about 115 ms after etcd's election.
+A standby's read had gone to the lost member and was repeated after 50 ms, and the last head that it returned restarted the 160 ms. A head now counts from the read's start.
+Twelve partitions then took 219 to 255 ms, and the takeover began 55 to 76 ms after the election.
 
 Redundancy seemed to take 33 s after survivors were wiped. The gauge also counted their replicas of the dead hosts' ports, which stay incomplete while a dead holder of
 those ports is unread. The benchmark now reads `switch_missing_holders`. It also dated every brief gap back to the last fault.

@@ -10,6 +10,9 @@ constexpr Duration kExitReportLifetime = 500ms;
 // Gives precedence to a standby that has loaded the history.
 constexpr Duration kIncompleteStandbyDelay = 10ms;
 constexpr Duration kMaxRecentWriteAge = 500ms;
+// A read that first went to a member which failed with the active controller is answered late. Its head counts from
+// the read's start, but by at most this much, or each large read of a loading controller would cause a barrier.
+constexpr Duration kMaxHeadChangeAge = 60ms;
 constexpr Duration kUnreachableTimeout = 500ms;
 constexpr Duration kDamagedStoreRetryInterval = 500ms;
 
@@ -102,7 +105,7 @@ void Standby::HandleRead(Instant now, StoreReadResult result) {
   }
   const bool is_stale = !is_ok || read_head != replica_.head().bytes;
   if (replica_.head().fields.sequence() != previous_sequence) {
-    failure_detector_.NoteHeadChange(now, term);
+    failure_detector_.NoteHeadChange(std::max(read_start_time_, now - kMaxHeadChangeAge), term);
     store_health_.is_out_of_space = false;
     if (was_caught_up) head_advance_time_ = now;
   } else if (is_stale && failure_detector_.HasFailed(now)) {

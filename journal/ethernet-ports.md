@@ -63,4 +63,8 @@ bridge for 20, 26, 26, 29 and 25 ms. So most of that is not the switch's. One la
 ## Throughput
 
 One TCP stream between two hosts with one worker each, on the same loaded cores, before bursts passed the pipeline whole: veth pairs carried 3.30, 2.80 and 2.06 Gbit/s, and TUN devices 3.10, 3.39
-and 3.05. That is too noisy to call them equal; `bench/ethernet_ports.py throughput` has yet to run on an idle machine.
+and 3.05. That is too noisy to call them equal.
+
+On an idle machine, at 3bfc7599 and 4d1d3361, one stream carried 4.1 to 5.3 against 4.4 to 5.8. Eight streams with four workers carried 7.1 to 9.0 against 8.6 to 16.2, so Ethernet ports
+scale worse. On two cores they did not differ (4.4 against 3.7), which points at a serial part and not at the cost of a packet. That part is not identified.
+There, 24 migrations added 10 to 43 ms, and 24 on a bridge 11 to 47, so the 149 ms were the load's.

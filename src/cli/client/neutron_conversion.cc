@@ -34,12 +34,16 @@ std::vector<Kind> ListKinds() {
         "ipv6_address_mode", "ipv6_ra_mode"},
        {"network_id"},
        {"subnetpool_id", "segment_id", "service_types"}},
-      {"router", {"name", "admin_state_up"}, {}, {"external_gateway_info"}},
+      {"router", {"name", "admin_state_up"}},
       {"port",
        {"name", "admin_state_up", "port_security_enabled", "mac_address", "fixed_ips", "allowed_address_pairs",
         "device_id", "device_owner", "extra_dhcp_opts"},
        {"network_id", "security_groups"},
        {"qos_policy_id", "dns_name", "trunk_details"}},
+      {"floatingip",
+       {"floating_network_id", "floating_ip_address"},
+       {},
+       {"qos_policy_id", "dns_name", "port_forwardings"}},
   };
 }
 
@@ -58,7 +62,7 @@ bool IsRouterInterface(const json::value& resource) {
 std::string FindObstacle(const json::value& resource) {
   if (GetText(resource, "project_id").empty()) return "it has no project";
   if (GetText(resource, "stateful") == "false") return "it is stateless";
-  if (IsSet(resource, "router:external")) return "it is external";
+  if (IsSet(resource, "router:external")) return "it is external, so create it with this ID and its subnets first";
   if (IsSet(resource, "provider:physical_network")) return "it is a provider network";
   if (const std::string type = GetText(resource, "binding:vnic_type"); !type.empty() && type != "normal")
     return "its binding:vnic_type is " + type;
@@ -75,8 +79,8 @@ class Converter {
     for (const Kind& kind : ListKinds()) ConvertCollection(kind);
     ConvertRoutes();
     ConvertQuotas();
-    for (const auto& [path, plural] : std::map<std::string, std::string>{
-             {"floatingips", "floatingips"}, {"trunks", "trunks"}, {"rbac-policies", "rbac_policies"}}) {
+    for (const auto& [path, plural] :
+         std::map<std::string, std::string>{{"trunks", "trunks"}, {"rbac-policies", "rbac_policies"}}) {
       for (const json::value& resource : read_source_(path, plural))
         result_.omissions.push_back(
             fmt::format("{}/{} is skipped: no {} are imported", path, GetText(resource, "id"), path));
@@ -94,13 +98,18 @@ class Converter {
     std::map<std::string, std::string> default_groups;  // By project.
     for (const json::value& resource : read_destination_(path, plural)) {
       projects_[GetText(resource, "id")] = GetText(resource, "project_id");
+      if (IsSet(resource, "router:external")) external_networks_.insert(GetText(resource, "id"));
+      if (IsSet(resource, "external_gateway_info"))
+        gateways_[GetText(resource, "id")] = resource.at("external_gateway_info");
       if (is_default_group(resource)) default_groups[GetText(resource, "project_id")] = GetText(resource, "id");
     }
     for (const json::value& resource : read_source_(path, plural)) {
       const std::string id = GetText(resource, "id");
       // The ports of Neutron's gateways and DHCP servers have no counterpart.
       const bool is_interface = IsRouterInterface(resource);
-      if (projects_.contains(id) || (!is_interface && GetText(resource, "device_owner").starts_with("network:")))
+      if (IsSet(resource, "external_gateway_info")) source_gateways_[id] = resource.at("external_gateway_info");
+      if (projects_.contains(id) || external_networks_.contains(GetText(resource, "network_id")) ||
+          (!is_interface && GetText(resource, "device_owner").starts_with("network:")))
         continue;
       const std::string subject = fmt::format("{} {}", kind.singular, id);
       std::string obstacle = FindObstacle(resource);
@@ -125,6 +134,49 @@ class Converter {
         AddRouterAction(GetText(resource, "device_id"), "add_router_interface", {{"port_id", id}},
                         subject + " as an interface");
       if (kind.singular == "router" && IsSet(resource, "routes")) routes_[id] = resource.at("routes").as_array();
+      if (kind.singular == "floatingip" && IsSet(resource, "port_id")) AddAssociation(resource);
+    }
+    if (kind.singular == "router") ConvertGateways();
+  }
+
+  // An operation of its own, so that the project keeps the address if the port is skipped.
+  void AddAssociation(const json::value& floating_ip) {
+    const std::string id = GetText(floating_ip, "id");
+    const json::object fields{{"port_id", floating_ip.at("port_id")},
+                              {"fixed_ip_address", floating_ip.at("fixed_ip_address")}};
+    result_.operations[projects_.at(id)].push_back({"the association of floatingip " + id,
+                                                    {{"method", "PUT"},
+                                                     {"path", fmt::format("/v2.0/floatingips/{}?fields=id", id)},
+                                                     {"body", json::object{{"floatingip", fields}}}}});
+  }
+
+  void ConvertGateways() {
+    for (const auto& [router_id, gateway] : source_gateways_) {
+      if (!projects_.contains(router_id)) continue;
+      json::object fields{{"network_id", gateway.at("network_id")}, {"enable_snat", false}};
+      const auto add_operation = [&, &id = router_id](std::string_view name, bool is_deferred) {
+        result_.operations[projects_.at(id)].push_back(
+            {fmt::format("the {} of router {}", name, id),
+             {{"method", "PUT"},
+              {"path", fmt::format("/v2.0/routers/{}?fields=id", id)},
+              {"body", json::object{{"router", json::object{{"external_gateway_info", fields}}}}}},
+             is_deferred});
+      };
+      const auto existing = gateways_.find(router_id);
+      if (existing == gateways_.end()) {
+        add_operation("gateway", /*is_deferred=*/false);
+      } else if (IsSet(existing->second, "enable_snat") || existing->second.at("network_id") != fields["network_id"]) {
+        continue;
+      }
+      if (GetText(gateway, "enable_snat") == "false") continue;
+      json::array addresses;
+      for (const json::value& fixed_ip : gateway.at("external_fixed_ips").as_array()) {
+        if (const std::string address = GetText(fixed_ip, "ip_address"); address.find(':') == std::string::npos)
+          addresses.push_back(json::object{{"ip_address", address}});
+      }
+      fields["enable_snat"] = true;
+      fields["external_fixed_ips"] = std::move(addresses);
+      add_operation("SNAT", /*is_deferred=*/true);
     }
   }
 
@@ -193,7 +245,8 @@ class Converter {
   void ConvertQuotas() {
     for (const json::value& quota : read_source_("quotas", "quotas")) {
       json::object limits;
-      for (const char* name : {"network", "subnet", "router", "port", "security_group", "security_group_rule"}) {
+      for (const char* name :
+           {"network", "subnet", "router", "floatingip", "port", "security_group", "security_group_rule"}) {
         if (const json::value* limit = quota.as_object().if_contains(name)) limits[name] = *limit;
       }
       const std::string project = GetText(quota, "project_id");
@@ -209,6 +262,9 @@ class Converter {
   const std::set<std::string>& host_ids_;
   absl::flat_hash_map<std::string, std::string> projects_;  // Of each resource that the destination has or gets, by ID.
   std::map<std::string, json::array> routes_;               // Of the new routers, by ID.
+  std::set<std::string> external_networks_;                 // The destination's.
+  std::map<std::string, json::value> source_gateways_;      // These two by router ID.
+  std::map<std::string, json::value> gateways_;
   NeutronConversion result_;
 };
 

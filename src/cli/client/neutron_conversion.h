@@ -11,8 +11,9 @@
 namespace epochwall::client {
 
 struct NeutronOperation {
-  std::string subject;   // Such as "port ID".
-  json::object request;  // An operation of a transaction.
+  std::string subject;       // Such as "port ID".
+  json::object request;      // An operation of a transaction.
+  bool is_deferred = false;  // It may allocate public addresses, so every project's floating IPs go first.
 };
 
 struct NeutronConversion {

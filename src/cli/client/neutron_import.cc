@@ -49,8 +49,11 @@ NeutronConversion ReadClouds(ApiClient& client, const ImportOptions& options) {
   const json::value hosts = client.Get("/v1/hosts");
   for (const json::value& host : hosts.at("hosts").as_array()) host_ids.insert(GetText(host, "host_id"));
   const auto read_destination = [&](const std::string& path, const std::string& plural) {
-    return client.ListUnfiltered({"/v2.0/" + path, "", plural},
-                                 {{"fields", "id"}, {"fields", "project_id"}, {"fields", "name"}});
+    return client.ListUnfiltered({"/v2.0/" + path, "", plural}, {{"fields", "id"},
+                                                                 {"fields", "project_id"},
+                                                                 {"fields", "name"},
+                                                                 {"fields", "router:external"},
+                                                                 {"fields", "external_gateway_info"}});
   };
   try {
     openstack::Session session(cluster::ReadCloudsFile(options.clouds_file, options.cloud_name));
@@ -160,7 +163,13 @@ void ImportNeutron(ApiClient& client, const ImportOptions& options) {
     throw CommandError(ExitCode::kFailure, "nothing was imported; pass --allow-omissions to import the rest");
   }
   try {
-    for (auto& [project, operations] : conversion.operations) importer.Commit(std::move(operations));
+    for (const bool is_deferred : {false, true}) {
+      for (const auto& [project, operations] : conversion.operations) {
+        std::vector<NeutronOperation> selected = operations;
+        std::erase_if(selected, [&](const NeutronOperation& each) { return each.is_deferred != is_deferred; });
+        importer.Commit(std::move(selected));
+      }
+    }
   } catch (const CommandError& error) {
     throw CommandError(ExitCode::kUnavailable,
                        fmt::format("{}; a part may be imported, and a repeat continues", error.what()));

@@ -316,6 +316,16 @@ def test_import_copies_from_neutron(cloud: Cloud, cluster: Cluster, member: User
     router_path = get_path("router", create("router", name="main"))
     neutron.call("PUT", router_path + "/add_router_interface", {"subnet_id": subnet_id})
     neutron.call("PUT", router_path, {"router": {"routes": [{"destination": "fd01::/64", "nexthop": "fd00::9"}]}})
+    external_id = neutron.create_resource("network", **{"router:external": True})["id"]
+    cluster.admin.create_resource("network", id=external_id, **{"router:external": True})
+    for create_resource in (neutron.create_resource, cluster.admin.create_resource):
+        create_resource("subnet", network_id=external_id, cidr="203.0.113.0/24", ip_version=4)
+    neutron.call("PUT", router_path, {"router": {"external_gateway_info": {"network_id": external_id}}})
+    bastion_network_id = create("network")
+    neutron.call("PUT", router_path + "/add_router_interface",
+                 {"subnet_id": create("subnet", network_id=bastion_network_id, cidr="10.1.0.0/24", ip_version=4)})
+    for port_id in (None, create("port", network_id=bastion_network_id)):
+        create("floatingip", floating_network_id=external_id, port_id=port_id)
     group_id = create("security_group", name="web")
     create("security_group_rule", security_group_id=group_id, direction="ingress", protocol="tcp", port_range_min=22,
            port_range_max=22, remote_address_group_id=create("address_group", addresses=["10.8.0.0/16"]))
@@ -340,6 +350,7 @@ def test_import_copies_from_neutron(cloud: Cloud, cluster: Cluster, member: User
     for kind, fields in {
         "address_group": "addresses", "security_group": "name", "network": "name",
         "subnet": "cidr gateway_ip allocation_pools ipv6_address_mode", "router": "name routes",
+        "floatingip": "floating_ip_address floating_network_id port_id fixed_ip_address router_id",
         "security_group_rule": "direction ethertype protocol port_range_max remote_group_id remote_address_group_id",
         "port": "mac_address fixed_ips security_groups allowed_address_pairs binding:host_id extra_dhcp_opts device_id",
     }.items():
@@ -347,6 +358,8 @@ def test_import_copies_from_neutron(cloud: Cloud, cluster: Cluster, member: User
         source, copy = ({item["id"]: [item[field] for field in fields.split()] for item in body[kind + "s"]}
                         for body in (neutron.call("GET", path), api.call("GET", path)))
         assert copy and copy == {key: item for key, item in source.items() if f"{key} is skipped" not in str(plan)}
+    gateways = [call("GET", router_path)["router"]["external_gateway_info"] for call in (neutron.call, api.call)]
+    assert len({(each["enable_snat"], each["external_fixed_ips"][0]["ip_address"]) for each in gateways}) == 1
     assert api.call("GET", f"/v2.0/quotas/{member.project_id}")["quota"]["port"] == 1
 
 

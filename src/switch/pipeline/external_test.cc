@@ -91,6 +91,7 @@ TEST_P(FloatingIpTest, FlowsLeaveASilentGatewayAndReturn) {
     ASSERT_TRUE(ConnectOutbound(flows.emplace_back(MakeFlow(l4_port))));
   const auto list_gateways = [&] {
     std::vector<size_t> gateways;
+    gateways.reserve(flows.size());
     for (ExternalFlow& flow : flows) gateways.push_back(PassesOutbound(flow, kTcpAck, 5ms) ? last_delivery_host : 0);
     return gateways;
   };

@@ -40,7 +40,8 @@ void GatewaySelector::RefreshGateways() {
   size_t count = 0;
   const auto append = [&](uint64_t value) {
     // A store would take the cache line from every worker.
-    if (count < selected_.size() && selected_[count++] != value) selected_[count - 1] = value;
+    if (count < selected_.size() && selected_[count] != value) selected_[count] = value;
+    ++count;
   };
   for (const policy::Host* gateway : gateways) {
     if (get_rank(gateway) == best_rank) append(uint64_t{gateway->tunnel.address} << 16 | gateway->tunnel.port);

@@ -6,6 +6,7 @@ import re
 from configparser import ConfigParser
 from pathlib import Path
 
+from conftest import run_cluster
 from support.cluster import Cluster
 from support.programs import run_client
 
@@ -33,8 +34,17 @@ EXCLUDED_PLUGIN_TESTS = [
     "(SecGroupProtocolIPv6Test and (protocol_ints or protocol_names))"]
 MIN_PLUGIN_PASSED_COUNT = 146
 
+EXTERNAL_MODULES = ["test_floating_ips", "test_floating_ips_negative", "test_routers", "test_routers_negative"]
+EXTERNAL_OPERATOR_MODULES = ["admin.test_external_network_extension", "admin.test_floating_ips_admin_actions",
+                             "admin.test_routers", "admin.test_routers_negative"]
+# See "Differences from Neutron" in docs/api.md: an external network has no ports, and is not deleted while in use.
+EXCLUDED_EXTERNAL_TESTS = [
+    "test_delete_external_networks_with_floating_ip", "set_gateway_with_fixed_ip", "set_gateway_used_ip",
+    "(RoutersAdminTest or RoutersIpV6AdminTest) and (update_router_set_gateway or update_router_reset_gateway)"]
+MIN_EXTERNAL_PASSED_COUNT = 50
 
-def write_config(cluster: Cluster, directory: Path, *extra_aliases: str) -> None:
+
+def write_config(cluster: Cluster, directory: Path, *extra_aliases: str, public_network_id: str = "") -> None:
     admin = cluster.admin
     names = [f"{directory.name}-{index}" for index in range(WORKER_COUNT)]
     accounts = [(name, admin.create_project(name), "member") for name in names] + [("operator", admin, "admin")]
@@ -47,6 +57,7 @@ def write_config(cluster: Cluster, directory: Path, *extra_aliases: str) -> None
         "auth": {"use_dynamic_credentials": False, "test_accounts_file": directory / "accounts.yaml"},
         "identity": {"uri_v3": admin.urls[0] + "/v3", "ca_certificates_file": admin.ca_file},
         "service_available": {"neutron": True, "nova": False, "cinder": False, "glance": False, "swift": False},
+        "network": {"public_network_id": public_network_id},
         "network-feature-enabled": {"api_extensions": ",".join(aliases), "port_security": True},
         "oslo_concurrency": {"lock_path": directory},
     })
@@ -77,3 +88,14 @@ def test_neutron_plugin_tests_of_supported_resources_pass(cluster: Cluster, tmp_
     write_config(cluster, tmp_path)
     assert count_passed_tests(tmp_path, "neutron_tempest_plugin.api", PLUGIN_MODULES, EXCLUDED_PLUGIN_TESTS,
                               "-p", "existing_accounts") >= MIN_PLUGIN_PASSED_COUNT
+
+
+def test_floating_ip_and_gateway_tests_pass(tmp_path: Path) -> None:
+    with run_cluster(1) as cluster:
+        network_id = cluster.admin.create_resource("network", name="public", **{"router:external": True})["id"]
+        cluster.admin.create_resource("subnet", network_id=network_id, ip_version=4, cidr="203.0.113.0/24")
+        write_config(cluster, tmp_path, public_network_id=network_id)
+        passed_count = sum(
+            count_passed_tests(tmp_path, "tempest.api.network", modules, EXCLUDED_EXTERNAL_TESTS, "-n", worker_count)
+            for modules, worker_count in ((EXTERNAL_MODULES, WORKER_COUNT), (EXTERNAL_OPERATOR_MODULES, 0)))
+    assert passed_count >= MIN_EXTERNAL_PASSED_COUNT

@@ -85,4 +85,4 @@ An assignment names a network and an address, not a port, so that it follows a v
 
 ## Open
 
-- The rate of routed packets is unmeasured. The target is 90% of the rate within a network. `ForwardRouted` in `pipeline_bench` and the `routed` suite of `bench/datapath` exist for it, and neither has run.
+- Routing costs [nothing measurable in memory](translation.md#cost). The `routed` suite of `bench/datapath`, which includes the kernel, has not run.

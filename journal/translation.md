@@ -38,6 +38,20 @@ External entries do not age while none answers, because their peers cannot refre
 
 A SYN creates only a note, and the SYN-ACK an entry that is not established until a segment acknowledges its number. Until then it may be evicted, and the VM's challenge ACKs do not establish it.
 
+## Cost
+
+`pipeline_bench` on one core of a busy machine, without system calls, for 50,000 connections and 64-byte packets. Each figure is the best of four runs, or of three for opens.
+
+| Path | Million packets a second | Thousand opens a second |
+| --- | --- | --- |
+| within a network | 8.7 | 650 |
+| routed | 8.7 | |
+| floating IP | 6.0 | |
+| SNAT | 3.4 | 173 |
+
+A packet with the outside looks up its assignment in the policy's tree, twice if it is inbound. An inbound SNAT packet also misses the cache in the index and in the table, because neither lookup is prefetched.
+
 ## Open
 
+- The simulator's external connections never close, and it has no fragments, ICMP, virtual IPs or restores for them. Only unit and end-to-end tests cover those.
 - Two VMs behind one SNAT address can use the same IPv4 ID for one destination, which then may mix their fragments. The checksum catches nearly all of that.

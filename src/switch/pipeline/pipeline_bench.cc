@@ -108,10 +108,10 @@ class Trace {
 };
 
 // Arguments: connections, TCP payload bytes, whether traffic is uniform.
-void MeasureForwarding(benchmark::State& state, bool is_routed) {
+void MeasureForwarding(benchmark::State& state, Path path) {
   const Workload workload{.connection_count = static_cast<size_t>(state.range(0)),
                           .payload_size = static_cast<size_t>(state.range(1)),
-                          .is_routed = is_routed};
+                          .path = path};
   const size_t pair_count = workload.payload_size > 100 ? kTraceSize / 8 : kTraceSize;
   Testbed testbed(workload);
   Trace trace(testbed, workload, pair_count, state.range(2) != 0);
@@ -124,8 +124,12 @@ void MeasureForwarding(benchmark::State& state, bool is_routed) {
   state.SetItemsProcessed(state.iterations() * 2 * pair_count);
   state.counters["best_rate"] = trace.GetBestRate();
 }
-void ForwardRouted(benchmark::State& state) { MeasureForwarding(state, /*is_routed=*/true); }
-void ForwardEstablished(benchmark::State& state) { MeasureForwarding(state, /*is_routed=*/false); }
+void ForwardRouted(benchmark::State& state) { MeasureForwarding(state, Path::kRouted); }
+void ForwardFloatingIp(benchmark::State& state) { MeasureForwarding(state, Path::kFloatingIp); }
+void ForwardSnat(benchmark::State& state) { MeasureForwarding(state, Path::kSnat); }
+void ForwardEstablished(benchmark::State& state) { MeasureForwarding(state, Path::kDirect); }
+BENCHMARK(ForwardFloatingIp)->Args({50'000, 24, 0})->Args({50'000, 1360, 0})->UseManualTime()->Iterations(10);
+BENCHMARK(ForwardSnat)->Args({50'000, 24, 0})->Args({50'000, 1360, 0})->UseManualTime()->Iterations(10);
 BENCHMARK(ForwardRouted)
     ->Args({500, 24, 0})
     ->Args({50'000, 24, 0})
@@ -154,6 +158,18 @@ void OpenConnections(benchmark::State& state) {
   state.SetItemsProcessed(state.iterations() * state.range(0));
 }
 BENCHMARK(OpenConnections)->Arg(1'000'000)->UseManualTime()->Iterations(3);
+
+// Each waits for the holders.
+void OpenSnatConnections(benchmark::State& state) {
+  for (auto _ : state) {
+    Testbed testbed({.connection_count = static_cast<size_t>(state.range(0)), .path = Path::kSnat});
+    state.SetIterationTime(testbed.TakeMeasuredSeconds());
+    if (testbed.GetDatapath(0).GetStatus().entry_count != static_cast<size_t>(state.range(0)))
+      state.SkipWithError("an open was refused");
+  }
+  state.SetItemsProcessed(state.iterations() * state.range(0));
+}
+BENCHMARK(OpenSnatConnections)->Arg(1'000'000)->UseManualTime()->Iterations(3);
 
 // The 2 x 131,072 packets that follow an edit which makes 250,000 entries stale, in turn with as many that follow none.
 // Arguments: whether the edit denies half of the connections, whether traffic is uniform, remote ports.

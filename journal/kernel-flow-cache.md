@@ -4,7 +4,15 @@
 A tc eBPF prototype without a policy was the only design that reached it.
 
 **Decision.** `src/switch/flow_cache` caches the switch's verdicts in tc programs. It is an **experiment**: only the development program `epochwall-cached-switch` has it.
-The audit's VMs and the simulator use the UDP VM link, which the cache does not serve, so neither can check it. Its only evidence is `tests/e2e/ethernet/test_flow_cache.py`.
+The fault workloads and the simulator use the UDP VM link, which the cache does not serve, and it has never run on a NIC.
+
+## Evidence
+
+- `tests/e2e/ethernet/test_flow_cache.py` has edits, restarts, kills, pauses, partitions, deletions, a migration and a key rotation. It catches seven broken variants: without the token,
+  the run, the expiry, the tag, the sequence numbers, the barrier, or the wait after a kill. The run and that wait first survived, and got tests of their own.
+- A tester (a model) ran the audit with `--ethernet-share 1` on three seeds of 70 s, and all passed. Only a few percent of their packets were cached.
+- The other tests of `tests/e2e/ethernet`, with QEMU guests on TAP devices, ran once with it on. One failed, `test_a_virtual_ip_follows_its_new_owner[switch_down]`, and I found no cause.
+  It then passed 16 times with the cache and 16 times without.
 
 ## Design
 
@@ -32,12 +40,14 @@ that flow for as long as it is allowed. Its source port is the one that the swit
 - The first packets vanished on loopback. They kept the guest's `PACKET_OTHERHOST`.
 - The first benchmark gave 7.5 Gbit/s against 28 for VXLAN. The loopback device cannot offload a tunnel's segmentation, while VXLAN's underlay was a veth pair. `veth_underlay.py` gives both the same one.
   A NIC that cannot segment behind 100 bytes of headers would behave like loopback.
+- Two test runs showed reordering, and I suspected the tokens and the softirq backlog. It was the guest's own ARP queue: without the cache, 1,200 new flows had about 500 reordered
+  datagrams after a flush of the guest's neighbours, and none otherwise. The tests now resolve the address first.
 - A test changed the VNI of a captured datagram and expected a drop. The kernel delivered it to the right port, because it reads no field that the entry already has.
 
 ## What it lacks
 
-- The audit, the fault workloads and a model in the simulator. They need VMs on Ethernet devices.
-- A run on a NIC, or with TAP devices. Debian's Linux 6.1 accepts both programs (checked once under QEMU), but has forwarded no packet.
+- The fault workloads, a model in the simulator, and an audit with busy flows.
+- A run on a NIC, whose queues may reorder a flow when its sender changes from a worker to the kernel. Debian's Linux 6.1 accepts both programs (checked once under QEMU), but has forwarded no packet.
   It cannot remove the headers of a whole burst, so on a virtual underlay its receiver leaves bursts to the switch.
 - IPv6, TUN and UDP ports, routers, gateways, addresses with several owners, and connections within one host. They stay in user space.
 - Order for a packet with IPv4 options, which the programs do not parse.

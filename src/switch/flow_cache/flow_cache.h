@@ -1,8 +1,8 @@
 // An experiment: the kernel forwards the established, busy connections of Ethernet ports, by the switch's verdicts.
 //
 // It gains the speed of a kernel datapath (docs/performance.md). Only the development program epochwall-cached-switch
-// has it, because the audit and the simulator cannot reach it. journal/kernel-flow-cache.md has the design and what it
-// still lacks. Use it to measure, with `--tunnel-protection header` and on every host of the cluster.
+// has it, because the fault workloads and the simulator cannot reach it. journal/kernel-flow-cache.md has the design
+// and what it still lacks. Use it to measure, with `--tunnel-protection header` and on every host of the cluster.
 //
 // An edit invalidates no entry, so it sends no allowed packet back to the switch. Instead the control thread reads all
 // entries' verdicts again, every 250 ms and at each delivery barrier, and an edit counts as enforced only after that.

@@ -32,7 +32,9 @@ CACHED_OPTION = bytes.fromhex("ff4589")  # Its class and type.
 
 
 class Flows:
-    def __init__(self, client: NamespaceVm, server: NamespaceVm, flow_count: int = 20) -> None:
+    def __init__(self, client: EthernetGuest, server: EthernetGuest, flow_count: int = 20) -> None:
+        # The guest itself reorders the datagrams that wait for its ARP request.
+        wait_until(lambda: client.can_ping(server.address), "the client has the server's MAC address")
         self._receiver = server.start(sys.executable, paced_flows.__file__, "receive")
         self.get_totals()
         self._sender = client.start(sys.executable, paced_flows.__file__, "send", server.address, flow_count, 4000)
@@ -54,7 +56,7 @@ class Flows:
         sent_count = int(self._sender.communicate(timeout=60)[0])
         wait_until(lambda: self.get_totals()["count"] >= sent_count, f"all {sent_count} datagrams have arrived")
         totals = self.get_totals()
-        assert (totals["count"], totals["reordered_count"]) == (sent_count, 0)
+        assert totals["count"] == sent_count and not totals["reordered"], totals
 
 
 def count_cached_packets(cluster: Cluster, host_index: int, direction: str) -> float:

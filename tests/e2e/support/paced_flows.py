@@ -35,16 +35,17 @@ def receive_datagrams() -> None:
     receiver.setsockopt(socket.SOL_SOCKET, SO_RCVBUFFORCE, 64 << 20)
     receiver.bind(("", PORT))
     last_numbers: dict[int, int] = {}
-    totals = {"count": 0, "reordered_count": 0, "last_send_time": 0.0}
+    reordered: list[str] = []
+    count, last_send_time = 0, 0.0
     while True:
         if receiver in select.select([receiver, sys.stdin], [], [])[0]:
             flow_index, number, send_time = HEADER.unpack_from(receiver.recv(4096))
-            totals["count"] += 1
-            totals["reordered_count"] += number <= last_numbers.get(flow_index, 0)
-            totals["last_send_time"] = max(totals["last_send_time"], send_time)
+            count, last_send_time = count + 1, max(last_send_time, send_time)
+            if number <= last_numbers.get(flow_index, 0) and len(reordered) < 20:
+                reordered.append(f"{number} after {last_numbers[flow_index]}, {time.monotonic() - send_time:.4f} s old")
             last_numbers[flow_index] = number
         elif sys.stdin.readline():
-            print(json.dumps(totals), flush=True)
+            print(json.dumps({"count": count, "reordered": reordered, "last_send_time": last_send_time}), flush=True)
         else:
             return
 

@@ -181,7 +181,7 @@ def measure_rates(testbed: Testbed) -> None:
             report = testbed.run_load("--direction", direction, "--rate", count * testbed.options.peak_rate,
                                       "--seconds", 2)
             gateway_time, host_time = (end - start for start, end in zip(start_times, read_cpu_times()))
-            print(f"{count} gateways {direction}: {report['received'] / report['seconds'] / 1e3:.0f} of "
+            print(f"{count} gateways {direction}: {report['received'] / report['receive_seconds'] / 1e3:.0f} of "
                   f"{report['sent'] / report['seconds'] / 1e3:.0f} kpps; CPU us/packet: gateway "
                   f"{1e6 * gateway_time / report['received']:.2f}, host {1e6 * host_time / report['received']:.2f}",
                   flush=True)

@@ -162,9 +162,10 @@ class Load {
   }
 
   // `descriptors` has the TUN queue, and then the sockets of `vms`.
-  void ReceivePackets(std::span<pollfd> descriptors, std::span<const Vm* const> vms, Duration timeout) {
+  // Returns false if there was none.
+  bool ReceivePackets(std::span<pollfd> descriptors, std::span<const Vm* const> vms, Duration timeout) {
     const timespec wait_time{0, std::clamp<Duration>(timeout, 0ms, 1ms).count()};
-    if (ppoll(descriptors.data(), descriptors.size(), &wait_time, nullptr) <= 0) return;
+    if (ppoll(descriptors.data(), descriptors.size(), &wait_time, nullptr) <= 0) return false;
     std::array<uint8_t, 2048> buffer;
     for (size_t index = 0; index < descriptors.size(); ++index) {
       const size_t offset = index == 0 ? 0 : packet::kVmLinkHeaderSize;
@@ -175,6 +176,7 @@ class Load {
         CheckPacket(std::span(buffer).first(size).subspan(offset), index == 0 ? nullptr : vms[index - 1]);
       }
     }
+    return true;
   }
 
   void RunThread(uint32_t thread_index) {
@@ -193,8 +195,11 @@ class Load {
     const Instant end_time = BootClock::now();
     send_end_time_ = end_time;
     --sending_thread_count_;
-    while (sending_thread_count_ > 0 || BootClock::now() < send_end_time_.load() + kDrainTime)
-      ReceivePackets(descriptors, vms, 1ms);
+    // An overloaded queue may hold packets for seconds, and the next run must not get them.
+    for (Instant receive_time = end_time;
+         sending_thread_count_ > 0 || BootClock::now() < std::max(receive_time, send_end_time_.load()) + kDrainTime;) {
+      if (ReceivePackets(descriptors, vms, 1ms)) last_receive_time_ = receive_time = BootClock::now();
+    }
   }
 
   // Times are those at which the packets were due, in seconds of CLOCK_BOOTTIME.
@@ -213,6 +218,7 @@ class Load {
             {"received", received_count},
             {"wrong", wrong_count_.load()},
             {"seconds", ToSeconds(send_end_time_.load() - start_time_)},
+            {"receive_seconds", ToSeconds(std::max(last_receive_time_.load(), send_end_time_.load()) - start_time_)},
             {"last_lost_time", format_time(last_sequences[0])},
             {"last_received_time", format_time(last_sequences[1])}};
   }
@@ -226,6 +232,7 @@ class Load {
   std::vector<std::atomic<bool>> arrivals_;
   Instant start_time_;
   std::atomic<Instant> send_end_time_{};
+  std::atomic<Instant> last_receive_time_{};
   std::atomic<uint32_t> sending_thread_count_ = options_.thread_count;
   std::atomic<uint64_t> wrong_count_ = 0;
 };

@@ -16,6 +16,11 @@ namespace {
 constexpr int kRouteProtocol = 69;
 constexpr uint32_t kLowPreferenceMetric = 1U << 31;
 
+// While the other routes are withdrawn, a packet would follow the default route back to its router. That loop ends
+// with an ICMP error, which fails a connect() that a retransmission would have completed.
+constexpr int kBlackholeProtocol = 70;
+constexpr uint32_t kBlackholeMetric = 3U << 30;
+
 constexpr Duration kRetryInterval = 1s;
 
 }  // namespace
@@ -29,18 +34,31 @@ ExternalRoutes::ExternalRoutes(const TunDevice& device) : device_(device) {
     WriteAll(OpenFile("/proc/sys/net/ipv4/ip_early_demux", O_WRONLY | O_CLOEXEC), "0");
     route_table_ = OpenFile("/proc/thread-self/net/route", O_RDONLY | O_CLOEXEC);
   });
+  // An earlier process has left its own.
+  for (const IpFamily family : {IpFamily::kV4, IpFamily::kV6}) {
+    RunNetworkCommand("ip", device.namespace_name(),
+                      fmt::format("{} route flush table all proto {}", GetFamilyOption(family), kBlackholeProtocol));
+  }
 }
 
 // The route with the low preference stays under the other one, so that a change of preference leaves no gap.
 void ExternalRoutes::HandleHeartbeat(const proto::GatewayHeartbeat& heartbeat) {
+  if (heartbeat.public_prefixes().empty()) return WithdrawRoutes();
   const uint32_t metric = GetRouteMetric(device_.index());
   Routes routes;
   for (const std::string& bytes : heartbeat.public_prefixes()) {
     const std::optional<IpPrefix> prefix = IpPrefix::Decode(bytes);
     if (!prefix) continue;
+    routes.emplace(*prefix, kBlackholeMetric + metric);
     routes.emplace(*prefix, kLowPreferenceMetric + metric);
     if (!heartbeat.has_low_preference()) routes.emplace(*prefix, metric);
   }
+  SetRoutes(routes);
+}
+
+void ExternalRoutes::WithdrawRoutes() {
+  Routes routes = routes_;
+  std::erase_if(routes, [](const auto& route) { return route.second < kBlackholeMetric; });
   SetRoutes(routes);
 }
 
@@ -48,8 +66,11 @@ void ExternalRoutes::SetRoutes(const Routes& routes) {
   if (routes == routes_ && BootClock::now() < retry_time_.value_or(Instant::max())) return;
   std::string commands;
   const auto add_command = [&](const char* verb, const Routes::value_type& route) {
-    commands += fmt::format("route {} {} dev {} proto {} metric {}\n", verb, route.first.ToString(), device_.name(),
-                            kRouteProtocol, route.second);
+    const auto& [prefix, metric] = route;
+    commands += metric >= kBlackholeMetric ? fmt::format("route {} blackhole {} proto {} metric {}\n", verb,
+                                                         prefix.ToString(), kBlackholeProtocol, metric)
+                                           : fmt::format("route {} {} dev {} proto {} metric {}\n", verb,
+                                                         prefix.ToString(), device_.name(), kRouteProtocol, metric);
   };
   for (const auto& route : routes) add_command("replace", route);
   for (const auto& route : std::exchange(routes_, routes)) {

@@ -19,7 +19,7 @@ class ExternalRoutes {
   explicit ExternalRoutes(const TunDevice& device);
 
   void HandleHeartbeat(const proto::GatewayHeartbeat& heartbeat);
-  void WithdrawRoutes() { SetRoutes({}); }
+  void WithdrawRoutes();
   // Whether the namespace has had an IPv4 default route, and has none now.
   bool CheckForLostUplink();
 

@@ -8,6 +8,7 @@
 #include "cli/cluster/command_options.h"
 #include "common/command_error.h"
 #include "common/mtu.h"
+#include "switch/io/arrival_bound.h"
 #include "switch/pipeline/io.h"
 
 namespace epochwall::attach {
@@ -35,7 +36,7 @@ void AttachGateway(const GatewayOptions& options) {
     throw CommandError(ExitCode::kUsage, fmt::format("the role of {} is {}, not gateway", node.name(), node.role()));
   RequireSeparateNamespace(options.namespace_name);
   TunDevice device(options.namespace_name, node.name());
-  device.Configure({.mtu = kDefaultNetworkMtu});
+  device.Configure({.mtu = kDefaultNetworkMtu, .queue_length = vswitch::kExternalQueueLength});
   ExternalRoutes routes(device);
   DeviceHolder holder(device, TrustedUsers(directory.path()), datapath::kExternalPort, /*port_fingerprint=*/0,
                       Endpoint::ParseField("tunnel_address", node.tunnel_address()), /*epoch=*/0);

@@ -21,7 +21,6 @@
 #include "cli/attach/queue_steering.h"
 #include "cli/client/output.h"
 #include "common/command_error.h"
-#include "switch/io/arrival_bound.h"
 #include "switch/io/attach_socket.h"
 
 namespace epochwall::attach {
@@ -182,7 +181,7 @@ void TunDevice::Configure(const DeviceSettings& settings) const {
   const auto run = [this](const std::string& command) { RunNetworkCommand("ip", namespace_name_, command); };
   run("link set lo up");
   if (!port_id_.empty()) run(fmt::format("link set dev {} alias {}", name_, MakeLinkAlias(port_id_)));
-  run(fmt::format("link set dev {} mtu {} txqueuelen {}", name_, settings.mtu, vswitch::kTunQueueLength));
+  run(fmt::format("link set dev {} mtu {} txqueuelen {}", name_, settings.mtu, settings.queue_length));
   // The device's own queues hold the backlog. Default qdiscs for all 256 possible queues would take up to 25 MB.
   RunNetworkCommand("tc", namespace_name_, fmt::format("qdisc replace dev {} root noqueue", name_));
   const std::set<IpFamily> families = ListFamilies(settings.addresses);

@@ -18,6 +18,7 @@ struct DeviceSettings {
   std::vector<IpAddress> addresses;
   std::vector<IpPrefix> subnets;  // Every subnet of the port's network.
   size_t mtu = 0;
+  size_t queue_length = 4096;  // Holds what a VM sends while its switch restarts.
 };
 
 inline std::string GetNamespacePath(const std::string& name) { return "/run/netns/" + name; }

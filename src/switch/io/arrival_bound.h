@@ -7,8 +7,8 @@
 
 namespace epochwall::vswitch {
 
-// The capacity of each queue of a TUN device. It holds what a VM sends while its switch restarts.
-inline constexpr size_t kTunQueueLength = 4096;
+// The capacity of each of the device's queues.
+inline constexpr size_t kExternalQueueLength = 1024;
 
 class ArrivalBound {
  public:
@@ -20,11 +20,11 @@ class ArrivalBound {
     min_arrival_time_ = round_start_time_ = start_time;
     read_count_ = 0;
   }
-  // Under overload the queue is never empty, but its content is replaced in each round of kTunQueueLength reads.
+  // Under overload the queue is never empty, but its content is replaced in each round of kExternalQueueLength reads.
   // `end_time` follows the reads.
   void RecordReads(Instant end_time, size_t count) {
     read_count_ += count;
-    if (read_count_ < kTunQueueLength) return;
+    if (read_count_ < kExternalQueueLength) return;
     min_arrival_time_ = round_start_time_;
     round_start_time_ = end_time;
     read_count_ = 0;

@@ -5,6 +5,7 @@
 
 #include <deque>
 
+#include "switch/io/fair_scheduler.h"
 #include "switch/io/tun_offload.h"
 #include "switch/io/tun_reader.h"
 #include "switch/io/tun_writer.h"
@@ -188,6 +189,7 @@ TEST_F(TunPortsTest, ExternalPacketsAreOldUntilTheirQueueHasBeenEmpty) {
   const Instant start_time = BootClock::now();
   AttachDevice(datapath::kExternalPort, 1);
   EXPECT_EQ(receive_arrival_time(), Instant());
+  EXPECT_EQ(last_tenant_, kSharedAccount);
   WriteBurst(vm_sockets_[0], 2);
   const Instant write_time = BootClock::now();
   loop_.RunFor(250ms);
@@ -224,12 +226,12 @@ TEST_F(TunPortsTest, ExternalPacketsNeverWaitForASlowWriter) {
 TEST(ArrivalBoundTest, AQueueThatIsNeverEmptyIsBoundedByItsLength) {
   ArrivalBound bound;
   bound.RecordEmptyQueue(Instant(1s));
-  bound.RecordReads(Instant(2s), kTunQueueLength);
-  bound.RecordReads(Instant(200s), kTunQueueLength - 1);
+  bound.RecordReads(Instant(2s), kExternalQueueLength);
+  bound.RecordReads(Instant(200s), kExternalQueueLength - 1);
   EXPECT_EQ(bound.min_arrival_time(), Instant(1s));
   bound.RecordReads(Instant(201s), 1);
   EXPECT_EQ(bound.min_arrival_time(), Instant(2s));
-  bound.RecordReads(Instant(202s), kTunQueueLength);
+  bound.RecordReads(Instant(202s), kExternalQueueLength);
   EXPECT_EQ(bound.min_arrival_time(), Instant(201s));
 }
 

@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "common/logging.h"
+#include "switch/io/fair_scheduler.h"
 #include "switch/io/tun_offload.h"
 #include "switch/packet/ip_packet.h"
 #include "switch/packet/tunnel.h"
@@ -41,7 +42,9 @@ void TunReader::AddQueue(Assignment assignment) {
     Queue& queue = queues_[id] = {assignment, BootClock::now()};
     queue.watcher = std::make_unique<ReadWatcher>(loop_, queue.device->queues[queue.index].get(), [this, &queue, id] {
       queue.watcher->Suspend();
-      handlers_.on_readable(queue.device->tenant, id);
+      // Under that account, a backlog makes every tenant's packets wait for larger GSO messages.
+      const bool is_external = queue.device->port == datapath::kExternalPort;
+      handlers_.on_readable(is_external ? kSharedAccount : queue.device->tenant.load(), id);
     });
     if (queue.device->port == datapath::kExternalPort) ProbeExternalQueues();
   });

@@ -111,6 +111,8 @@ def test_connections_survive_each_failure_of_a_gateway(site: Site, private_netwo
     site.wait_for_gateways(*GATEWAYS)
     with cluster.keep_paused("gateway-1"):
         check_failover("gateway-1")
+        # A packet that the router had sent before the withdrawal must not loop until its TTL ends.
+        assert outside.gateways["gateway-1"].run("ip", "route", "get", site.public_address, check=False).returncode != 0
     site.wait_for_gateways(*GATEWAYS)
     private_network.isolate_nodes(cluster, "gateway-2")
     check_failover("gateway-2")
@@ -189,7 +191,7 @@ def test_a_gateway_with_an_outdated_cache_misdelivers_nothing(site: Site, privat
     site.tenant.api.wait_until_enforced()
     with private_network.partition(cluster, ["gateway-0"], cluster.get_node_names("relay")):
         cluster.start_nodes("gateway-0")
-        wait_until(lambda: "metric" in namespace.run("ip", "route", "show", site.outside.public_prefix).stdout,
+        wait_until(lambda: "ew-gateway-0" in namespace.run("ip", "route", "show", site.outside.public_prefix).stdout,
                    "gateway-0 announces the prefix")
         assert cluster.fetch_metrics("gateway-0")["epochwall_gateway_route_preference"] == 1
         site.outside.wait_for_next_hops("gateway-1", "gateway-2")
@@ -198,5 +200,8 @@ def test_a_gateway_with_an_outdated_cache_misdelivers_nothing(site: Site, privat
         site.outside.run("ping", "-c", 1, "-w", 30, "-I", OUTSIDE_ADDRESS, site.public_address)
         assert count_echo_requests(site.vm) == 0
     site.wait_for_gateways(*GATEWAYS)
-    namespace.run("ping", "-c", 1, "-w", 30, site.public_address)
+    # The replies may leave through other gateways, from which this namespace is unreachable.
+    request_count = count_echo_requests(site.private_vm)
+    namespace.start("ping", "-q", "-i", 0.05, site.public_address)
+    wait_until(lambda: count_echo_requests(site.private_vm) > request_count, "gateway-0 reaches the new port")
     assert count_echo_requests(site.vm) == 0

@@ -97,7 +97,7 @@ The effect of the moves on that benchmark has not been measured, so the imbalanc
 
 ## The price
 
-- One `udp_address` has one worker, and one tenant at most four on the tunnel. Lanes spread one address over all workers.
+- One `udp_address` has one worker, and one tenant at most four on the tunnel ([later eight](datapath-scaling.md)). Lanes spread one address over all workers.
 - Beyond 512 tenants or addresses, the rest share the default queue.
 - A flow changes its queue once when the cluster version rises, and may then be reordered.
 - One thread handles all peer messages.
@@ -105,4 +105,6 @@ The effect of the moves on that benchmark has not been measured, so the imbalanc
 ## What remains
 
 An update of hosts, placements or local ports locks all shards, and is postponed while one is stalled. Later edits wait behind it, so the lease can lapse.
-Removing that needs a port table and a replicator for each shard. Page allocation, the TUN device map, claims and the source sockets still have short blocking locks.
+Two shortcuts were examined and rejected. Publishing the policy ahead of the port table lets a shard judge a port that has left, and lets a holder skip the placements between two epochs, although it
+may keep a replica only while it is listed without interruption. Locking only the other shards fails because the paused worker may be inside any of the maps that they share: ports, tenants, routes and partitions.
+Removing the wait needs a port table and a replicator for each shard. Page allocation, the TUN device map, claims and the source sockets still have short blocking locks.

@@ -80,14 +80,19 @@ def test_curl_downloads_a_file(vms: VmPair, tmp_path: Path) -> None:
     assert counters.split()[-2] == "0"
 
 
-@pytest.mark.parametrize("options", [["--bidir"], ["--udp", "--bitrate", "10M"]], ids=["tcp", "udp"])
-def test_iperf3(vms: VmPair, options: list[str]) -> None:
+# Each direction has its own processes. With --bidir, both ends of iperf3 3.12 can fill their windows and never read.
+@pytest.mark.parametrize("client_options", [[[], ["--reverse"]], [["--udp", "--bitrate", "10M"]]], ids=["tcp", "udp"])
+def test_iperf3(vms: VmPair, client_options: list[list[str]]) -> None:
     require_program("iperf3")
     client, server = vms
-    server.start_server(5201, "iperf3", "--server", "--one-off")
-    report = json.loads(client.run("iperf3", "--client", server.address6, "--time", 1, "--json", *options).stdout)
-    assert report["end"]["sum_received"]["bytes"] > 100_000
-    assert report["end"]["sum_received"].get("lost_packets", 0) == 0
+    for port, _ in enumerate(client_options, 5201):
+        server.start_server(port, "iperf3", "--server", "--one-off", "--port", port)
+    processes = [client.start("iperf3", "--client", server.address6, "--port", port, "--time", 1, "--json", *options)
+                 for port, options in enumerate(client_options, 5201)]
+    for process in processes:
+        totals = json.loads(process.communicate(timeout=60)[0])["end"]["sum_received"]
+        assert totals["bytes"] > 100_000
+        assert totals.get("lost_packets", 0) == 0
 
 
 def test_namespace_talks_to_a_vm_link_port_on_its_own_host(tenant: Tenant, attach_vm: AttachVm) -> None:

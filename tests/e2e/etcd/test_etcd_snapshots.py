@@ -22,5 +22,6 @@ def test_a_rejoin_does_not_wait_for_the_publish_timeout(start_cluster: Callable[
             cluster.wait_until_healthy(*MEMBERS)
     for name in MEMBERS:
         log = cluster.read_log(name)
-        assert log.count('"applied snapshot"') >= REJOIN_ROUND_COUNT
+        # The learner's first process may be stopped before it logs "applied snapshot".
+        assert log.count('"applying snapshot"') >= REJOIN_ROUND_COUNT
         assert "failed to publish" not in log

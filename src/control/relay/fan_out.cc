@@ -192,15 +192,24 @@ bool FanOut::ContinuePreloads() {
     Stream* const stream = FindStream(preload_queue_.front());
     preload_queue_.pop_front();
     if (stream == nullptr) continue;
-    stream->is_in_preload_queue = stream->state.preloader().HasWork();
+    // A small piece would pass the previous one, so a stream with queued messages waits for ResumePreload.
+    stream->is_in_preload_queue =
+        stream->state.preloader().HasWork() && sender_.GetQueuedMessageCount(stream->link) == 0;
     if (!stream->is_in_preload_queue) continue;
     preload_queue_.push_back(stream->link);
-    if (sender_.GetQueuedMessageCount(stream->link) > 0) continue;  // A small piece would pass the previous one.
     absl::Cord piece = stream->state.preloader().BuildPiece(replica_.GetPolicy());
     if (!piece.empty()) sender_.SendPreloadPiece(stream->link, std::move(piece));
     return true;
   }
   return false;
+}
+
+void FanOut::ResumePreload(LinkId link) {
+  Stream* const stream = FindStream(link);
+  if (stream != nullptr && stream->state.has_started() && stream->state.preloader().HasWork() &&
+      !std::exchange(stream->is_in_preload_queue, true)) {
+    preload_queue_.push_back(link);
+  }
 }
 
 void FanOut::WriteMetrics(MetricsWriter& writer) const {
@@ -355,10 +364,7 @@ void FanOut::SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update) {
   CountUpdate(now, stream, update.size());
   if (LeafTransport::IsChannel(stream.link)) transport_.AnnounceUpdate(stream.link);
   sender_.SendUpdate(stream.link, std::move(update));
-  if (stream.state.has_started() && stream.state.preloader().HasWork() &&
-      !std::exchange(stream.is_in_preload_queue, true)) {
-    preload_queue_.push_back(stream.link);
-  }
+  ResumePreload(stream.link);
 }
 
 void FanOut::CountUpdate(Instant now, Stream& stream, size_t byte_count) {

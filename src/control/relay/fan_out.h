@@ -74,6 +74,8 @@ class FanOut {
   bool ContinueSnapshots(Instant now);
   // The same for preloads, whose streams take turns.
   bool ContinuePreloads();
+  // The sender has no more messages queued for `link`.
+  void ResumePreload(replication::LinkId link);
   void WriteMetrics(MetricsWriter& writer) const;
 
  private:

@@ -38,6 +38,11 @@ class LeafTransport final : public replication::LinkTransport {
                       replication::LinkEndpoint& endpoint);
   void SendToLeaves(const proto::ControlMessage& message);
 
+  // LinkId::kNone unless `link` is an open channel.
+  replication::LinkId FindLeaf(replication::LinkId link) const {
+    const auto found = channels_.find(link);
+    return found == channels_.end() ? replication::LinkId::kNone : found->second.leaf->link;
+  }
   size_t GetLeafCount() const { return leaves_.size(); }
   size_t GetChannelCount() const { return channels_.size(); }
 

@@ -57,6 +57,23 @@ TEST_F(RackTest, LargeTenantOnASlowLinkMovesNoSwitchAndLetsNoLeaseLapse) {
   EXPECT_TRUE(HasConverged());
 }
 
+TEST_F(RackTest, PreloadsFromDifferentEpochsCrossTheLinkFarLessThanOnceForEachSwitch) {
+  constexpr size_t kAddressCount = 60'000;
+  constexpr size_t kSnapshotBytes = 7 * kAddressCount;
+  for (const auto& [number, node] : switches) node->is_preload_slow = true;
+  network.bottleneck_time_per_byte = 1us;
+  const size_t byte_count = network.bottleneck_byte_count;
+  Append({AddAddresses(kLargeTenant, 0, kAddressCount)});
+  for (size_t host = 1; host <= kHostCount; ++host) {
+    Append({PutPort(kLargeTenant, kFirstPort + host, host)});
+    RunFor(2ms);
+  }
+  const auto is_building = [](const auto& entry) { return entry.second->finish_preload != nullptr; };
+  EXPECT_TRUE(RunUntil(20s, [&] { return !CanAllAdmit() || std::ranges::all_of(switches, is_building); }));
+  EXPECT_TRUE(CanAllAdmit());
+  EXPECT_LT(network.bottleneck_byte_count - byte_count, kHostCount * kSnapshotBytes / 6);
+}
+
 TEST_F(RackTest, SwitchesReturnToTheirLeafDuringAPreload) {
   for (const auto& [number, node] : switches) node->is_preload_slow = true;
   AppendLargeTenant();

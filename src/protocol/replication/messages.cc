@@ -29,6 +29,12 @@ constexpr Duration kSharedWindowTimeout = 15ms;
 // Three relays then queue 126 ms on a shared link of 100 Mbit/s, and stalled receivers leave each of them 21 Mbit/s.
 constexpr size_t kBackgroundFragmentWindow = 8;
 constexpr Duration kBackgroundWindowTimeout = 200ms;
+// A leaf's link of 5 Mbit/s or more then queues at most 256 KiB, however many switches it serves.
+constexpr size_t kLeafFragmentWindow = 4;
+constexpr Duration kLeafWindowTimeout = 400ms;
+// Choosing a fragment visits every transfer, so with many of them one choice serves several fragments.
+constexpr size_t kTransfersPerFragment = 64;
+constexpr size_t kMaxFragmentsPerPoll = 16;
 // One turn of each round goes to links without an update, so that large edits cannot starve them.
 constexpr uint64_t kTurnsPerRound = 4;
 
@@ -121,9 +127,12 @@ Instant FragmentSender::SharedWindow::ExpireFragments(Instant now) {
 
 size_t FragmentSender::Transfer::GetNextFragmentSize() const {
   const Message& message = messages.front();
+  // The chunks at a fragment's ends are rarely in a leaf's cache, and they are a third of the smallest fragment.
+  const bool is_cheap = was_cached && round_trip_time < kMaxBackgroundDelay;
   const size_t alignment =
-      update_count > 0 ? kFragmentBytes
-                       : std::max(std::bit_floor(background_window / kFragmentsPerBackgroundWindow), kMinFragmentBytes);
+      update_count > 0 || is_cheap
+          ? kFragmentBytes
+          : std::max(std::bit_floor(background_window / kFragmentsPerBackgroundWindow), kMinFragmentBytes);
   // Links with different windows then cut a message at common offsets, so a leaf's cache has more of their chunks.
   return std::min(message.unsent.size(), alignment - message.sent_byte_count % alignment);
 }
@@ -134,14 +143,16 @@ bool FragmentSender::Transfer::IsWindowOpen() const {
          in_flight_byte_count + GetNextFragmentSize() <= kMaxBackgroundWindowBytes;
 }
 
-FragmentSender::FragmentSender(LinkTransport& transport)
+FragmentSender::FragmentSender(LinkTransport& transport, Hooks hooks)
     : transport_(transport),
+      hooks_(std::move(hooks)),
       shared_window_(kSharedFragmentWindow * kFragmentBytes, kSharedWindowTimeout),
       background_window_(kBackgroundFragmentWindow * kFragmentBytes, kBackgroundWindowTimeout) {}
 
 void FragmentSender::Enqueue(LinkId link, Message message, size_t max_unfragmented_size) {
   if (message.unsent.size() > max_unfragmented_size) {
     Transfer& transfer = transfers_[link];
+    if (hooks_.find_leaf) transfer.leaf = hooks_.find_leaf(link);
     transfer.update_count += message.is_update ? 1 : 0;
     const auto position = std::ranges::find_if(transfer.messages, [&](const Message& other) {
       return message.is_update && !other.is_update && other.sent_byte_count == 0;
@@ -159,12 +170,15 @@ void FragmentSender::HandleAck(Instant now, LinkId link) {
   Transfer& transfer = found->second;
   shared_window_.HandleAck(link, std::ssize(transfer.unacknowledged));
   background_window_.HandleAck(link, std::ssize(transfer.unacknowledged));
+  if (const auto window = leaf_windows_.find(transfer.leaf); window != leaf_windows_.end())
+    window->second.HandleAck(link, std::ssize(transfer.unacknowledged));
   const UnacknowledgedFragment fragment = transfer.unacknowledged.front();
   transfer.unacknowledged.pop_front();
   transfer.in_flight_byte_count -= fragment.byte_count;
   transfer.acknowledged_byte_count += fragment.byte_count;
   // Unlike the interval between acknowledgements, this does not overestimate the rate when several arrive together.
   const Duration round_trip_time = std::max<Duration>(now - fragment.send_time, 1ms);
+  transfer.round_trip_time = round_trip_time;
   const size_t max_window =
       std::min(Transfer::kInitialWindowBytes + transfer.acknowledged_byte_count / kAcknowledgedBytesPerWindowByte,
                kMaxBackgroundWindowBytes);
@@ -173,11 +187,18 @@ void FragmentSender::HandleAck(Instant now, LinkId link) {
   if (transfer.unacknowledged.empty() && transfer.messages.empty()) transfers_.erase(found);
 }
 
+Instant FragmentSender::GetReadyTime(Instant now, const Transfer& transfer) {
+  Instant ready_time = shared_window_.ExpireFragments(now);
+  if (transfer.update_count == 0) ready_time = std::max(ready_time, background_window_.ExpireFragments(now));
+  const auto window = leaf_windows_.find(transfer.leaf);
+  return window == leaf_windows_.end() ? ready_time : std::max(ready_time, window->second.ExpireFragments(now));
+}
+
 Instant FragmentSender::Poll(Instant now) {
   if (const Instant ready_time = shared_window_.ExpireFragments(now); ready_time > now) return ready_time;
-  const Instant background_ready_time = background_window_.ExpireFragments(now);
-  LinkId best_link = LinkId::kNone;
-  Transfer* best = nullptr;
+  background_window_.ExpireFragments(now);
+  for (auto& [leaf, window] : leaf_windows_) window.ExpireFragments(now);
+  std::erase_if(leaf_windows_, [](const auto& entry) { return entry.second.empty(); });
   const bool prefers_updates = fragment_count_ % kTurnsPerRound != 0;
   const auto get_rank = [&](const Transfer& transfer) {
     const size_t size = transfer.messages.front().unsent.size();
@@ -185,36 +206,47 @@ Instant FragmentSender::Poll(Instant now) {
     // All preloads have pieces of about one size, and a few large ones must not keep the window from the others.
     return std::tuple(prefers_updates, size / kFragmentBytes, transfer.last_turn);
   };
-  for (auto& [link, transfer] : transfers_) {
+  std::vector<std::pair<std::tuple<bool, size_t, uint64_t>, LinkId>> ranks;
+  Instant next_time = Instant::max();
+  for (const auto& [link, transfer] : transfers_) {
     if (transfer.messages.empty() || !transfer.IsWindowOpen()) continue;
-    if (transfer.update_count == 0 && background_ready_time > now) continue;
-    if (best == nullptr || get_rank(transfer) < get_rank(*best)) {
-      best_link = link;
-      best = &transfer;
-    }
+    const Instant ready_time = GetReadyTime(now, transfer);
+    next_time = std::min(next_time, ready_time);
+    if (ready_time == now) ranks.emplace_back(get_rank(transfer), link);
   }
-  if (best == nullptr) return background_ready_time > now ? background_ready_time : Instant::max();
+  const size_t count = std::min({ranks.size(), 1 + transfers_.size() / kTransfersPerFragment, kMaxFragmentsPerPoll});
+  std::ranges::partial_sort(ranks, ranks.begin() + static_cast<ptrdiff_t>(count));
+  for (const auto& [rank, link] : std::span(ranks).first(count)) {
+    if (Transfer& transfer = transfers_.at(link); GetReadyTime(now, transfer) == now) SendFragment(now, link, transfer);
+  }
+  return next_time;
+}
 
-  best->last_turn = ++fragment_count_;
-  const bool has_update = best->update_count > 0;
-  const size_t byte_count = best->GetNextFragmentSize();
-  best->messages.front().sent_byte_count += byte_count;
-  absl::Cord& remaining = best->messages.front().unsent;
+void FragmentSender::SendFragment(Instant now, LinkId link, Transfer& transfer) {
+  transfer.last_turn = ++fragment_count_;
+  const bool has_update = transfer.update_count > 0;
+  const size_t byte_count = transfer.GetNextFragmentSize();
+  transfer.messages.front().sent_byte_count += byte_count;
+  absl::Cord& remaining = transfer.messages.front().unsent;
   proto::ControlMessage message;
   absl::CopyCordToString(remaining.Subcord(0, byte_count), message.mutable_fragment()->mutable_data());
   remaining.RemovePrefix(byte_count);
   message.mutable_fragment()->set_is_last(remaining.empty());
   if (remaining.empty()) {
-    best->update_count -= best->messages.front().is_update ? 1 : 0;
-    best->messages.pop_front();
+    transfer.update_count -= transfer.messages.front().is_update ? 1 : 0;
+    transfer.messages.pop_front();
   }
-  best->in_flight_byte_count += byte_count;
-  best->unacknowledged.push_back({now, byte_count, best->in_flight_byte_count});
-  const size_t sent_byte_count =
-      std::min(byte_count, transport_.SendAndCountBytes(best_link, message.SerializeAsString()));
-  shared_window_.AddFragment(now, best_link, sent_byte_count);
-  background_window_.AddFragment(now, best_link, has_update ? 0 : sent_byte_count);
-  return now;
+  transfer.in_flight_byte_count += byte_count;
+  transfer.unacknowledged.push_back({now, byte_count, transfer.in_flight_byte_count});
+  const size_t sent_byte_count = std::min(byte_count, transport_.SendAndCountBytes(link, message.SerializeAsString()));
+  shared_window_.AddFragment(now, link, sent_byte_count);
+  background_window_.AddFragment(now, link, has_update ? 0 : sent_byte_count);
+  transfer.was_cached = 2 * sent_byte_count < byte_count;
+  if (transfer.leaf != LinkId::kNone) {
+    leaf_windows_.try_emplace(transfer.leaf, kLeafFragmentWindow * kFragmentBytes, kLeafWindowTimeout)
+        .first->second.AddFragment(now, link, sent_byte_count);
+  }
+  if (transfer.messages.empty() && hooks_.handle_drain) hooks_.handle_drain(link);
 }
 
 size_t FragmentSender::GetQueuedMessageCount(LinkId link) const {

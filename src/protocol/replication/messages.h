@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <functional>
 #include <map>
 #include <optional>
 #include <span>
@@ -62,7 +63,15 @@ class MessageDecoder {
 // share a slow link further on.
 class FragmentSender {
  public:
-  explicit FragmentSender(LinkTransport& transport);
+  // Either may be empty.
+  struct Hooks {
+    // The leaf's link that carries `link`, or LinkId::kNone. Each leaf has a window too, ahead of its switches' grants.
+    std::function<LinkId(LinkId link)> find_leaf;
+    // The last queued message of `link` has been sent. It must not call the sender.
+    std::function<void(LinkId link)> handle_drain;
+  };
+
+  explicit FragmentSender(LinkTransport& transport, Hooks hooks = {});
 
   // A message of at most kFragmentBytes goes at once, and so may pass larger ones.
   void Send(LinkId link, absl::Cord message) { Enqueue(link, {std::move(message), false}); }
@@ -74,8 +83,8 @@ class FragmentSender {
   }
   void HandleAck(Instant now, LinkId link);
   void RemoveLink(LinkId link) { transfers_.erase(link); }
-  // Sends one fragment of the message that is closest to completion, if a window is open. Links with an update get
-  // three of four turns. Returns when to call again.
+  // Sends one fragment of the message that is closest to completion, or of the first few among many, if a window is
+  // open. Links with an update get three of four turns. Returns when to call again.
   Instant Poll(Instant now);
   size_t GetQueuedMessageCount(LinkId link) const;
   bool HasQueuedUpdate(LinkId link) const;
@@ -105,7 +114,10 @@ class FragmentSender {
     size_t acknowledged_byte_count = 0;
     // In bytes, while the link has no update. It follows the link's speed.
     size_t background_window = kInitialWindowBytes;
-    uint64_t last_turn = 0;  // `fragment_count_` after the link's last fragment.
+    LinkId leaf = LinkId::kNone;
+    bool was_cached = false;     // The leaf had most of the last fragment.
+    Duration round_trip_time{};  // Of the last acknowledged one.
+    uint64_t last_turn = 0;      // `fragment_count_` after the link's last fragment.
   };
   // The unacknowledged bytes of all links. A fragment stops counting after a timeout, since its receiver may be down.
   class SharedWindow {
@@ -117,6 +129,7 @@ class FragmentSender {
     void HandleAck(LinkId link, ptrdiff_t unacknowledged_count);
     // Returns `now` if a whole fragment fits, and otherwise when to call again.
     Instant ExpireFragments(Instant now);
+    bool empty() const { return fragments_.empty(); }
 
    private:
     struct Fragment {
@@ -132,12 +145,17 @@ class FragmentSender {
   };
 
   void Enqueue(LinkId link, Message message, size_t max_unfragmented_size = kFragmentBytes);
+  // Returns `now` if the windows that `transfer` shares are open, and otherwise when to call again.
+  Instant GetReadyTime(Instant now, const Transfer& transfer);
+  void SendFragment(Instant now, LinkId link, Transfer& transfer);
 
   LinkTransport& transport_;
+  Hooks hooks_;
   std::map<LinkId, Transfer> transfers_;
   uint64_t fragment_count_ = 0;
   SharedWindow shared_window_;
   SharedWindow background_window_;  // The fragments of a link with an update count as empty here.
+  std::map<LinkId, SharedWindow> leaf_windows_;
 };
 
 }  // namespace epochwall::replication

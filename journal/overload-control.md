@@ -56,7 +56,9 @@ The wrong guess for the collapse was the buffer's control loop. The cause was th
 There both switches were saturated, and the p99 includes the onset and its repetition after the restart.
 
 The whole workload passed one of three runs on 32 idle cores. The other two met the limits of rate, latency and loss, but failed because the generator
-offered 14.1 and 14.3 Mpps of the required 14.3 and 14.6. Each flooding VM has its own worker there, and a generator thread is barely twice as fast.
+offered 14.1 and 14.3 Mpps of the required 14.3 and 14.6. Each flooding VM has its own worker there, and a generator thread was barely twice as fast.
+It serialized every packet, although a batch's are equal. Copying the first raised a thread's rate from 6.6 and 7.7 Mpps to 12.5 and 12.2 on a loaded machine, where each needs 4.9.
+The whole workload has not been repeated on idle cores.
 
 ## What remains
 

@@ -7,6 +7,7 @@
 #include "switch/pipeline/io.h"
 #include "switch/pipeline/reports.h"
 #include "switch/pipeline/tenant_classifier.h"
+#include "switch/pipeline/verdict_cache.h"
 #include "switch/pipeline/worker.h"
 #include "switch/replica/context.h"
 
@@ -31,7 +32,8 @@ struct Context : replica::Context {
                          [this](Endpoint peer, packet::ByteSpan payload) { SendMessages(peer, payload); }),
         shard_index(shard_index),
         min_deferring_port_count(config.min_deferring_port_count == 0 ? SIZE_MAX : config.min_deferring_port_count),
-        costly_tenants{.shards_per_worker = static_cast<int>(config.GetShardCount() / config.worker_count)} {}
+        costly_tenants{.shards_per_worker = static_cast<int>(config.GetShardCount() / config.worker_count)},
+        verdicts(costly_tenants.shards_per_worker) {}
 
   // Another worker may have come earlier with a later time.
   void BeginCall(Worker& caller, Time time) {
@@ -52,6 +54,7 @@ struct Context : replica::Context {
   Endpoint address;  // This switch's tunnel endpoint, as other switches know it.
   Instant start_time;
   mutable TenantClassifier::CostlyTenants costly_tenants;
+  mutable VerdictCache verdicts;
   // These two are of the call in progress.
   Worker* worker = nullptr;
   WallTime wall_time;

@@ -26,7 +26,7 @@ void LookUpConnections(Core& core, PacketBatch<Packet>& batch) {
     stale_count += tracker.IsStale(*packet.port, packet.key.candidate) ? 1 : 0;
   }
   const std::span stale = std::span(stale_packets).first(stale_count);
-  for (const Packet* packet : stale) tracker.PrefetchRemotePort(packet->key.candidate);
+  for (const Packet* packet : stale) tracker.PrefetchVerdict(*packet->port, packet->key.candidate);
   for (const Packet* packet : stale) tracker.FindCurrent(*packet->port, packet->key);
 }
 

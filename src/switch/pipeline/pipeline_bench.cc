@@ -172,10 +172,12 @@ void OpenSnatConnections(benchmark::State& state) {
 BENCHMARK(OpenSnatConnections)->Arg(1'000'000)->UseManualTime()->Iterations(3);
 
 // The 2 x 131,072 packets that follow an edit which makes 250,000 entries stale, in turn with as many that follow none.
-// Arguments: whether the edit denies half of the connections, whether traffic is uniform, remote ports.
+// Arguments: whether the edit denies half of the connections, whether traffic is uniform, remote ports, services.
 void ForwardAfterEdit(benchmark::State& state) {
-  const Workload workload{
-      .connection_count = 250'000, .has_large_policy = true, .server_count = static_cast<size_t>(state.range(2))};
+  const Workload workload{.connection_count = 250'000,
+                          .has_large_policy = true,
+                          .server_count = static_cast<size_t>(state.range(2)),
+                          .service_count = static_cast<size_t>(state.range(3))};
   const bool denies = state.range(0) != 0;
   Testbed testbed(workload);
   Trace trace(testbed, workload, kTraceSize / 8, state.range(1) != 0);
@@ -206,7 +208,12 @@ void ForwardAfterEdit(benchmark::State& state) {
   state.counters["share_of_steady"] = steady_seconds / storm_seconds;
   state.counters["ns_per_revalidation"] = (storm_seconds - steady_seconds) * 1e9 / revalidation_count;
 }
-BENCHMARK(ForwardAfterEdit)->ArgsProduct({{0, 1}, {0, 1}, {40}})->Args({0, 0, 10'000})->UseManualTime()->Iterations(21);
+BENCHMARK(ForwardAfterEdit)
+    ->ArgsProduct({{0, 1}, {0, 1}, {40}, {997}})
+    ->ArgsProduct({{0}, {0, 1}, {40}, {3}})
+    ->Args({0, 0, 10'000, 997})
+    ->UseManualTime()
+    ->Iterations(21);
 
 // What eager revalidation would cost per edit: reclassifying every entry, which is what a scan does to stale ones.
 void SweepAfterEdit(benchmark::State& state) {

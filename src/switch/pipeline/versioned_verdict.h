@@ -28,13 +28,16 @@ inline VersionedVerdict Classify(const Context& context, const LocalPort& port, 
   const policy::Port* initiator = is_initiator ? port.policy : remote;
   const policy::Port* responder = is_initiator ? remote : port.policy;
   const policy::Flow flow = MakeFlow(is_initiator ? tuple : tuple.Reverse());
-  VersionedVerdict result{port.tenant_shard->classifier.ComputeVerdict(context.now, *port.scope, initiator, responder,
-                                                                       flow, context.costly_tenants, use),
-                          port.GetAppliedEpoch(context)};
-  if (remote == nullptr) return result;
-  result.remote_binding = remote->binding;
-  result.peer = remote->host->tunnel;
-  return result;
+  const Epoch epoch = port.GetAppliedEpoch(context);
+  if (remote == nullptr) return {{policy::VerdictReason::kPortMissing}, epoch};
+  const auto compute = [&] {
+    return port.tenant_shard->classifier.ComputeVerdict(context.now, *port.scope, initiator, responder, flow,
+                                                        context.costly_tenants, use);
+  };
+  return {use != VerdictUse::kRevalidation
+              ? compute()
+              : context.verdicts.FindOrCompute(context.now, epoch, initiator->id, responder->id, flow, compute),
+          epoch, remote->binding, remote->host->tunnel};
 }
 
 // Null unless `remote_port` is the number of an assignment that exists at the applied epoch.

@@ -93,6 +93,11 @@ class Table {
     PrefetchLineForWrite(&GetEntry(key.candidate));
     PrefetchLine(pages_.LocateTag(key.candidate >> kSlotBits));
   }
+  // `slot` may be free.
+  void PrefetchRow(Slot slot) const {
+    PrefetchLine(&GetEntry(slot));
+    PrefetchLine(&GetProvenance(slot));
+  }
   // One of the key's entries of type kConnection, or kNoSlot.
   [[gnu::always_inline]] Slot FindConnection(const Partition& partition, const HashedKey& key) const {
     if (key.candidate != kNoSlot && HasKey(key.candidate, partition, key.key, Entry::kKeyAndTypeMask) &&

@@ -227,6 +227,11 @@ Slot Table::AllocateSlot(Partition& partition, bool is_ipv6) {
   --partition.free_slot_counts[is_ipv6];
   MarkPageChanged(slot);
   ClearCounters(slot);
+  // Partitions take turns, so the processor sees no sequence.
+  if ((slot & kIndexMask) + 1 < kCapacities[is_ipv6]) {
+    PrefetchLineForWrite(&GetEntry(slot + 1));
+    PrefetchLineForWrite(&GetProvenance(slot + 1));
+  }
   return slot;
 }
 

@@ -23,6 +23,7 @@ constexpr uint64_t kMaxBacklogChangeCount = 4096;
 // A round of this size needs no room in the window.
 constexpr size_t kSmallRoundMessageCount = 2;
 constexpr size_t kSmallRoundRecordCount = 46;
+constexpr size_t kPrefetchDistance = 12;
 constexpr size_t kMaxLookupsPerRound = 512;
 constexpr size_t kMaxScannedPagesPerMessage = 16;
 
@@ -234,6 +235,9 @@ void Stream::StartPush(bool scans) {
 void Stream::WriteChanges(MessageWriter& message, bool scans) {
   const Table& table = context_.table;
   while (sent_version_ < partition_.header->version && message.HasRoom(conntrack::kMaxEntryRecordsSize)) {
+    if (const size_t index = sent_version_ - partition_.GetLogStart() + kPrefetchDistance;
+        index < partition_.log.size())
+      table.PrefetchRow(partition_.log[index]);
     const Slot slot = partition_.log[sent_version_++ - partition_.GetLogStart()];
     // An entry that has changed again is sent under its later version.
     if (table.HasEntry(partition_, slot) && table.GetEntry(slot).version == sent_version_ &&

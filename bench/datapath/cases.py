@@ -19,6 +19,7 @@ from support.programs import BUILD_DIRECTORY
 CONNECTION_COUNT = 50_000
 MAX_HANDSHAKE_COUNT = 1_500_000  # Their entries and replicas fit in a table of the default size.
 CLOSED_TIMEOUT_SECONDS = 30
+LEASE_SECONDS = 2
 
 
 def measure_roofline(core_count: int) -> Figures:
@@ -52,6 +53,7 @@ def measure_at_rate(testbed: Testbed, rate: float, seconds: float = 2, **options
 def run_handshakes(start_testbed: Callable[[], AbstractContextManager[Testbed]], rate: float) -> Report:
     """Open connections for half a second, on switches with nearly empty tables."""
     with start_testbed() as testbed:
+        time.sleep(LEASE_SECONDS)  # Until then, packets from the new ports are recorded as after a migration.
         testbed.open_connections(8000)
         return testbed.run_load(phase="handshake", first_connection=testbed.connection_count, rate=rate,
                                 connection_count=min(int(rate / 2), MAX_HANDSHAKE_COUNT))

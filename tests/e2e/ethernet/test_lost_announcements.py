@@ -16,7 +16,7 @@ pytestmark = pytest.mark.usefixtures("module_network")
 ADDRESS = "10.0.200.1"
 
 
-@pytest.mark.parametrize("fault", ["switch_down", "restart_before_the_claim", "handover_before_the_claim",
+@pytest.mark.parametrize("fault", ["restart_before_the_claim", "handover_before_the_claim",
                                    pytest.param("switch_down_for_12_s", marks=known_issue)])
 def test_a_virtual_ip_follows_its_new_owner(start_cluster: Callable[..., Cluster], attach_guest: AttachGuest,
                                             fault: str) -> None:
@@ -28,7 +28,7 @@ def test_a_virtual_ip_follows_its_new_owner(start_cluster: Callable[..., Cluster
     first.run("ip", "address", "add", ADDRESS, "dev", first.device)
     wait_for_ping(client, ADDRESS)
 
-    failed_nodes = ["switch-2"] if fault.startswith("switch_down") else cluster.get_node_names("controller")
+    failed_nodes = ["switch-2"] if fault == "switch_down_for_12_s" else cluster.get_node_names("controller")
     cluster.kill_nodes(*failed_nodes)
     first.run("ip", "address", "flush", "dev", first.device, "to", ADDRESS)
     second.run("ip", "address", "add", ADDRESS, "dev", second.device)

@@ -24,8 +24,7 @@ class VerdictCache {
   policy::Verdict FindOrCompute(Instant now, Epoch epoch, PortId initiator, PortId responder, const policy::Flow& flow,
                                 Function compute) {
     const bool is_ipv6 = flow.initiator_address.family == IpFamily::kV6;
-    const Key key{initiator, responder, flow.initiator_address.low, flow.responder_address.low,
-                  uint32_t{is_ipv6} << 24 | uint32_t{flow.protocol} << 16 | flow.service};
+    const Key key{initiator, responder, flow.initiator_address.low, flow.responder_address.low, GetService(flow)};
     const UpperWords upper_words{flow.initiator_address.high, flow.responder_address.high};
     const size_t index = GetIndex(initiator, responder, flow);
     Row& row = rows_[index];
@@ -64,6 +63,10 @@ class VerdictCache {
   static_assert(sizeof(Row) == 64);
   using UpperWords = std::pair<uint64_t, uint64_t>;
 
+  static uint32_t GetService(const policy::Flow& flow) {
+    return uint32_t{flow.initiator_address.family == IpFamily::kV6} << 24 | uint32_t{flow.protocol} << 16 |
+           flow.service;
+  }
   // Not seeded, so that the simulator is deterministic. A collision costs only a classification.
   size_t GetIndex(PortId initiator, PortId responder, const policy::Flow& flow) const {
     constexpr uint64_t kFactor = 0x9e3779b97f4a7c15;
@@ -73,8 +76,7 @@ class VerdictCache {
       return (hash ^ hash >> 32) * kFactor >> 40;
     };
     return hash_words(ToNumber(initiator), ToNumber(responder), flow.initiator_address.high, flow.initiator_address.low,
-                      flow.responder_address.high, flow.responder_address.low,
-                      uint64_t{flow.protocol} << 16 | flow.service) &
+                      flow.responder_address.high, flow.responder_address.low, GetService(flow)) &
            (rows_.size() - 1);
   }
   void CountMiss(Instant now) {

@@ -61,6 +61,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 ## The packet path
 
 - [The connection table and the packet pipeline](connection-table.md)
+- [The cost of opens and of revalidation](opens-and-revalidation.md)
 - [How long a blocked entry lives](blocked-entries.md)
 - [When an entry's timeout may shorten](entry-expiry.md)
 - [Packet I/O](packet-io.md)

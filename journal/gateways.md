@@ -40,6 +40,9 @@ A paused gateway must not read a packet from before an address changed its tenan
 | Notice the pause by a timer, then drain | Rejected. A worker can be paused between its read and its lookup, while the control thread resumes first. |
 | Each frame carries a lower bound of its arrival | Chosen. It is the last time at which the queue was empty, or the start of the last 1,024 reads under overload. An idle queue is polled every 100 ms. The bound is compared with the time at which the shard's policy was applied, not only with the worker's clock reading. |
 
+A packet between two public addresses waits in a tunnel socket instead, which the simulator showed in three of 2,500 seeds. Its stamp dates it, but a cut-off host's stamps are old too.
+So an old stamp is refused only just after a gap in the worker's activity. This misses a pause that ends within 2 s of the quarantine, if the packet was sent after the release and no other edit followed.
+
 ## Withdrawing routes
 
 BFD runs in BIRD, so it misses a paused gateway. The process that holds the device has the privileges and gets the heartbeats.

@@ -81,6 +81,8 @@ MUTANTS = [
     Mutant("gateway_maps_stale_packet", None,
            [Edit(EDGE, "now - kMaxExternalPacketAge >", "!ACTIVE && ORIGINAL")],
            unit_test="pipeline_test", test_filter="*DiscardsAPacketThatWaited*"),
+    Mutant("gateway_maps_stale_hairpin", None, [Edit(EDGE, "context_.now < backlog_end_", ALWAYS_FALSE)],
+           unit_test="pipeline_test", test_filter="*DiscardsAHairpinThatWaited*"),
     Mutant("address_without_quarantine", "gateways",
            [Edit("control/api/resources/quarantine.cc",
                  "void StartQuarantine(Edit& edit, const IpAddress& address, uint64_t project) {",

@@ -16,6 +16,11 @@ constexpr PacketDisposition kFirstFragmentWait{
 // For each port and worker. Its host admits fewer, so this only keeps a flood off that host's queues.
 constexpr uint32_t kMaxSynsPerSecond = 20'000;
 
+// The part of a quarantine that exceeds a reply's longest delay, less a margin.
+constexpr Duration kMaxPause = 50s;
+// For reading the sockets, and for a packet's longest wait.
+constexpr Duration kBacklogDuration = 5s;
+
 // An IPv6 assignment translates nothing.
 IpAddress GetPrivateAddress(const policy::Assignment& assignment, const IpAddress& address) {
   return address.family == IpFamily::kV4 ? assignment.private_address : address;
@@ -23,7 +28,14 @@ IpAddress GetPrivateAddress(const policy::Assignment& assignment, const IpAddres
 
 }  // namespace
 
+// An idle period and a start count too, because a datagram has no arrival time.
+void Edge::DetectPause() {
+  const Instant now = std::max(context_.now, state_.policy_time.load(std::memory_order_relaxed));
+  if (std::exchange(last_run_time_, now) < now - kMaxPause) backlog_end_ = now + kBacklogDuration;
+}
+
 void Edge::ProcessInbox(Inbox& inbox) {
+  DetectPause();
   for (const PeerMessage& message : inbox.messages) {
     if (!HandleMessage(message)) RecordDrop({DropReason::kMalformedTunnel});
   }
@@ -33,6 +45,7 @@ void Edge::ProcessInbox(Inbox& inbox) {
 }
 
 void Edge::ReplayPacket(const HeldPacket& held, packet::ByteSpan bytes) {
+  DetectPause();
   if (held.stage == HeldPacket::Stage::kFrame) {
     return ProcessFrame({.bytes = context_.worker->CopyBytes(bytes),
                          .min_arrival_time = CoarseInstant(CoarseInstant::duration(held.header.stamp))});
@@ -198,6 +211,10 @@ void Edge::SendToOutside(const PacketHeader& header, const IpPacket& ip, lease::
   if (addresses.Contains(ip.tuple.destination)) [[unlikely]] {
     const auto* const entry = addresses.Find(ip.tuple.destination, ip.tuple.ports.dst_port);
     if (entry == nullptr) return RecordDrop({DropReason::kNoAssignment}, header, &ip);
+    // The address may have been another tenant's when the packet was sent.
+    if (context_.now < backlog_end_ && !context_.HasLease(header.stamp) &&
+        header.stamp < context_.store.FindScope(entry->tenant)->last_change())
+      return RecordDrop({DropReason::kStalePacket}, header, &ip);
     IpPacket copy = ip;
     if (is_replay) copy.bytes = context_.worker->CopyBytes(ip.bytes);
     return SendToHost(*entry, copy, /*gso_size=*/0, lease.epoch);

@@ -35,6 +35,8 @@ class Edge {
     const policy::Port* port = nullptr;
   };
 
+  void DetectPause();
+
   // From the outside.
   void ProcessFrame(const Datagram& frame);
   // Returns false, after disposing of the packet, if it is a later fragment whose L4 port is needed and unknown.
@@ -71,6 +73,8 @@ class Edge {
   // Of the current second.
   absl::flat_hash_map<PortId, uint32_t> syn_counts_;
   Instant syn_period_end_{};
+  Instant last_run_time_ = Instant::min();
+  Instant backlog_end_ = Instant::min();  // Until then, a packet from a host may have waited through a quarantine.
 };
 
 }  // namespace epochwall::datapath

@@ -343,6 +343,29 @@ TEST_P(EdgeTest, AHairpinPassesTheGateAndCarriesTheSendersEpoch) {
   EXPECT_THAT(TakeOutsidePackets(), IsEmpty());
 }
 
+TEST_P(EdgeTest, DiscardsAHairpinThatWaitedWhileItsAddressChangedTenant) {
+  const Bytes segment = BuildSegment(kPublicAddress, kOtherPublicAddress);
+  const Epoch stamp = store.applied_epoch();
+  SendFromVm(segment, stamp);
+  EXPECT_THAT(TakeHostPackets(), SizeIs(1));
+  now += 200s;
+  const Vm next{.port = 30, .host_index = 1, .address = "10.0.0.3", .tenant = 9, .network = 10};
+  Commit(other.tenant, {DeleteAssignment(kOtherFloatingIp)});
+  Commit(next.tenant,
+         {next.PutPort(), PutAssignment(kFloatingIp + 2, next.network, next.address, kOtherPublicAddress)});
+  RenewLease();
+  SendFromVm(segment, stamp);
+  EXPECT_THAT(TakeHostPackets(), IsEmpty());
+  EXPECT_EQ(CountDrops(DropReason::kStalePacket, vm.tenant), 1);
+  SendFromVm(segment, store.applied_epoch());
+  EXPECT_THAT(TakeHostPackets(), SizeIs(1));
+  // A host that is cut off keeps its old stamp.
+  now += 6s;
+  RenewLease();
+  SendFromVm(segment, stamp);
+  EXPECT_THAT(TakeHostPackets(), SizeIs(1));
+}
+
 TEST_P(EdgeTest, LaterFragmentsToASnatAddressFollowTheFirst) {
   const Vm second{.port = 12, .host_index = 1, .address = "10.0.0.2"};
   PutBlock(kFloatingIp + 2, 1024, vm);

@@ -105,6 +105,12 @@ std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, co
       throw CommandError(ExitCode::kUsage, fmt::format("--count is {}; add one {} at a time", count, role));
     RegistrationClient(operator_directory, BootClock::now() + timeout).RequireCurrentControllers();
   }
+  // A node that the API then refused to register would stay in cluster.json, and never become healthy.
+  const bool is_local = machine.name == operator_directory.manifest().local_machine();
+  if (role == kGatewayRole || (role == kSwitchRole && is_local && !(machine.zone.empty() && machine.rack.empty()))) {
+    RegistrationClient(operator_directory, BootClock::now() + timeout)
+        .RequireFinishedUpgrade(role == kGatewayRole ? "a gateway" : "a host's zone or rack");
+  }
   ManifestBuilder builder(operator_directory.manifest());
   std::vector<std::string> names(count);
   for (std::string& name : names) name = builder.AddNode(role, machine, host_id);

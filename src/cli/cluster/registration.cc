@@ -212,6 +212,16 @@ void RegistrationClient::RequireCurrentControllers(const std::string& ignored_na
   }
 }
 
+void RegistrationClient::RequireFinishedUpgrade(const std::string& subject) {
+  const HttpResponse response = Send("GET", "/v1/upgrade");
+  if (response.status != 404) {  // As from a controller of release 0.3.0.
+    CheckSuccess(response, "show the upgrade");
+    const json::value upgrade = json::parse(response.body);
+    if (upgrade.at("cluster_version") == upgrade.at("max_cluster_version")) return;
+  }
+  throw CommandError(ExitCode::kFailure, subject + " needs a finished upgrade; see `epochwall upgrade status`");
+}
+
 void RegistrationClient::UnregisterNode(const Node& node) {
   if (node.role() == kEtcdRole || node.role() == kControllerRole) {
     RequireCurrentControllers(node.name());

@@ -32,6 +32,8 @@ class RegistrationClient {
   // Throws if a running controller has missed an earlier addition or removal of a controller or etcd member. It could
   // otherwise be left with no member or peer that it knows.
   void RequireCurrentControllers(const std::string& ignored_name = "");
+  // Throws while the cluster version is the previous release's. `subject` starts the message.
+  void RequireFinishedUpgrade(const std::string& subject);
   // `node` is not a leaf or a simulated host.
   void UnregisterNode(const Node& node);
 

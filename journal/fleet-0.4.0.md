@@ -35,7 +35,7 @@ Its capture missed 2M arrivals, which voids every proof towards it, and missed d
 | Finding | Change |
 | --- | --- |
 | The capture's 64 MB hold about a second of a machine's datagrams, and it drained departures before arrivals. | 2 GB for each socket, and arrivals first. |
-| The switches dropped 253 packets of same-host opens as `holder_timeout`, on two machines whose network stalled for over 2 s. Three of the six other losses are these. | See [many-ports.md](many-ports.md). |
+| The switches dropped 253 packets of same-host opens as `holder_timeout`, on two machines whose network stalled for over 2 s. Three of the six other losses are these. | Such packets now wait for up to 10 s. |
 | The other three could not be traced, because the report had five examples for the whole run. | Each host lists its own. |
 | The switches appeared to use 1.3 cores, because the rolling restart reset their counters. | CPU time is taken over the steady period. |
 
@@ -62,3 +62,34 @@ The second is reproduced by 12 hosts with 40 ports each and a lossy tunnel. Ever
 | silent streams retry together | 90 | 0.7% | 150 to 175 | 1.9 to 2.6% |
 
 The first five attempts keep their times, because they decide when a holder has failed. Pings for an uncommitted placement, 50 a second to each silent holder, now also back off.
+
+The first is reproduced by 100 switches behind a leaf on a 10 Mbit/s link, and fixed at cc9d596b.
+
+## Run 3: `machines-2000-full` at 9ba95f2a
+
+255 machines. The hypervisors stole a median of 4% of the CPU time, over 10% on 56 machines, and at worst 51%. Set-up took 62 s, and the machines were held for 15 minutes, or 356 core-hours.
+
+**It failed.** No denied packet passed, of 16.9M, and none crossed tenants.
+
+| Measure | Result | Target |
+| --- | --- | --- |
+| the bare datagram to the slowest of an edit's machines | 87 / 655 / 877 | |
+| denies | 139 / 1,273 / 1,544 | 97 / 829: **missed** |
+| all edits by same-host probes | 132 / 2,451 / 3,003 | |
+| all edits, where an unproved loss counts as an allow's old verdict | 135 / 10,251 / 35,500 | |
+| the median host; a bare datagram to the median machine | 11.5 / 26 / 48; 5.7 / 9.7 / 18 | |
+| acknowledgement | 13.0 / 31 / 60 | |
+| allowed packets lost outside faults, of 2,432M | 3,006,718: 2,928,117 proved lost in the underlay, 21,619 proved late, 56,982 unproved | no unproved one: **missed** |
+| switches | 171 cores, or 33 us for a packet through both; 1.7 packets in a tunnel message | 95: **missed** |
+| 200 switches killed, half of them wiped; a partition of 25 machines; the active controller's machine | last loss after 1.3 s; 4.7 s, with 3 s of uncertainty; edits resume in 181 ms | |
+
+No capture overflowed, and the report's counters show no `holder_timeout`. In the 1,000 worst pairs of machines, 99% of the 51,542 unproved losses involve eight machines. Each of their interfaces dropped
+9,000 to 655,000 packets, and the worst delayed packets by 46 s. The logs of five of them have 80 lease lapses, of up to several seconds. Such a host is cut off in effect: it misses allows, and promise 3 makes it
+drop what it cannot prove. The benchmark excuses only scheduled faults, and cannot prove that a *lease* was lost in the underlay, so these stay violations. That they were caused so is an inference.
+
+The tail of the denies is on the same machines. The floor's own datagrams travel towards them, and none was lost; what these machines drop is what they send, which includes TCP's acknowledgements.
+
+The switches' counters cover only a fifth of the packets. The sample before a rolling restart has 250 ms, and one stalled machine makes a whole group's samples late. So the counted drops, 6,251 `lease_expired`
+and 2,442 `admission_closed` outside the partition, are lower bounds.
+
+The CPU time is that of [wake-ups](wake-ups.md#the-floor): a switch handles only 5,000 packets a second, for so many peers that few share a datagram.

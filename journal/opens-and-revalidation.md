@@ -43,3 +43,4 @@ Connections that differ only in their source port have one verdict, so each shar
 | **16,384 rows, prefetched with the batch** | 83, 82, 80 | 167, 166, 145 |
 
 I had expected the cache alone to gain. But packets evict its rows from the core's caches, and 60% of the function's time was that one load. The hash was replaced after these runs, because its test found it weak for small numbers.
+With the new one, runs without a control gave 91, 95 and 90 ns, and 186, 170 and 238 for distinct verdicts, so the cache may cost those a tenth.

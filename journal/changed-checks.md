@@ -205,3 +205,13 @@ By a reader (a model) who wrote none of them, from the code.
 | dcf51152: the benchmark's capture reads arrivals first. | **As strict.** A missed arrival still voids the capture. |
 | 9f7732d3: `region.json` has a nineteenth of its packets, a twentieth of its opens, and 56 kills instead of 296. | **Lighter,** so its figures are not comparable with earlier ones. It gains two faults of a zone and a limit of no lapsed lease. That limit exempts a paused or filtered host for the whole run. |
 | The short audit gives 40% of its VMs Ethernet ports. | **New,** by this reader. Its rules are unchanged, and the upgrade's audit keeps all VMs on the VM link. |
+| 34952d4b: the exception of d0c3762c is gone, and a lagging tenant's builds have a fast queue. | **Stricter:** a slow preload again meets a lagging tenant. No profile slows the new queue. |
+| 34a808e9: a large shared edit must not fence a slow host, unless a port has `0.0.0.0/0`. | **Stricter.** The expected failure now accepts only its own symptom. |
+| 4e77710d: three tests of workers use more VMs, since a `udp_address` port has one flow class. | **As strict** about order and pauses. **Looser, with the design:** one such sender need no longer use three workers at the receiver. |
+| cb48567b: a zone's partition also filters its etcd member's peer port. | **Corrected;** the judge is unchanged. |
+| `test_iperf3[tcp]` runs two clients in place of `--bidir`. | **Stricter:** both directions must carry data. iperf3 assigns directions by the order of `accept`, and delaying the first connection's ACK reproduced its 0 bytes. |
+| 5661c745: the flow cache's tests ping before they send. | **As strict** about the switch. It removes reordering in the guest's own ARP queue. |
+| 4ded47ac: the case of a gratuitous ARP during a short kill is gone. | **A loss.** It raced with the keeper's 2 s. A pause is still tested, on the VM link, but no test has an announcement in an Ethernet device's queue across a kill. |
+| `bench/datapath`: `handshakes` needs a p99 under 5 ms, and `scattered` measures one switch. | **Stricter,** and **not comparable,** respectively, by their author's description. |
+| Two API tests no longer expect SNAT to be refused, or a rollback to leave an association. | **Changed with the features,** by their author's description. |
+| 1800f0c3: `test_etcd_snapshots.py` counts the snapshots that a learner begins to apply. | **Corrected** by this reader, so without a second one. The count only shows that each rejoin needed a snapshot. |

@@ -7,9 +7,10 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.slow_network import slow_down_machine
-from support.traffic import BackgroundTask
+from support.traffic import BackgroundTask, Traffic
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -84,3 +85,18 @@ def test_a_slow_holder_is_not_chosen_again(
             time.sleep(0.1)
             assert slow_host_id not in list_holders()
     wait_until(lambda: slow_host_id in list_holders(), "it is chosen again once it is fast")
+
+
+@known_issue
+def test_a_handover_on_a_slow_machine_loses_no_packet(private_network: PrivateNetwork,
+                                                      start_cluster: Callable[..., Cluster]) -> None:
+    tenant = Tenant(cluster := start_cluster(1))
+    group_id = tenant.create_open_security_group()
+    connection = Connection(*(tenant.create_vm(0, [group_id]) for _ in range(2))).open()
+    with slow_down_machine(cluster, ["switch-0"], ROUND_TRIP_SECONDS, loss_share=0):
+        time.sleep(3)  # The leases from before the delay end.
+        with Traffic([connection], interval=0.05) as traffic:
+            cluster.run_command("node", "restart", "switch-0", "--timeout", 5, check=False)
+            time.sleep(3)
+        lost_count = traffic.count_lost_packets()
+    check_promise(lost_count == 0, f"{lost_count} of {traffic.sent_count} packets were lost")

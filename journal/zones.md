@@ -70,3 +70,4 @@ Twelve partitions then took 219 to 255 ms, and the takeover began 55 to 76 ms af
 
 Redundancy seemed to take 33 s after survivors were wiped. The gauge also counted their replicas of the dead hosts' ports, which stay incomplete while a dead holder of
 those ports is unread. The benchmark now reads `switch_missing_holders`. It also dated every brief gap back to the last fault.
+It now reports 6.1 s in three runs of three, on 32 cores. Both partition workloads passed three times there too, and edits resumed after 211 to 245 ms.

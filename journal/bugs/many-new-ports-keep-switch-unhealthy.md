@@ -45,3 +45,12 @@ With 10,000 ports, a delisted holder that returned at once was refilled after ab
 
 **Later.** Streams now have [flow control](../many-ports.md), and a holder starts no refill while the host is filling its other replicas. After a wipe with 44,000 ports, `status` stayed failing for over 60 s before, and
 is now clear after 4 to 6 s with one worker and 20 s with eight on one core. The three open rows were not run again. `RestoreRepeatsFewRequests` tests the window.
+
+**Fixed** by [the changes to retries and plans](../many-ports.md#the-cause). The three open rows again, with the ports created in requests of 2,200, in single runs on two shared cores.
+The times run from the last request until no switch misses a replica. The old version ran later, under another load.
+
+| Hosts, workers, busy loops | Before | After |
+| --- | --- | --- |
+| 4, 1, 2 | 5.2 s | 1.0 s |
+| 4, 1, 8 | a third were filled after 60 s, and the lease lapsed twice | 7.6 s, without a lapse |
+| 2, 8, 1 | 0.8 s | 0.7 s |

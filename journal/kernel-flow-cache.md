@@ -11,7 +11,7 @@ The fault workloads and the simulator use the UDP VM link, which the cache does 
 - `tests/e2e/ethernet/test_flow_cache.py` has edits, restarts, kills, pauses, partitions, deletions, a migration and a key rotation. It catches seven broken variants: without the token,
   the run, the expiry, the tag, the sequence numbers, the barrier, or the wait after a kill. The run and that wait first survived, and got tests of their own.
 - A tester (a model) ran the audit with `--ethernet-share 1` on three seeds of 70 s, and all passed. Only a few percent of their packets were cached.
-- The other tests of `tests/e2e/ethernet`, with QEMU guests on TAP devices, ran once with it on. One failed, `test_a_virtual_ip_follows_its_new_owner[switch_down]`, and I found no cause.
+- The other tests of `tests/e2e/ethernet`, with QEMU guests on TAP devices, ran once with it on. One failed, `test_a_virtual_ip_follows_its_new_owner[switch_down]`, and I kept no log.
   It then passed 16 times with the cache and 16 times without.
 
 ## Design
@@ -32,6 +32,16 @@ A flow is busy after 8 packets in 4 s, and its entry ends after 10 idle seconds.
 
 The datagram has option type `0x89` and the layout of `layout.h`. It has no sequence number, because a burst's segments share a header. So whoever captures one can inject any payload into
 that flow for as long as it is allowed. Its source port is the one that the switch uses, so both take one path through the underlay.
+
+## Speed
+
+`docs/performance.md` has the figures, all from four busy cores. Streams match tuned VXLAN. HTTP (1.08x) and small packets (1.68x) miss the prototype's 1.33x and 2.7x.
+
+- A small packet takes 8.8 us of the generator's cores against 14.8 us with VXLAN. Both include its send and receive on packet sockets, which the prototype's AF_XDP source and dropping sink made far cheaper. So the ratios are not comparable.
+- The profile is flat. The two programs have 6% and the hash lookups 5%. The device's packet sockets, which the prototype lacked, steer and filter every frame in both directions before they reject it.
+- At 0.1 Mpps each switch still uses 0.44 cores, for the flows below the threshold and for the refresh. Ten edits a second did not raise that, but raised the p99 latency from 5 or 6 ms to 9.
+- `bpf_redirect_peer` for delivery gave 0.224, 0.198, 0.276 Mpps, against 0.227: nothing that the noise lets one see. It also excludes TAP devices, so it is not used.
+- Not tried: `PACKET_FANOUT_FLAG_IGNORE_OUTGOING`, a lower threshold, and hundreds of peers. The kernel sends each packet alone, so their number should matter little.
 
 ## Wrong guesses
 

@@ -11,6 +11,17 @@ A write and its `?wait=enforced` took 9.2 round trips. After the acknowledgement
 
 The controller that received the write makes the wait as a request of its own, so a failover in between needs no new case.
 
-The savings in the table are counted from the protocol. They have not been measured.
+`bench/edit_round_trips.py` measured them together, as the slope between round trips of 2 and 10 ms, in one run of 40 edits for each cell:
 
-Sending records before the etcd write was not tried, and the time until the first switch has an edit is unchanged.
+| Until | 0.3.0: ms at 2 and 10; round trips | After |
+| --- | --- | --- |
+| a write's separate `?wait=enforced` returns | 32.0, 93.5; 7.7 | 17.6, 60.0; 5.3 |
+| a write with the header returns | | 17.2, 57.9; 5.1 |
+| a deny's last packet | 10.9, 37.2; 3.3 | 10.0, 35.9; 3.2 |
+
+The earlier 9.2 was measured with 102 switches, 300 other edits a second and a client on a machine of its own.
+
+## The first switch
+
+The target of 8 ms at a round trip of 2 ms is missed. Six one-way hops are 6 ms, and the other 4 ms are the two sides' processing and etcd's write, [which no setting shortens](etcd-commit-path.md#the-write-at-300-editss).
+Only fewer hops would meet it. Sending records before the etcd write was not modelled or built: it needs a tentative state in every switch, for a gain to denies alone.

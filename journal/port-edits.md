@@ -44,3 +44,10 @@ Single runs of `bench/region.py --hosts 2000 --threads 2` on 4 cores of a busy m
 | 1,000 | 211,000 | 27,000 |
 
 At 1,000 edits/s the relays used 1.13 cores before and 1.07 after, which is within the noise: every switch still receives every delta, 74 MB/s in all.
+
+At 10,000 hosts on an idle machine, 1,000 edits/s made 135,000 updates/s against 0.3.0's 1,058,000, and 125,000 without them.
+
+## The list of former hosts
+
+At 10,000 hosts a port edit took 370 us of the sequencer's thread, and 1,000 a second raised everyone's acknowledgement p99 to 116 ms. A third of the profile was one row: each deletion on a host that the project had not left
+before checked and rewrote the list of all that it had, up to 80 kB, which also went into the log. The list is now spread over 127 rows. The sequencer was not profiled again.

@@ -70,3 +70,37 @@ Switches report at once only when a controller asks, and it asks when the client
 the answer follows it by four hops, or two round trips; a test checks this. Otherwise the wait ends 3.5 round trips after the commit (4.5 if the leaf
 has a machine of its own). `scale-bench` measured a median of 5 to 6 ms after the last host at 2,000 hosts, and 17 ms at 20,000. Asking for a report with every
 update would remove the difference, but double the messages of all edits; it was not built.
+
+## A region's collapse
+
+The first run of `region.json`, with 222 switches and a leaf on each machine, never finished its set-up. Once the largest tenant's ports were created, the relays fell behind, and over 80% of the switches left their leaves.
+Each then needed its own copy of the tenant, and none returned, since a preload prevented rebalancing. The first leases lapsed when the switches' peer datagrams had filled the underlay; this section is only about the control links.
+
+**Reproduction.** 100 real switches and a leaf on four cores. All that the relays send them shares 10 Mbit/s and a queue of 300 packets. A tenant of 24,000 ports, about 1.5 MB, is created on all hosts in 1.5 s. One run of each row:
+
+| Version | Hosts that have the tenant | Moves to a relay | Lapses | Sent, MB | Relays' CPU, s |
+| --- | --- | --- | --- | --- | --- |
+| before | 18 after 71 s | 289 | 430 | 89, and 504,000 packets dropped | 21 |
+| switches stay and return (c4d18406) | all after 56 s | 0 | 305 | 69 | 8.8 |
+| and the changes to transfers (cc9d596b) | all after 11 s | 0 | 0 | 12 | 1.7 |
+
+The parts of each row were not measured apart.
+
+**Staying.** A switch cannot tell a leaf that is cut off from one whose relays are slow, but the leaf can: only the second gets pongs. So the leaf sends the overload notice whenever its grants are late and it still gets pongs,
+and the notice now holds a switch without a limit. The cost is that a switch whose leaf alone is behind a congested link loses its lease, although a link of its own would work.
+
+**Wrong guess:** that this would suffice. With every relay slow, a leaf's own failover stalled the next relay with 100 subscriptions, which then looked silent too. The real log has two such moves in 0.3 s.
+A leaf now treats a new upstream as overloaded for a lease's duration. A second failure in that time takes 0.8 s to notice instead of 0.1.
+
+**Transfers.** The chunk cache was meant to send a tenant once, but sent 46 copies. A preload's window starts with fragments of 8 KiB, each switch's are cut at other offsets, and the two chunks at a fragment's ends are a third of it.
+
+| Option | Outcome |
+| --- | --- |
+| name a part of a cached chunk | a new message, which a leaf of 0.3.0 lacks. Not built. |
+| cut fragments at chunk boundaries | the sender would have to know the encoder's rule. Not built. |
+| **64 KiB after a fragment that the leaf mostly had** | the ends are 4%, and the relay handles an eighth as many fragments |
+
+The windows of all links forget a fragment after 15 or 200 ms, so on a slow link they bounded nothing, and grants waited behind the transfers. Each leaf now has a window too.
+Every turn of a relay also visited each preloading stream twice, which was 15% of its time at 100 streams, and would be most of it at 2,000. Streams now wait for an event, and one choice among many transfers sends up to 16 fragments.
+
+**Open.** A leaf that gets no pong for 0.5 s releases its switches, which then try all relays. Repeated datagrams are limited to 8,000 a second for each process, not for each machine.

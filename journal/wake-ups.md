@@ -135,3 +135,28 @@ Asio could not stay as an inner loop: it exposes neither its epoll descriptor no
 - On 63 real machines the switches took 78 cores at `3bc18ad`, which has these changes and the shards, against 80 at `e5a402f`. The runs did not alternate, but they do not confirm the 14% measured here.
 - `faults-partitions` takes 5% more switch CPU time than with 0.1.0 on an idle machine, and 16% more on an overloaded one. About 3% of that profile is packets that wait
   for a lease and are judged again after each grant or edit.
+
+## The floor of a fleet at rest
+
+The goal for `fleet-2000` was 7 cores and 40 GiB for its switches, against 15 and 66. Nothing was changed for it, for these reasons. The figures are of that workload scaled to 200 hosts.
+
+**CPU.** A switch takes 8.3 ms a second, and wakes 55 to 100 times. Two traced switches had these causes:
+
+| Cause | Share of the wake-ups |
+| --- | --- |
+| packets, and replicas' pushes and acknowledgements | about 70% |
+| renewals, grants and updates | 17% |
+| a timer without output: the sweeper, the segment's check, retransmissions that were not needed | 7% |
+
+The storage thread adds 4 wake-ups a second, and 3% of the time. At 25 us for a bare wake-up and 13 for a datagram, 2,000 such switches need 5 to 7 cores with no work in user space, so the goal is about the floor.
+Aligning the timers and flushing the cache once a second would save about 6%. The rest needs fewer pushes or renewals, whose intervals the guarantees fix.
+
+**Memory.** The benchmark adds up resident sizes. Of a switch's 28 MiB, 20 are the program and its libraries, which all switches share; its proportional size was 7.6 MiB. So about 39 of the 66 GiB are the same pages, counted 2,000 times.
+
+A large tenant did cost more than it had to. A compaction of the policy cache builds a second copy of it on the storage thread, whose arena glibc kept:
+
+| With 64,000 ports, and after 10,000 more | Anonymous memory, MiB |
+| --- | --- |
+| before | 51, 62 |
+| **failed:** a fixed `M_MMAP_THRESHOLD` | 56, 71 |
+| `malloc_trim` after a large compaction | 33, 36 |

@@ -18,7 +18,7 @@ At 1.5M a second, 8 workers have 5.3 us for each handshake. So the mean does not
 | The benchmark held a lease for epoch 0, so every delivery was recorded as after a migration. | 0.32 to 0.55M a second, one run each. It is no gain of the product. Real ports pay this for their first 1.8 s, which the socket benchmark now waits out. | yes |
 | No huge pages for the index | The longest call fell from 21, 30 and 18 ms to 1.7, 2.6 and 1.6. With 2M connections, forwarding fell from 6.8, 6.1 and 6.9 Mpps to 5.9, 5.6 and 6.6. | no |
 | Another thread faults each huge page in, and the heap serves until it is ready | The longest call is 1.3 to 2.1 ms, and once 4.2. A large index keeps one spare page of 2 MiB. | yes |
-| Another thread allocates and maps the segment's next 1 to 4 MiB | In a test program, a page of 8 KiB cost 9 to 10 us, or 0.1 us for each row. With sockets, that was a tenth of the switches' profile. The gain in the switch was not timed by itself. | yes |
+| Another thread allocates and maps the segment's next 1 to 4 MiB | In a test program, a page of 8 KiB cost 9 to 10 us, or 0.1 us for each row. With sockets, that was a tenth of the switches' profile. The next table has its gain. | yes |
 | Allocating 64 or 256 KiB at once on the worker | 6 to 8 us for each page, in stalls of 50 to 230 us under the lock that all workers share. | no |
 | Prefetching the next free row, and the rows of a push | From 0.58, 0.53 and 0.51M a second to 0.61, 0.58 and 0.63. The two were not timed apart. | yes |
 | The verdict cache below, for opens too | A lookup took about 100 ns, more than classifying with a small policy. | no |
@@ -28,8 +28,17 @@ A machine without one would be faster, but may compact memory in the same fault.
 
 The rest of the profile is flat. The largest item, 5%, is the first load from the index. A push is still encoded once for each of three holders.
 
-**Beside 0.3.0,** before these changes, with sockets, one worker and 100,000 handshakes a second, in one run each: the first switch took 5.4 us of CPU time for each handshake against 4.3, and each of its peers 2.95 against 2.6.
-That is the cost of pins and encryption together. The cipher's own benchmark explains about 0.2 us at the first switch. Pins were not timed apart.
+With sockets, one worker, four switches on two cores and 100,000 handshakes a second, in alternating runs that lost nothing:
+
+| | 0.3.0 | Without the segment's thread | With it |
+| --- | --- | --- | --- |
+| the first switch's forwarding thread, us for each handshake | 3.9, 3.8, 3.7 | 5.4, 4.5, 4.8 | 5.4, 4.5, 4.4 |
+| each peer's | 2.5, 2.4, 2.3 | 2.6, 2.2, 2.4 | 2.3, 2.2, 2.1 |
+| p50, ms | 1.7, 1.8, 1.8 | 4.1, 5.8, 8.1 | 3.1, 12.6, 8.1 |
+| p99, ms | 168, 159, 126 | 80, 80, 143 | 33, 193, 92 |
+
+The segment's thread moves up to 0.3 us off a forwarding thread, and saves no CPU time in total. The latencies include waiting for a core, so they say little about either target, but the median is clearly worse than 0.3.0's, and I did not trace why.
+The first switch takes 16 to 39% more than 0.3.0. That is the cost of pins, encryption and the new I/O together; the cipher's own benchmark explains about 0.2 us. Pins were not timed apart.
 
 ## Revalidation
 

@@ -191,7 +191,10 @@ bool EdgeOracle::IsPathWorking(const EdgePacket& packet, RealTime& sync_time) co
   size_t working_count = 0;
   for (const SwitchNode& gateway : fleet_.gateways) {
     const auto is_down = [&](RealTime time) { return fleet_.HasOutage({time, time}, gateway); };
-    bool is_avoided = true;
+    // A restart ends a pause before its recorded outage does.
+    const std::vector<RealTime>& times = datagram_times_.at(&gateway);
+    const auto next_time = std::ranges::lower_bound(times, packet.time - kGatewayFailoverTime);
+    bool is_avoided = next_time == times.end() || *next_time > packet.time;
     for (RealTime time = packet.time - kGatewayFailoverTime; time <= packet.time + 50ms; time += 10ms)
       is_avoided &= is_down(time);
     if (is_avoided) continue;

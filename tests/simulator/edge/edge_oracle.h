@@ -54,6 +54,7 @@ class EdgeOracle {
 
   // `packet` indexes `packets`.
   void ObserveSend(size_t packet);
+  void ObserveGatewayDatagram(const SwitchNode& gateway) { datagram_times_[&gateway].push_back(world_.now()); }
   void CheckPassToOutside(size_t packet, const PublicEndpoint& source);
   // Returns whether the packet has reached the socket of its own flow.
   bool CheckPassToVm(size_t packet, size_t tenant, size_t slot, const packet::Tuple& tuple);
@@ -85,6 +86,7 @@ class EdgeOracle {
       RealTime::min();  // The start of the last interval without any fault that suffices for recovery.
   // For each switch and gateway, at every Update: it had every epoch that was committed by then.
   std::map<const SwitchNode*, std::map<RealTime, RealTime>> sync_times_;
+  std::map<const SwitchNode*, std::vector<RealTime>> datagram_times_;  // Of gateways, ascending.
   std::map<std::tuple<PublicEndpoint, PublicEndpoint, bool>, size_t> translated_flows_;
 };
 

@@ -172,6 +172,7 @@ void EdgeTraffic::DeliverToVm(SwitchNode& source, packet::ByteSpan frame) {
 }
 
 void EdgeTraffic::SendToPeer(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) {
+  if (source.is_gateway()) oracle_.ObserveGatewayDatagram(source);
   for (std::deque<SwitchNode>* nodes : {&fleet_.switches, &fleet_.gateways}) {
     const auto target = std::ranges::find(*nodes, peer, &SwitchNode::GetTunnelAddress);
     if (target == nodes->end()) continue;

@@ -92,7 +92,8 @@ def test_a_handover_on_a_slow_machine_loses_no_packet(private_network: PrivateNe
                                                       start_cluster: Callable[..., Cluster]) -> None:
     tenant = Tenant(cluster := start_cluster(1))
     group_id = tenant.create_open_security_group()
-    connection = Connection(*(tenant.create_vm(0, [group_id]) for _ in range(2))).open()
+    client, server = (tenant.create_vm(0, [group_id]) for _ in range(2))
+    connection = Connection(client, server).open()
     with slow_down_machine(cluster, ["switch-0"], ROUND_TRIP_SECONDS, loss_share=0):
         time.sleep(3)  # The leases from before the delay end.
         with Traffic([connection], interval=0.05) as traffic:

@@ -51,3 +51,25 @@ snapshot's history, and the times also the faster export.
 The three controllers each replay the log since the policy checkpoint on one thread, and the profile is flat: the largest entries are 6% in `memmove` and 7% in the resource index. Building the relays' policy
 from the catalog then stalls that thread for 1.4 s at 90,000 ports. The sequencer's profile at 3,000 edits/s is as flat, with no function above 3%. Its one cost that grew with the number of projects, a linear walk
 through a B-tree in each checkpoint step, is now a bisection. Neither target is met. What remains is to replay projects in parallel, and to build the policy on the worker thread.
+
+## At 10,000 hosts
+
+[The manual](../docs/performance.md#a-region) has one run of 2af0a120 beside 0.3.0. The cold start had not become slower: 18 s against 20. The changes below came later, and were measured only on four cores of a busy machine, or not at all.
+
+**A returning zone** raised the other hosts' p99 from 13 to 83 ms. A relay built all first updates of its 670 returning switches in the queue of ordinary updates, where each counted as one. A switch that lacks over
+8,192 epochs now gets its update in the snapshots' queue, one in each turn. That is a reading of the code, and its gain has not been measured.
+
+**Loading a controller** took 10.5 s for a store of 350,000 ports, all on one thread: 39% for the checkpoint's rows, half of that for their indexes; 20% for exporting the policy; 19% for building the relays' copy of it; 10% for the log.
+
+| Change | Result |
+| --- | --- |
+| **failed:** transparent huge pages | The user time stayed at 9 s, and faulting them in took 11 s more. |
+| subscriptions and placements are indexed in sorted order | a relay restarts in 1.7, 1.9, 1.6 s instead of 2.9, 2.2, 2.4 |
+| that, with the indexes built on the worker thread beside the export, and rows prefetched in batches | a standby restarts in 6.1, 6.3, 6.9 s instead of 11.5, 10.5, 12.9 |
+
+One whole cold start then took 13.4 s, with three controllers and three relays on the four cores: 1.2 s for etcd, 8 for the controllers, and 4 for the relays' snapshot. The target of 10 s is still missed.
+What remains is to export on several threads, and to let the relays load while the controller replays the log. In both starts of all relays that we watched, a standby replaced the controller while it served their snapshots.
+The cause was not traced; the last step of `LogServer::ContinueSnapshot` visits all scopes in one turn.
+
+**The sequencer** needs about 105 us for a rule with 30,000 projects, against 50 with 200, so it saturates at 9,000 edits/s. The profile is cache misses spread over some forty lookups: the catalog is two thirds of the thread,
+checkpoints 7%, and no function has over 6%. Huge pages did nothing for the same lookups in the load. The target of 0.2 of a thread at 3,000 edits/s needs a third of that time, which only executing projects on several threads would give. That was not built.

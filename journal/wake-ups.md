@@ -160,3 +160,5 @@ A large tenant did cost more than it had to. A compaction of the policy cache bu
 | before | 51, 62 |
 | **failed:** a fixed `M_MMAP_THRESHOLD` | 56, 71 |
 | `malloc_trim` after a large compaction | 33, 36 |
+
+That is a gain over this release's earlier builds only. In `bench/port_burst.py` such a switch has 55 to 57 MiB resident, and had 58 with 0.3.0.

@@ -200,7 +200,7 @@ By a reader (a model) who wrote none of them, from the code.
 | 0cf91b89: the route check computes each hold's end once. | **As strict.** Nothing that it depends on changes between the two passes. |
 | c4225a3a: a frame's MAC address selects the owner in the oracle. | **As strict** without Ethernet ports. With them it follows the manual, except that any claim counts, also the sender's own. |
 | aa7e5d3b: the test of a paused switch's advertisement. | **Stricter:** it lost its mark, and traces for 2.5 s instead of once. The other test's VM must now answer a probe, which the manual says. |
-| 1142b947: a flow that one end deleted under 0.3.0 keeps its owner. | **Stricter,** with three more cases. A wipe or migration before that flow's first packet became a documented limit, without a test. |
+| 1142b947: a flow that one end deleted under 0.3.0 keeps its owner. | **Stricter,** with three more cases. A wipe or migration before that flow's first packet is a known issue, with a strict test. |
 | 09477f13: the oracle counts a holder's UDP copies from an earlier epoch than its TCP copies. | **Stricter:** more copies count, so more packets must arrive. The epoch is the product's own field, so the oracle would miss one that is too late; the new scenario test would not. |
 | dcf51152: the benchmark's capture reads arrivals first. | **As strict.** A missed arrival still voids the capture. |
 | 9f7732d3: `region.json` has a nineteenth of its packets, a twentieth of its opens, and 56 kills instead of 296. | **Lighter,** so its figures are not comparable with earlier ones. It gains two faults of a zone and a limit of no lapsed lease. That limit exempts a paused or filtered host for the whole run. |
@@ -215,3 +215,6 @@ By a reader (a model) who wrote none of them, from the code.
 | `bench/datapath`: `handshakes` needs a p99 under 5 ms, and `scattered` measures one switch. | **Stricter,** and **not comparable,** respectively, by their author's description. |
 | Two API tests no longer expect SNAT to be refused, or a rollback to leave an association. | **Changed with the features,** by their author's description. |
 | 1800f0c3: `test_etcd_snapshots.py` counts the snapshots that a learner begins to apply. | **Corrected** by this reader, so without a second one. The count only shows that each rejoin needed a snapshot. |
+| e3eaa5e7: in the model, a migration or an outdated deferral excuses only a lost TCP entry. `QueuingHolderTest` gains a case. | **Stricter,** by their author's description. |
+| The new profile `gateways` requires a restored share of 1.5%, and lets a hairpin packet leave while its address has no assignment. | **New,** by their author's description. The share is half of the measured one, so it shows only that the check still applies. Unit tests catch two of its mutants, so nothing shows that the oracle would notice a SNAT port that is chosen before a restore, or a stale packet that is mapped. |
+| Tempest's floating IP tests leave out 13 of the operator's tests and one module. The large IPv6 ping to the outside is retried. | **New,** by their author's description. No earlier check is lost. |

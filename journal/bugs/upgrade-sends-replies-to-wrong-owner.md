@@ -28,6 +28,6 @@ The active owner's switch cannot tell either, because the reply looks like an al
 
 **Twins.** A TCP connection stalled in the same way. And a switch of 0.3.0 got no answer from an upgraded owner, so its timeout chose the active one. Upgraded switches now answer it for datagrams.
 
-**What remains.** A host that gets the port after the whole upgrade, before the flow's next packet, does not know of the loss. `docs/guarantees.md` lists that beside the other lost pin.
+**What remains.** A host that gets the port after the whole upgrade, before the flow's next packet, does not know of the loss. That is a known issue.
 
-**Tests.** The four of `test_upgrade_owners.py` that call `delete_server_entry`.
+**Tests.** Those of `test_upgrade_owners.py` that call `delete_server_entry`. The one with a migration is expected to fail.

@@ -1,6 +1,7 @@
 #include "switch/pipeline/edge.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "protocol/policy/assignment_number.h"
 #include "tests/fixtures/pipeline/test_fleet.h"
@@ -211,6 +212,22 @@ TEST_P(EdgeTest, DiscardsAPacketThatWaitedWhileItsAddressChangedTenant) {
   now += 200s;
   SendFromOutside(inbound, std::chrono::floor<CoarseInstant::duration>(now - 900ms));
   EXPECT_THAT(TakeHostPackets(), SizeIs(1));
+}
+
+// Expected to fail: see docs/known-issues.md.
+TEST_P(EdgeTest, DiscardsAHairpinThatWaitedThroughTheQuarantineUnderALiveLease) {
+  Commit(other.tenant, {DeleteAssignment(kOtherFloatingIp)});
+  const Epoch stamp = store.applied_epoch();
+  Run(1ms);
+  now += 181s;
+  RenewLease();
+  const Vm next{.port = 30, .host_index = 1, .address = "10.0.0.3", .tenant = 9, .network = 10};
+  Commit(next.tenant,
+         {next.PutPort(), PutAssignment(kFloatingIp + 2, next.network, next.address, kOtherPublicAddress)});
+  RenewLease();
+  SendFromVm(BuildSegment(kPublicAddress, kOtherPublicAddress), stamp);
+  const bool is_discarded = TakeHostPackets().empty();
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_discarded), "is_discarded");
 }
 
 TEST_P(EdgeTest, KeepsASynFloodOffItsHost) {

@@ -7,6 +7,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.known_issues import check_promise, known_issue
 from support.packets import ACK, RST, SYN, build_icmp, build_tcp, build_udp
 from support.programs import BUILD_DIRECTORY
 from support.upgrade import wait_until_upgraded
@@ -118,6 +119,19 @@ def test_a_connection_deleted_at_one_end_keeps_its_owner_after_the_whole_upgrade
     shared.upgrade_switches(0, 1, 2, 3)
     wait_until_upgraded(shared.cluster)
     assert_delivered(shared.server, shared.standby, shared.build_reply(ACK, STANDBY_ISN + 1, STANDBY_ISN + 1))
+
+
+@known_issue
+def test_a_flow_deleted_at_one_end_keeps_its_owner_in_a_migration_after_the_upgrade(shared: SharedAddress) -> None:
+    assert_delivered(shared.standby, shared.server, build_udp(VIRTUAL_ADDRESS, shared.server.address, 4000, 53))
+    delete_server_entry(shared)
+    shared.upgrade_switches(0, 1, 2, 3)
+    wait_until_upgraded(shared.cluster)
+    shared.tenant.migrate_vm(shared.server, 3)
+    reply = build_udp(shared.server.address, VIRTUAL_ADDRESS, 53, 4000)
+    shared.server.send(reply)
+    check_promise(not shared.preferred.is_received(reply, 5), "the reply reached the active owner")
+    assert shared.standby.is_received(reply)
 
 
 def test_the_previous_release_finds_an_upgraded_owner_of_a_flow_that_it_has_deleted(shared: SharedAddress) -> None:

@@ -43,6 +43,8 @@ A paused gateway must not read a packet from before an address changed its tenan
 A packet between two public addresses waits in a tunnel socket instead, which the simulator showed in three of 2,500 seeds. Its stamp dates it, but a cut-off host's stamps are old too.
 So an old stamp is refused only just after a gap in the worker's activity. This misses a pause that ends within 2 s of the quarantine, if the packet was sent after the release and no other edit followed.
 
+A new process knows no bound, so it drops what has queued. At first a handover's successor did too, and lost a few packets in half of the restarts. It now inherits the bound.
+
 ## Withdrawing routes
 
 BFD runs in BIRD, so it misses a paused gateway. The process that holds the device has the privileges and gets the heartbeats.

@@ -57,6 +57,10 @@ void AttachServer::ExportState(proto::AttachmentState& state, DescriptorList& de
     encoded.set_port_fingerprint(holder.port_fingerprint);
     encoded.set_attach_time(holder.attach_time);
     if (!device) continue;
+    if (!device->arrivals.empty()) {
+      const ArrivalBound oldest = std::ranges::min(device->arrivals, {}, &ArrivalBound::min_arrival_time);
+      encoded.set_min_arrival_time(oldest.min_arrival_time().time_since_epoch().count());
+    }
     for (const FileDescriptor& queue : device->queues) encoded.add_queue_descriptors(descriptors.Add(queue));
   }
 }
@@ -80,16 +84,16 @@ void AttachServer::ImportHolder(const proto::AttachmentState::Holder& encoded, L
   holder->port_fingerprint = encoded.port_fingerprint();
   std::vector<FileDescriptor> queues;
   for (const uint32_t index : encoded.queue_descriptors()) queues.push_back(message.TakeDescriptor(index));
-  if (!queues.empty()) AttachDevice(*holder, std::move(queues));
+  if (!queues.empty()) AttachDevice(*holder, std::move(queues), Instant(Duration(encoded.min_arrival_time())));
 }
 
-void AttachServer::AttachDevice(Holder& holder, std::vector<FileDescriptor> queues) {
+void AttachServer::AttachDevice(Holder& holder, std::vector<FileDescriptor> queues, Instant min_arrival_time) {
   holder.is_ethernet = IsPacketSocket(queues.front());
   if (holder.is_ethernet) {
     on_ethernet_device_(holder.port, /*is_attached=*/true);
     announcers_.AddPort(holder.port);
   }
-  ports_.Attach(holder.port, std::move(queues));
+  ports_.Attach(holder.port, std::move(queues), min_arrival_time);
 }
 
 bool AttachServer::IsBoundOrArriving(const policy::Port& port) const {

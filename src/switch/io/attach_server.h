@@ -61,7 +61,7 @@ class AttachServer {
   HolderList::iterator AddHolder(FileDescriptor socket);
   void HandleReadable(HolderList::iterator holder);
   void AcceptOffer(HolderList::iterator holder, const proto::TunOffer& offer, std::vector<FileDescriptor> queues);
-  void AttachDevice(Holder& holder, std::vector<FileDescriptor> queues);
+  void AttachDevice(Holder& holder, std::vector<FileDescriptor> queues, Instant min_arrival_time = {});
   void AnswerQuery(HolderList::iterator holder, const std::string& device_name);
   bool IsBoundOrArriving(const policy::Port& port) const;
   void ScheduleNotices();

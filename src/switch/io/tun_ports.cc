@@ -9,10 +9,11 @@
 
 namespace epochwall::vswitch {
 
-void TunPorts::Attach(PortId port, std::vector<FileDescriptor> queues) {
+void TunPorts::Attach(PortId port, std::vector<FileDescriptor> queues, Instant min_arrival_time) {
   Detach(port);
   for (const FileDescriptor& queue : queues) fcntl(queue.get(), F_SETFL, O_NONBLOCK);
   auto device = std::make_shared<AttachedDevice>(port, std::move(queues));
+  for (ArrivalBound& bound : device->arrivals) bound.RecordEmptyQueue(min_arrival_time);
   slow_writers_.EnqueueInheritedMessages(device);  // Before a worker can write a later packet.
   std::unique_lock lock(mutex_);
   Attachment& attachment = attachments_[port];

@@ -14,6 +14,7 @@
 
 #include "common/adaptive_mutex.h"
 #include "common/files.h"
+#include "switch/io/arrival_bound.h"
 #include "switch/io/packet_socket.h"
 #include "switch/io/slow_tun_writers.h"
 #include "switch/pipeline/io.h"
@@ -26,6 +27,9 @@ struct AttachedDevice {
   const bool is_ethernet = !queues.empty() && IsPacketSocket(queues.front());
   std::atomic<TenantId> tenant = datapath::kUnknownTenant;
   std::atomic<bool> is_detached = false;
+  // For each queue of the external device. Only its current reader uses one, or anybody while the workers are stopped.
+  mutable std::vector<ArrivalBound> arrivals =
+      std::vector<ArrivalBound>(port == datapath::kExternalPort ? queues.size() : 0);
 };
 
 class TunReader;
@@ -46,7 +50,7 @@ class TunPorts {
 
   // `queues` are those of a device with IFF_NO_PI and IFF_VNET_HDR, or packet sockets. It replaces the port's current
   // device.
-  void Attach(PortId port, std::vector<FileDescriptor> queues);
+  void Attach(PortId port, std::vector<FileDescriptor> queues, Instant min_arrival_time = {});
   // Each reader finishes at most the Receive that it has begun.
   void Detach(PortId port);
   // The account that pays for reading the port's device, if it has one.

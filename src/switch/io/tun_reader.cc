@@ -55,7 +55,7 @@ void TunReader::ProbeExternalQueues() {
   for (auto& [id, queue] : queues_) {
     if (queue.device->port != datapath::kExternalPort) continue;
     pollfd request{queue.device->queues[queue.index].get(), POLLIN};
-    if (queue.pending_packets.empty() && poll(&request, 1, 0) == 0) queue.arrivals.RecordEmptyQueue(now);
+    if (queue.pending_packets.empty() && poll(&request, 1, 0) == 0) queue.arrivals().RecordEmptyQueue(now);
     probe_timer_.StartAt(now + kProbeInterval, [this] { ProbeExternalQueues(); });
   }
 }
@@ -93,9 +93,10 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
     }
   }
   if (is_external) {
-    SetArrivalTimes(queue.arrivals, frames);
+    SetArrivalTimes(queue.arrivals(), frames);
     if (queue.pending_packets.empty())
-      is_empty ? queue.arrivals.RecordEmptyQueue(start_time) : queue.arrivals.RecordReads(BootClock::now(), read_count);
+      is_empty ? queue.arrivals().RecordEmptyQueue(start_time)
+               : queue.arrivals().RecordReads(BootClock::now(), read_count);
   }
   has_read_home_queue_ |= this == queue.home_reader;
   const bool is_moving = SelectReader(queue, packet_count_) != this && queue.pending_packets.empty();
@@ -185,7 +186,7 @@ bool TunReader::ReceivePending(std::vector<datapath::Datagram>& frames) {
   for (auto& [id, queue] : queues_) {
     if (queue.pending_packets.empty()) continue;
     TakePendingPackets(queue, frames);
-    if (queue.device->port == datapath::kExternalPort) SetArrivalTimes(queue.arrivals, frames);
+    if (queue.device->port == datapath::kExternalPort) SetArrivalTimes(queue.arrivals(), frames);
     return true;
   }
   return false;

@@ -10,7 +10,6 @@
 #include <list>
 
 #include "common/event_loop.h"
-#include "switch/io/arrival_bound.h"
 #include "switch/io/tun_ports.h"
 #include "switch/packet/packet_arena.h"
 
@@ -23,7 +22,6 @@ class TunReader {
     size_t index = 0;  // In the device's queues.
     TunReader* home_reader = nullptr;
     TunReader* backlog_reader = nullptr;
-    ArrivalBound arrivals;  // Only of the external device.
   };
   struct Handlers {
     // The owner then calls Receive until it returns false, and then MoveQueues and ResumeWatchers.
@@ -55,6 +53,8 @@ class TunReader {
 
  private:
   struct Queue : Assignment {
+    ArrivalBound& arrivals() const { return device->arrivals[index]; }
+
     Instant backlog_time{};   // When it last had a backlog or a high rate, or moved to this reader.
     size_t packet_count = 0;  // Since then.
     std::unique_ptr<ReadWatcher> watcher;

@@ -135,7 +135,7 @@ MUTANTS = [
                  "ORIGINAL if (ACTIVE) table_.GetEntry(slot).SetVerdict(false, verdict->epoch);"),
             # A switch would otherwise classify again, and correct the stored denial.
             Edit(TRACKER, "newest.IsAllowed()", ALWAYS_TRUE)]),
-    Mutant("drop_one_frame_on_change", None, [Edit(INGRESS, "std::optional<Admission> admission;", """
+    Mutant("drop_one_frame_on_change", None, [Edit(INGRESS, "std::optional<DeliveryRecord> record;", """
         static Epoch last_period = 0;
         const Epoch period = core_.context.GetAppliedEpoch() / 32;
         if (ACTIVE && std::exchange(last_period, period) != period) return;
@@ -166,7 +166,7 @@ MUTANTS = [
     Mutant("open_before_restore", "recovery",
            [Edit(REPLICATED_PORT, "if (lookups_.Add(key))", "if (ACTIVE) return true; ORIGINAL")]),
     Mutant("reverse_before_deletion", "collisions",
-           [Edit(TRACKER, "port.replicas->AwaitDeletion(tombstone)", ALWAYS_TRUE)]),
+           [Edit(TRACKER, "port.replicas->PollDeletion(tombstone)", ALWAYS_TRUE)]),
     Mutant("holder_answers_never_expire", None,
            [Edit(REPLICATED_PORT, "bool ReplicatedPort::IsAnswerCurrent(const Stream& stream) const {",
                  "ORIGINAL if (ACTIVE) return true;")], "pipeline_test", "ReplicaRetentionTest.*"),
@@ -174,7 +174,7 @@ MUTANTS = [
            [Edit("switch/replica/holder.cc", "reader_listing > known_listing", ALWAYS_FALSE)],
            "pipeline_test", "ReplicaRetentionTest.*"),
     Mutant("deliver_before_replication", "recovery",
-           [Edit(INBOUND, "packet.port->replicas->AwaitReplication(slot)", ALWAYS_TRUE)]),
+           [Edit(INBOUND, "packet.port->replicas->PollReplication(slot)", ALWAYS_TRUE)]),
     Mutant("keep_delisted_replica", "recovery",
            [Edit(REPLICATOR, "listing == 0 || listing > old_listing", "!ACTIVE && (ORIGINAL)")]),
     Mutant("dropped_packets_do_not_extend", "recovery",
@@ -192,11 +192,11 @@ MUTANTS = [
                }
                ORIGINAL""")]),
     Mutant("no_announcement", "recovery",
-           [Edit("switch/pipeline/routes.cc", "if (port.partition->header->is_announced) return;",
+           [Edit("switch/pipeline/port_locations.cc", "if (port.partition->header->is_announced) return;",
                  "if (ACTIVE) return; ORIGINAL")]),
     Mutant("no_challenge_ack", "collisions",
            [Edit(TCP_HANDSHAKE, APPLIES_TRANSITION, "ORIGINAL && !(ACTIVE && step == kChallenge)")]),
-    Mutant("note_admits_despite_entries", "collisions", [Edit(TCP_HANDSHAKE, "return step; }", """
+    Mutant("syn_entry_admits_despite_connection", "collisions", [Edit(TCP_HANDSHAKE, "return step; }", """
         return step;
         if (ACTIVE && step >= kReportError && step <= kResetChallenge && (facts & required_facts) == required_facts)
           return step;
@@ -210,8 +210,8 @@ MUTANTS = [
            [Edit("switch/pipeline/ports.cc", "port.scope->max_epoch()", "(ACTIVE ? policy::kNoMaxEpoch : ORIGINAL)")],
            "pipeline_test", "*TenantEpochTest.*"),
     Mutant("datagrams_skip_deferred_holders", None,
-           [Edit(REPLICATED_PORT, "AwaitLookup(key, Holders::kAll)",
-                 "AwaitLookup(key, ACTIVE ? Holders::kUndeferred : Holders::kAll)")],
+           [Edit(REPLICATED_PORT, "PollLookup(key, Holders::kAll)",
+                 "PollLookup(key, ACTIVE ? Holders::kUndeferred : Holders::kAll)")],
            "simulator_test", "*HandshakesPassAndTheOnlyCopiesReturn*"),
     Mutant("deferred_copy_overrides_tombstone", None,
            [Edit(STREAM, "entry.version == conntrack::kInitialVersion", ALWAYS_TRUE)],
@@ -247,5 +247,5 @@ MUTANTS = [
     Mutant("deliver_from_other_owner", "collisions",
            [Edit(PIN_ROUTING, "table.GetEntry(pin).remote_port == packet.header.source_port", ALWAYS_TRUE)]),
     Mutant("use_unreplicated_pin", "default",
-           [Edit(PIN_TRACKER, "port.replicas->AwaitRestoreQuorum(slot)", ALWAYS_TRUE)]),
+           [Edit(PIN_TRACKER, "port.replicas->PollRestoreQuorum(slot)", ALWAYS_TRUE)]),
 ]

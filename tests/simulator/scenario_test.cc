@@ -454,8 +454,8 @@ TEST_P(ScenarioTest, DuplicateFromBeforeTheReceiversRestartSelectsNoOwner) {
   }
 }
 
-// A late SYN overwrites the responder's note, and a migration loses the opener's. The challenge ACK for that SYN has
-// the new handshake's numbers, but must not make its SYN-ACK look like a retransmission of the earlier one.
+// A late SYN overwrites the responder's SYN entry, and a migration loses the opener's. The challenge ACK for that SYN
+// has the new handshake's numbers, but must not make its SYN-ACK look like a retransmission of the earlier one.
 TEST_P(ScenarioTest, EarlierEntryCarriesNoSynAckAfterAChallengeAck) {
   const size_t flow = vms.AddFlow(kTenant, Protocol::kTcp, {0, 1}, kManualAnswers);
   RecordingWire wire(vms);

@@ -49,11 +49,11 @@ std::optional<proto::LogRecord> Catalog::ExecutePlacementBatch(const PlacementBa
             {.epoch = state_->head_epoch + 1, .log_clock = state_->log_clock.Read(state_->store, now)});
   if (NeedsPlacementUpgrade(state_->store)) ContinuePlacementUpgrade(edit);
   ApplyPlacementBatch(edit, batch);
-  if (edit.Settle().empty()) return std::nullopt;
+  if (edit.FinalizeChanges().empty()) return std::nullopt;
   edit.SetRow(MakeKey(RowType::kLogClock), edit.GetLogClock().SerializeAsString());
   proto::LogRecord record;
   CompleteRecord(edit, 0, record);
-  state_->Keep(edit);
+  state_->AddUnconfirmedEdit(edit);
   return record;
 }
 
@@ -67,7 +67,7 @@ proto::LogRecord Catalog::RaiseClusterVersion() {
   proto::LogRecord record;
   *record.add_deltas() = builder.Finish().front();
   CompleteRecord(edit, 0, record);
-  state_->Keep(edit);
+  state_->AddUnconfirmedEdit(edit);
   return record;
 }
 
@@ -78,7 +78,7 @@ proto::LogRecord Catalog::RecordDeliveredEvents(const DeliveredEvents& events) {
   WriteDeliveredEvents(edit, events);
   proto::LogRecord record;
   CompleteRecord(edit, 0, record);
-  state_->Keep(edit);
+  state_->AddUnconfirmedEdit(edit);
   return record;
 }
 
@@ -95,12 +95,13 @@ std::optional<proto::LogRecord> Catalog::EndQuarantines(const std::vector<Quaran
     if (state_->store.GetAccessedBytes() < max_accessed_bytes) EndQuarantine(edit, quarantine);
   }
   DeltaBuilder builder;
-  for (const proto::ResourceChange& change : ListResourceChanges(state_->store, edit.Settle())) builder.Add(change);
+  for (const proto::ResourceChange& change : ListResourceChanges(state_->store, edit.FinalizeChanges()))
+    builder.Add(change);
   edit.WriteCounter();
   proto::LogRecord record;
   for (proto::ScopeDelta& delta : builder.Finish()) *record.add_deltas() = std::move(delta);
   CompleteRecord(edit, 0, record);
-  state_->Keep(edit);
+  state_->AddUnconfirmedEdit(edit);
   return record;
 }
 
@@ -146,16 +147,16 @@ proto::LogRecord Catalog::RaiseGeneration(uint64_t generation) {
   edit.WriteCounter();
   proto::LogRecord record;
   CompleteRecord(edit, 0, record);
-  state_->Keep(edit);
+  state_->AddUnconfirmedEdit(edit);
   return record;
 }
 
 void Catalog::RestorePlacements(const Catalog* live, bool keeps_saved_bindings) {
   const Caller caller{kOperatorTenant};
   Edit edit(state_->store, caller, state_->random, {state_->head_epoch});
-  edit.Settle();  // Lifts the limits of a request.
+  edit.FinalizeChanges();  // Lifts the limits of a request.
   api::RestorePlacements(edit, live ? &live->state_->store : nullptr, keeps_saved_bindings);
-  state_->Keep(edit);
+  state_->AddUnconfirmedEdit(edit);
 }
 
 void Catalog::LoadRow(std::string_view key, std::string_view value) {

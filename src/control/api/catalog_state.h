@@ -40,8 +40,8 @@ struct CatalogState {
     return caller;
   }
 
-  void Keep(Edit& edit) {
-    unconfirmed.push_back({edit.GetEpoch(), head_epoch, edit.Keep()});
+  void AddUnconfirmedEdit(Edit& edit) {
+    unconfirmed.push_back({edit.GetEpoch(), head_epoch, edit.TakeUndoLog()});
     head_epoch = edit.GetEpoch();
   }
 

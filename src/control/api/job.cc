@@ -179,7 +179,7 @@ void Job::PrepareWrite(const Call& call, const IdempotencyKey* key) {
     if (key->HasStarted(*edit_)) edit_->MarkRepeated();
   }
   proto::WriteResult result = router.ExecuteWrite(*edit_, call);
-  if (edit_->Settle().empty() && call.HasPath({"v1", "hosts"})) {  // Registered already.
+  if (edit_->FinalizeChanges().empty() && call.HasPath({"v1", "hosts"})) {  // Registered already.
     result.set_epoch(head_epoch_);
     for (const Resource& host : result.operations(0).resources())
       result.set_epoch(std::max(result.epoch(), host.epoch()));
@@ -215,7 +215,7 @@ void Job::CommitWrite(Instant now) {
   }
   result_ = response_to_store_ ? CommitResponse(*edit_, *request_.GetIdempotencyKey(), std::move(*response_to_store_))
                                : prepared_->Commit();
-  state_->Keep(*edit_);
+  state_->AddUnconfirmedEdit(*edit_);
 }
 
 Execution Job::Finish(Instant now) {

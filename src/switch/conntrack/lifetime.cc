@@ -6,7 +6,7 @@ namespace {
 constexpr unsigned kBothFins = TcpState::kLocalFin | TcpState::kRemoteFin;
 constexpr unsigned kBothFinsAcked = TcpState::kLocalFinAcked | TcpState::kRemoteFinAcked;
 
-bool HasTcpState(const Entry& entry) { return entry.IsTcp() && !entry.IsNote(); }
+bool HasTcpState(const Entry& entry) { return entry.IsTcp() && !entry.IsSynEntry(); }
 
 unsigned GetResetFlag(Sender sender) {
   return sender == Sender::kLocal ? TcpState::kLocalReset : TcpState::kRemoteReset;
@@ -20,8 +20,8 @@ void TrackReset(Entry& entry, Sender sender, uint32_t sequence) {
   entry.tcp.flags |= GetResetFlag(sender) | (is_in_sequence ? TcpState::kResetInSequence : 0);
 }
 
-// It may be a duplicate or stray, or open a connection whose note was overwritten. So a close becomes one that later
-// segments undo.
+// It may be a duplicate or stray, or open a connection whose SYN entry was overwritten. So a close becomes one that
+// later segments undo.
 void TrackSynAck(Entry& entry, Sender sender, const packet::IpPacket& syn_ack) {
   if (IsClosed(entry) || entry.tcp.HasAll(kBothFins) || (sender == Sender::kLocal && entry.tcp.HasAny(kBothFins))) {
     entry.tcp.flags = (entry.tcp.flags & ~kCloseFlags) | TcpState::kLocalReset | TcpState::kRemoteReset;

@@ -42,7 +42,7 @@ bool IsLongLived(const Entry& entry);
 uint32_t GetTimeoutSeconds(const Entry& entry);
 // "opening", "established", "closing" or "closed".
 std::string_view GetStateName(const Entry& entry);
-// For a SYN-ACK that answers a noted SYN.
+// For a SYN-ACK that answers a recorded SYN.
 void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack);
 // Whether the local VM's `syn_ack` has the number of its own SYN, whose answer was the last segment of `entry`.
 bool RepeatsOpeningSyn(const Entry& entry, const packet::IpPacket& syn_ack);

@@ -29,7 +29,7 @@ class PageStore {
   static constexpr uint32_t kDeletionTag = UINT32_MAX - 5;
   static constexpr uint32_t kPortRowTag = UINT32_MAX - 4;
   static constexpr uint32_t kUpdateLogTag = UINT32_MAX - 3;
-  static constexpr uint32_t kRouteTag = UINT32_MAX - 2;
+  static constexpr uint32_t kLocationTag = UINT32_MAX - 2;
   static constexpr uint32_t kPlacementTag = UINT32_MAX - 1;
   static constexpr uint32_t kPeerCounterTag = UINT32_MAX;  // All other tags are the Table's.
 

@@ -43,7 +43,7 @@ static_assert(sizeof(PartitionHeader) == 80);
 struct Usage {
   size_t CountRows() const { return entry_count + tombstone_count; }
 
-  size_t entry_count = 0;      // Connections and notes.
+  size_t entry_count = 0;      // Connections and SYN entries.
   size_t tombstone_count = 0;  // With or without a pin.
 };
 

@@ -38,12 +38,12 @@ void MovePin(Table& table, Partition& partition, const SlotList& slots, Slot new
 
 void StoreHandshake(Table& table, Slot slot, const Handshake& handshake) {
   TcpState& tcp = table.GetEntry(slot).tcp;
-  tcp.flags &= ~(TcpState::kHasHandshake | TcpState::kHandshakeNoted);
+  tcp.flags &= ~(TcpState::kHasHandshake | TcpState::kSynObserved);
   OrderStores();
   table.GetProvenance(slot).syn_sequence = handshake.syn_sequence;
   tcp.syn_data_size = handshake.data_size;
   OrderStores();
-  tcp.flags |= TcpState::kHasHandshake | (handshake.was_noted ? TcpState::kHandshakeNoted : 0);
+  tcp.flags |= TcpState::kHasHandshake | (handshake.was_syn_observed ? TcpState::kSynObserved : 0);
 }
 
 void ChangeHandshake(Table& table, Partition& partition, Slot slot, const Handshake& handshake) {

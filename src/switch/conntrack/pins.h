@@ -30,7 +30,7 @@ inline std::optional<Handshake> FindHandshake(const Table& table, Slot slot) {
   const Entry& entry = table.GetEntry(slot);
   if (!entry.IsTcp() || !entry.tcp.HasAny(TcpState::kHasHandshake)) return std::nullopt;
   return Handshake{table.GetProvenance(slot).syn_sequence, entry.tcp.syn_data_size,
-                   entry.tcp.HasAny(TcpState::kHandshakeNoted)};
+                   entry.tcp.HasAny(TcpState::kSynObserved)};
 }
 // Without a new version.
 void StoreHandshake(Table& table, Slot slot, const Handshake& handshake);

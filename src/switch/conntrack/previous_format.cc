@@ -11,7 +11,7 @@ struct PreviousEntry {
   static constexpr unsigned kEntryFlagMask = 0x7f;
   static constexpr int kTcpFlagShift = 7;
   static constexpr unsigned kTcpFlagMask = 0xff;
-  static constexpr unsigned kNoteFlag = 1 << 14;  // A sent SYN is challenged, or a received one simultaneous.
+  static constexpr unsigned kSynEntryFlag = 1 << 14;  // A sent SYN is challenged, or a received one simultaneous.
   static constexpr unsigned kAdopted = 1 << 15;
   // Bits of `kind`.
   static constexpr unsigned kPreviousOwner = 1 << 10;
@@ -32,7 +32,8 @@ struct PreviousEntry {
   uint32_t remote_binding_distance;
   uint32_t peer_address;
   uint64_t peer_l4_port : 16;
-  uint64_t version : 48;  // In a note: the last challenge ACK's acknowledgement number, above the SYN's payload size.
+  uint64_t
+      version : 48;  // In a SYN entry: the last challenge ACK's acknowledgement number, above the SYN's payload size.
   uint32_t sequence_or_id;
   uint32_t local_sequence;
 };
@@ -47,12 +48,12 @@ struct [[gnu::packed]] PreviousProvenance {
   uint64_t is_superseded : 1;
 };
 
-SynState ConvertNote(const PreviousEntry& note, EntryType type) {
+SynState ConvertSynEntry(const PreviousEntry& syn_entry, EntryType type) {
   const uint16_t flag = type == EntryType::kSentSyn ? SynState::kChallenged : SynState::kSimultaneousOpen;
-  return {.sequence = note.sequence_or_id,
-          .challenge_acknowledgement = static_cast<uint32_t>(note.version >> 16),
-          .flags = (note.flags & PreviousEntry::kNoteFlag) != 0 ? flag : uint16_t{0},
-          .max_data_size = static_cast<uint16_t>(note.version)};
+  return {.sequence = syn_entry.sequence_or_id,
+          .challenge_acknowledgement = static_cast<uint32_t>(syn_entry.version >> 16),
+          .flags = (syn_entry.flags & PreviousEntry::kSynEntryFlag) != 0 ? flag : uint16_t{0},
+          .max_data_size = static_cast<uint16_t>(syn_entry.version)};
 }
 
 TcpState ConvertTcpState(const PreviousEntry& entry) {
@@ -84,8 +85,8 @@ void ConvertPreviousRow(Entry& entry, Provenance& provenance) {
            .peer_address = previous.peer_address};
   entry.SetFlags(Entry::kAdopted, (previous.flags & PreviousEntry::kAdopted) != 0);
   entry.SetFlags(Entry::kInvertsListing, previous.HasMark(PreviousEntry::kInvertsListing));
-  if (entry.IsNote()) {
-    entry.syn = ConvertNote(previous, entry.GetType());
+  if (entry.IsSynEntry()) {
+    entry.syn = ConvertSynEntry(previous, entry.GetType());
     return;
   }
   entry.version = previous.version;
@@ -103,7 +104,7 @@ void ConvertPreviousRow(Entry& entry, Provenance& provenance) {
   // Until the handshake's last ACK, the opener's number is the one that the SYN-ACK acknowledged.
   if (entry.HasAny(Entry::kEstablished)) return;
   provenance.syn_sequence = (entry.IsInitiator() ? entry.tcp.local_sequence : entry.tcp.remote_sequence) - 1;
-  entry.tcp.flags |= TcpState::kHasHandshake | TcpState::kHandshakeNoted;
+  entry.tcp.flags |= TcpState::kHasHandshake | TcpState::kSynObserved;
 }
 
 }  // namespace epochwall::conntrack

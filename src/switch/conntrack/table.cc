@@ -128,7 +128,7 @@ Slot Table::Insert(Partition& partition, const HashedKey& key, Entry entry, cons
   return slot;
 }
 
-void Table::ReplaceNoteWithTombstone(Partition& partition, Slot slot) {
+void Table::ReplaceSynEntryWithTombstone(Partition& partition, Slot slot) {
   ChangeType(partition, slot, EntryType::kTombstone);
   GetEntry(slot).tcp = {};
 }

@@ -115,7 +115,8 @@ class Table {
   }
   // The key's entries of every type and remote port.
   SlotList FindAll(const Partition& partition, const HashedKey& key) const;
-  // `slot`, a connection or a tombstone, and every other one with its key. The list may also have the key's notes.
+  // `slot`, a connection or a tombstone, and every other one with its key. The list may also have the key's SYN
+  // entries.
   SlotList ListKeyEntries(const Partition& partition, Slot slot) const {
     return GetEntry(slot).HasAny(Entry::kSharesKey) ? FindAll(partition, Hash(partition, GetKey(slot)))
                                                     : SlotList{slot};
@@ -128,8 +129,8 @@ class Table {
   // `key` replaces the key fields of `entry`. An entry of type kConnection takes the slot and the pin of the flow's
   // tombstone, and counts as a change unless it has kInitialVersion. Returns kNoSlot if the storage is full.
   Slot Insert(Partition& partition, const HashedKey& key, Entry entry, const Provenance& provenance);
-  // Lets the flow's next connection take the note's slot, which saves two changes of the index.
-  void ReplaceNoteWithTombstone(Partition& partition, Slot slot);
+  // Lets the flow's next connection take the SYN entry's slot, which saves two changes of the index.
+  void ReplaceSynEntryWithTombstone(Partition& partition, Slot slot);
   // Takes effect after all earlier stores, and before all later ones.
   void ChangeType(Partition& partition, Slot slot, EntryType type);
   // Gives a table's entry the next version, and logs it. Call it before the change.

@@ -28,7 +28,7 @@ enum Fact : uint32_t {
   kPeerResponder = 1 << 13,
   kPeerRepeatsSynAck = 1 << 14,
   // The segment's numbers.
-  kAnswersNote = 1 << 15,
+  kAnswersSynEntry = 1 << 15,
   kRepeatsReceivedSyn = 1 << 16,
   kRepeatsRecordedSynAck = 1 << 17,
 
@@ -45,17 +45,17 @@ struct Transition {
 };
 
 constexpr Transition kSentTransitions[] = {
-    {kSyn, 0, kNoteSyn},
-    {kSynAck | kAnswersNote | kReceivedSynAllowed, 0, kComplete},
+    {kSyn, 0, kRecordSyn},
+    {kSynAck | kAnswersSynEntry | kReceivedSynAllowed, 0, kComplete},
     {kSynAck | kLocalResponder, 0, kRepeatSynAck},
     // After a wipe. The opener's entry may have recorded this SYN-ACK.
     {kSynAck, kAnyLocalState, kNone},
     {kSynAck, 0, kDrop},
-    {kEmptyReset | kAnswersNote, 0, kRefuse},
+    {kEmptyReset | kAnswersSynEntry, 0, kRefuse},
 };
 
 constexpr Transition kReceivedTransitions[] = {
-    {kSyn, 0, kNoteSyn},
+    {kSyn, 0, kRecordSyn},
     // In a simultaneous open, the opener's SYN-ACK is an ordinary segment.
     {kSynAck | kRepeatsReceivedSyn | kLocalResponder, 0, kNone},
     // One end's entry carries only a retransmitted SYN-ACK, so that a first one is recorded at both ends.
@@ -64,14 +64,14 @@ constexpr Transition kReceivedTransitions[] = {
     {kSynAck | kPeerResponder | kPeerRepeatsSynAck, kAnyLocalState, kRepeatSynAck},
     // An end that is changing to responder has no entry while its holders delete the old one.
     {kSynAck | kRepeatsReceivedSyn | kSynsCrossed, kLocalEntry, kNone},
-    {kSynAck | kAnswersNote, 0, kComplete},
+    {kSynAck | kAnswersSynEntry, 0, kComplete},
     {kSynAck | kLocalInitiator, 0, kRepeatSynAck},
     {kSynAck, 0, kDrop},
-    {kEmptyReset | kAnswersNote, 0, kRefuse},
+    {kEmptyReset | kAnswersSynEntry, 0, kRefuse},
     // No number identifies a challenge ACK, so with an entry it could be a denied connection's segment.
     {kEmptyAck | kSentSyn, kLocalEntry | kPeerEntry, kChallenge},
     {kEmptyReset | kReceivedSyn, kLocalEntry | kPeerEntry, kResetChallenge},
-    {kIcmpError | kAnswersNote, kLocalEntry | kPeerEntry, kReportError},
+    {kIcmpError | kAnswersSynEntry, kLocalEntry | kPeerEntry, kReportError},
 };
 
 HandshakeStep FindStep(std::span<const Transition> transitions, uint32_t facts) {
@@ -92,8 +92,8 @@ uint32_t GetSegmentFacts(const IpPacket& ip) {
   return 0;
 }
 
-// `answerable_note` is the type of note that `segment` may answer.
-uint32_t GetFlowFacts(const Table& table, const FlowSlots& flow, const IpPacket& segment, EntryType answerable_note) {
+// `answerable_type` is the type of SYN entry that `segment` may answer.
+uint32_t GetFlowFacts(const Table& table, const FlowSlots& flow, const IpPacket& segment, EntryType answerable_type) {
   uint32_t facts = 0;
   if (const Slot slot = flow[EntryType::kConnection]; slot != kNoSlot)
     facts |= table.GetEntry(slot).IsInitiator() ? kLocalInitiator : kLocalResponder;
@@ -102,34 +102,35 @@ uint32_t GetFlowFacts(const Table& table, const FlowSlots& flow, const IpPacket&
     facts |= kDeletedConnection;
   if (flow[EntryType::kSentSyn] != kNoSlot) facts |= kSentSyn;
   if (const Slot slot = flow[EntryType::kReceivedSyn]; slot != kNoSlot) {
-    const Entry& note = table.GetEntry(slot);
+    const Entry& syn_entry = table.GetEntry(slot);
     facts |= kReceivedSyn;
-    if (note.IsAllowed()) facts |= kReceivedSynAllowed;
-    if (note.syn.HasAny(SynState::kSimultaneousOpen)) facts |= kSynsCrossed;
-    if (note.syn.sequence == segment.tcp_sequence) facts |= kRepeatsReceivedSyn;
+    if (syn_entry.IsAllowed()) facts |= kReceivedSynAllowed;
+    if (syn_entry.syn.HasAny(SynState::kSimultaneousOpen)) facts |= kSynsCrossed;
+    if (syn_entry.syn.sequence == segment.tcp_sequence) facts |= kRepeatsReceivedSyn;
   }
-  if (const Slot slot = flow[answerable_note]; slot != kNoSlot && AnswersSyn(table.GetEntry(slot).syn, segment))
-    facts |= kAnswersNote;
+  if (const Slot slot = flow[answerable_type]; slot != kNoSlot && AnswersSyn(table.GetEntry(slot).syn, segment))
+    facts |= kAnswersSynEntry;
   return facts;
 }
 
 // Whether the initiator's entry in `slot` has recorded `syn_ack`. Fast Open data from the responder may have advanced
 // its number since, but not if the local VM has had to repeat its SYN.
-bool HasRecordedSynAck(const Table& table, Slot slot, const IpPacket& syn_ack, bool answers_note) {
+bool HasRecordedSynAck(const Table& table, Slot slot, const IpPacket& syn_ack, bool answers_syn_entry) {
   const std::optional<Handshake> handshake = FindHandshake(table, slot);
   const uint32_t received_size = table.GetEntry(slot).tcp.remote_sequence - syn_ack.tcp_sequence - 1;
   return handshake && handshake->GetAcknowledgement() == syn_ack.tcp_acknowledgement &&
-         received_size <= (answers_note ? 0U : UINT16_MAX);
+         received_size <= (answers_syn_entry ? 0U : UINT16_MAX);
 }
 
 }  // namespace
 
-bool AnswersSyn(const SynState& note, const IpPacket& ip) {
-  if (ip.is_icmp_error) return ip.tcp_acknowledgement == note.sequence;
+bool AnswersSyn(const SynState& syn_entry, const IpPacket& ip) {
+  if (ip.is_icmp_error) return ip.tcp_acknowledgement == syn_entry.sequence;
   if (!ip.IsSynAck() && !(IsEmptyReset(ip) && (ip.tcp_flags & packet::kTcpAck) != 0)) return false;
   // A Fast Open SYN is repeated without its data, which the SYN-ACK still acknowledges.
-  const uint16_t unnoted_size = ip.IsSynAck() && note.HasAny(SynState::kMayLackData) ? kMaxUnnotedSynDataSize : 0;
-  return ip.tcp_acknowledgement - note.sequence - 1 <= std::max(note.max_data_size, unnoted_size);
+  const uint16_t unobserved_size =
+      ip.IsSynAck() && syn_entry.HasAny(SynState::kMayLackData) ? kMaxUnobservedSynDataSize : 0;
+  return ip.tcp_acknowledgement - syn_entry.sequence - 1 <= std::max(syn_entry.max_data_size, unobserved_size);
 }
 
 HandshakeStep ClassifySentSegment(const Table& table, const FlowSlots& flow, const IpPacket& segment) {
@@ -146,7 +147,7 @@ HandshakeStep ClassifyReceivedSegment(const Table& table, const FlowSlots& flow,
   if (peer.exists) facts |= peer.is_initiator ? kPeerInitiator : kPeerResponder;
   if (peer.has_sent_syn_ack) facts |= kPeerRepeatsSynAck;
   if (segment.IsSynAck() && (facts & kLocalInitiator) != 0 &&
-      HasRecordedSynAck(table, flow[EntryType::kConnection], segment, (facts & kAnswersNote) != 0))
+      HasRecordedSynAck(table, flow[EntryType::kConnection], segment, (facts & kAnswersSynEntry) != 0))
     facts |= kRepeatsRecordedSynAck;
   return FindStep(kReceivedTransitions, facts);
 }

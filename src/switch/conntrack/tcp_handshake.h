@@ -1,7 +1,8 @@
 // What a TCP segment means for the handshake of one key and remote port: a transition table without side effects.
 //
-// A SYN changes no entry, because a stray one must not reverse a live connection. Each end only notes it, and the
-// SYN-ACK that acknowledges the note creates the entry. A note also admits the few segments that refuse its SYN.
+// A SYN changes no connection, because a stray one must not reverse a live connection. Each end only records it in a
+// SYN entry, and the SYN-ACK that acknowledges it creates the connection. A SYN entry also admits the few segments that
+// refuse its SYN.
 #pragma once
 
 #include "switch/conntrack/table.h"
@@ -9,22 +10,22 @@
 namespace epochwall::conntrack {
 
 // Fast Open data fills at most one packet of the largest MTU.
-inline constexpr uint16_t kMaxUnnotedSynDataSize = 9000;
+inline constexpr uint16_t kMaxUnobservedSynDataSize = 9000;
 
 enum class HandshakeStep : uint8_t {
   kNone,  // No part of a handshake: the entries decide.
   kDrop,  // A SYN-ACK that belongs to no handshake.
-  kNoteSyn,
-  // Only a note admits the next five.
+  kRecordSyn,
+  // Only a SYN entry admits the next five.
   kComplete,        // The SYN-ACK that answers it.
   kRefuse,          // The RST that answers it.
   kReportError,     // An ICMP error that quotes the sent SYN.
   kChallenge,       // A challenge ACK for the sent SYN.
   kResetChallenge,  // The RST that answers the local VM's challenge ACK.
-  kRepeatSynAck,    // A SYN-ACK without a note, in the direction that an entry has recorded.
+  kRepeatSynAck,    // A SYN-ACK without a SYN entry, in the direction that an entry has recorded.
 };
 
-inline bool IsAdmittedByNote(HandshakeStep step) {
+inline bool IsAdmittedBySynEntry(HandshakeStep step) {
   return step >= HandshakeStep::kComplete && step <= HandshakeStep::kResetChallenge;
 }
 
@@ -51,8 +52,8 @@ inline bool IsEmptyAck(const packet::IpPacket& ip) {
   return (ip.tcp_flags & (packet::kTcpRst | packet::kTcpAck)) == packet::kTcpAck && IsEmptySegment(ip);
 }
 
-// Whether `ip` is a SYN-ACK or an empty RST that acknowledges the noted SYN, or an ICMP error that quotes it.
-bool AnswersSyn(const SynState& note, const packet::IpPacket& ip);
+// Whether `ip` is a SYN-ACK or an empty RST that acknowledges the recorded SYN, or an ICMP error that quotes it.
+bool AnswersSyn(const SynState& syn_entry, const packet::IpPacket& ip);
 
 // Whether `syn_ack` is the one that `handshake` records or, in a simultaneous open, the one in the other direction.
 inline bool BelongsToHandshake(const std::optional<Handshake>& handshake, const packet::IpPacket& syn_ack) {

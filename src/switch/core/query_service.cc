@@ -344,7 +344,7 @@ void QueryService::FinishScan(Instant now, const std::shared_ptr<RunningScan>& r
 }
 
 bool QueryService::PollDeletion(Instant now, PendingDeletion& deletion) {
-  dependencies_.datapath.AwaitDeletions({now, dependencies_.environment.GetWallTime()}, deletion.versions);
+  dependencies_.datapath.PollDeletions({now, dependencies_.environment.GetWallTime()}, deletion.versions);
   const bool is_unacknowledged = !deletion.versions.empty();
   if (is_unacknowledged && now < deletion.deadline) return false;
   AnswerScan(deletion.running, is_unacknowledged);

@@ -306,7 +306,7 @@ std::vector<std::string> SwitchCore::ListProblems(Instant now) const {
   const datapath::Status status = datapath_.GetHealthStatus();
   if (status.entry_count >= status.max_entries) {
     problems.push_back(fmt::format("the connection table is full at {} entries", status.entry_count));
-  } else if (status.has_refused_for_room) {
+  } else if (status.has_table_full_drop) {
     problems.emplace_back("the connection table was full within the last minute");
   }
   if (status.is_restoring) problems.emplace_back("connections are being restored from the holders of their replicas");

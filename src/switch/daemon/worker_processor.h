@@ -31,8 +31,8 @@ class WorkerProcessor final : public PacketProcessor {
   Instant GetDeliveryExpiry(Epoch effective_epoch) const override {
     return core_->datapath().GetDeliveryExpiry(effective_epoch, worker_index_);
   }
-  datapath::Readmission Readmit(const datapath::Admission& admission) override {
-    return core_->datapath().Readmit(BootClock::now(), admission);
+  datapath::DeliveryVerdict RevalidateDelivery(const datapath::DeliveryRecord& record) override {
+    return core_->datapath().RevalidateDelivery(BootClock::now(), record);
   }
   void RecordSentPackets(std::span<const datapath::SentPackets> counts) override {
     core_->RecordSentPackets(counts, worker_index_);

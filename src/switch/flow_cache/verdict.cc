@@ -36,7 +36,7 @@ bool IsCacheable(const Core& core, const LocalPort& port, const packet::Tuple& t
   return entry.IsAllowed() && entry.HasAll(Entry::kConfirmed | Entry::kResolved) && !entry.IsExternal() &&
          !entry.HasAction(Entry::kRouted) && port.udp_address == Endpoint{} && port.has_ethernet_device &&
          !MayBeDhcp(tuple) && core.context.store.GetClusterVersion() >= policy::kClusterVersion &&
-         core.routes.Resolve(port.id, {port.binding}).binding == port.binding &&
+         core.locations.Resolve(port.id, {port.binding}).binding == port.binding &&
          !(HasSharedAddresses(port) && HasOtherOwner(port, tuple, entry.remote_port));
 }
 
@@ -45,10 +45,10 @@ std::optional<FlowAction> MakeOutboundAction(const Core& core, const LocalPort& 
                                              const Entry& entry) {
   const packet::Tuple tuple = GetLocalTuple(sample.key);
   const Epoch remote_binding = entry.GetRemoteBinding();
-  const datapath::Route route = core.routes.Resolve(entry.remote_port, {remote_binding, entry.GetPeer()});
+  const datapath::PortLocation location = core.locations.Resolve(entry.remote_port, {remote_binding, entry.GetPeer()});
   const ethernet::Link link = GetLink(port);
   const PortId selected_port = link.SelectPort(sample.ethernet.GetDestination(), tuple.destination);
-  if (route.binding != remote_binding || route.peer == Endpoint{} || route.peer == core.context.address ||
+  if (location.binding != remote_binding || location.peer == Endpoint{} || location.peer == core.context.address ||
       !link.OwnsMacAddress(sample.ethernet.GetSource()) || IsMulticast(sample.ethernet.GetDestination()) ||
       (selected_port != PortId{} && selected_port != entry.remote_port)) {
     return std::nullopt;
@@ -64,7 +64,7 @@ std::optional<FlowAction> MakeOutboundAction(const Core& core, const LocalPort& 
       .flow_hash = packet::ComputeFlowHash(tuple),
       .flags = static_cast<uint16_t>(datapath::DescribeEntry(entry) | datapath::GetEgressOrientation(entry))};
   if (!CanEncodeHeader(header)) return std::nullopt;
-  return FlowAction{header, sample.ethernet, route.peer, port.policy->mtu};
+  return FlowAction{header, sample.ethernet, location.peer, port.policy->mtu};
 }
 
 // As Ingress::CheckDestination and FindEstablishedEntry, where Ingress::DeliverPacket would record nothing.

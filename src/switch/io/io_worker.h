@@ -46,8 +46,8 @@ class IoWorker final : public datapath::Output {
   uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
                      lease::Lease lease) override;
   uint8_t* ReserveTun(TenantId tenant, size_t size, uint32_t flow_hash, lease::Lease lease,
-                      const datapath::Admission& admission) override {
-    return vm_output_.ReserveTun(tenant, size, flow_hash, lease, admission);
+                      const datapath::DeliveryRecord& record) override {
+    return vm_output_.ReserveTun(tenant, size, flow_hash, lease, record);
   }
   void SendReserved() override;
   // Sends what was reserved outside a pass.

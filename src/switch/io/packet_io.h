@@ -49,8 +49,8 @@ class PacketIo final : public datapath::Output {
   uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
                      lease::Lease lease) override;
   uint8_t* ReserveTun(TenantId tenant, size_t size, uint32_t flow_hash, lease::Lease lease,
-                      const datapath::Admission& admission) override {
-    return first_worker_->ReserveTun(tenant, size, flow_hash, lease, admission);
+                      const datapath::DeliveryRecord& record) override {
+    return first_worker_->ReserveTun(tenant, size, flow_hash, lease, record);
   }
   void SendReserved() override { first_worker_->SendReserved(); }
   Output& GetWorkerOutput(size_t worker_index) override;

@@ -23,7 +23,7 @@ class PacketProcessor {
   virtual Instant GetDeliveryExpiry(Epoch /*effective_epoch*/) const { return Instant::min(); }
   // As the Datapath's methods of these names.
   virtual void RecordSentPackets(std::span<const datapath::SentPackets> /*counts*/) {}
-  virtual datapath::Readmission Readmit(const datapath::Admission& /*admission*/) { return {}; }
+  virtual datapath::DeliveryVerdict RevalidateDelivery(const datapath::DeliveryRecord& /*record*/) { return {}; }
   virtual void ListHotMemory(PrefetchList& /*list*/) const {}
   virtual void RecordIoDrop(const datapath::IoDrop& /*drop*/) {}
 };

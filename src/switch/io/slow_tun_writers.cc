@@ -29,8 +29,8 @@ constexpr Duration kSuspendTimeout = 250ms;
 // A message whose lease ends sooner gets a new one before its write.
 constexpr Duration kMinRemainingLeaseTime = 1s;
 constexpr Duration kVerdictRetryInterval = 1ms;
-// For the first lease after a pause or a restart. A writer waits in vain at most once in kMaxAdmissionAge, because on a
-// cut-off host the later messages may have leases.
+// For the first lease after a pause or a restart. A writer waits in vain at most once in kMaxDeliveryRecordAge, because
+// on a cut-off host the later messages may have leases.
 constexpr Duration kLeaseTimeout = 2s;
 // A worker moves its whole backlog here after a pause or a restart.
 constexpr size_t kMaxQueuedMessageCount = 32768;
@@ -130,28 +130,28 @@ void SlowTunWriters::Writer::AddMessage(DeviceQueue& queue, Message message) {
   has_work.notify_one();
 }
 
-bool SlowTunWriters::TryReadmit(Writer& writer, Message& message) {
+bool SlowTunWriters::TryRevalidateDelivery(Writer& writer, Message& message) {
   const std::shared_lock lock(processor_mutex_);
   std::optional<LeaseWait>& wait = writer.lease_wait;
   Instant expiry = Instant::max();
-  for (const datapath::Admission& admission : message.admissions) {
+  for (const datapath::DeliveryRecord& record : message.records) {
     if (processor_ == nullptr) return false;
-    const datapath::Readmission readmission = processor_->Readmit(admission);
-    if (readmission.refusal == datapath::DropReason::kLeaseExpired) {
+    const datapath::DeliveryVerdict delivery_verdict = processor_->RevalidateDelivery(record);
+    if (delivery_verdict.drop_reason == datapath::DropReason::kLeaseExpired) {
       const Instant now = BootClock::now();
-      if (!wait || now >= wait->start_time + datapath::kMaxAdmissionAge) wait = LeaseWait{now, admission.epoch};
+      if (!wait || now >= wait->start_time + datapath::kMaxDeliveryRecordAge) wait = LeaseWait{now, record.epoch};
       if (wait->retry_count++ < kLeaseTimeout / kVerdictRetryInterval) return false;
     }
-    if (readmission.expiry && wait && admission.epoch <= wait->epoch) wait.reset();
-    if (readmission.refusal) {
-      message.refusal = *readmission.refusal;
+    if (delivery_verdict.expiry && wait && record.epoch <= wait->epoch) wait.reset();
+    if (delivery_verdict.drop_reason) {
+      message.refusal = *delivery_verdict.drop_reason;
       message.lease_expiry = Instant::min();
       return true;
     }
-    if (!readmission.expiry) return false;
-    expiry = std::min(expiry, *readmission.expiry);
+    if (!delivery_verdict.expiry) return false;
+    expiry = std::min(expiry, *delivery_verdict.expiry);
   }
-  if (!message.admissions.empty()) message.lease_expiry = expiry;
+  if (!message.records.empty()) message.lease_expiry = expiry;
   return true;
 }
 
@@ -185,7 +185,7 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
     if (message.device->is_detached) {
       message.result = SendResult::kNoDevice;
     } else {
-      is_finished = !needs_verdict || TryReadmit(writer, message);
+      is_finished = !needs_verdict || TryRevalidateDelivery(writer, message);
       if (is_finished && message.lease_expiry != Instant::min()) {
         iovec buffer{message.bytes.data(), message.bytes.size()};
         detector.StartWrite();
@@ -323,7 +323,7 @@ void SlowTunWriters::FinishInheritance(absl::FunctionRef<std::shared_ptr<const A
 void SlowTunWriters::AddInheritedMessage(PortId port, Message message) {
   const std::lock_guard lock(mutex_);
   inherited_messages_[port].push_back(std::move(message));
-  inherited_expiry_ = BootClock::now() + datapath::kMaxAdmissionAge;
+  inherited_expiry_ = BootClock::now() + datapath::kMaxDeliveryRecordAge;
 }
 
 void SlowTunWriters::EnqueueInheritedMessages(const std::shared_ptr<const AttachedDevice>& device) {

@@ -63,7 +63,7 @@ class SlowTunWriters {
     size_t packet_count = 0;
     Instant lease_expiry{};
     uint64_t passed_barrier = 0;  // The last delivery barrier that started before the packets were reserved.
-    std::vector<datapath::Admission> admissions;
+    std::vector<datapath::DeliveryRecord> records;
     bool was_voided = false;
     std::optional<SendResult> result;
     datapath::DropReason refusal = datapath::DropReason::kReceiveOverflow;  // If `result` stays empty.
@@ -134,7 +134,7 @@ class SlowTunWriters {
   Writer* GetOrStartWriter(TenantId tenant, Duration write_time);
   void RunWriter(TenantId tenant, Writer& writer);
   // Returns false if there is no verdict yet. A refused message gets no lease.
-  bool TryReadmit(Writer& writer, Message& message);
+  bool TryRevalidateDelivery(Writer& writer, Message& message);
   void FinishMessage(Message message);
 
   std::atomic<size_t> writer_count_ = 0;

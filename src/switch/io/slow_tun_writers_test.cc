@@ -38,12 +38,12 @@ class SlowTunWritersTest : public testing::Test, public PacketProcessor {
   void ProcessVmFrames(Instant /*now*/, std::span<const datapath::Datagram> /*frames*/) override {}
   void ProcessTunnelDatagrams(Instant /*now*/, std::span<const datapath::Datagram> /*datagrams*/) override {}
   void FinishPass() override {}
-  datapath::Readmission Readmit(const datapath::Admission& /*admission*/) override {
-    return next_readmission_ ? std::exchange(readmission_, *next_readmission_) : readmission_;
+  datapath::DeliveryVerdict RevalidateDelivery(const datapath::DeliveryRecord& /*record*/) override {
+    return next_revalidation_ ? std::exchange(delivery_verdict_, *next_revalidation_) : delivery_verdict_;
   }
-  void SetReadmission(const datapath::Readmission& readmission) {
+  void SetDeliveryVerdict(const datapath::DeliveryVerdict& delivery_verdict) {
     writers_.SetProcessor(nullptr);
-    readmission_ = readmission;
+    delivery_verdict_ = delivery_verdict;
     writers_.SetProcessor(this);
   }
 
@@ -56,7 +56,7 @@ class SlowTunWritersTest : public testing::Test, public PacketProcessor {
                                      .packet_count = 1,
                                      .lease_expiry = lease_expiry,
                                      .passed_barrier = 4,
-                                     .admissions = {{}}};
+                                     .records = {{}}};
     });
   }
   void StartBarrier(uint64_t barrier, TenantId affected_tenant = kTenant) {
@@ -83,8 +83,8 @@ class SlowTunWritersTest : public testing::Test, public PacketProcessor {
   }
   bool HasUnreadBytes() { return WaitUntilReadable(vm_socket_, BootClock::now()); }
 
-  datapath::Readmission readmission_{.refusal = datapath::DropReason::kConnectionBlocked};
-  std::optional<datapath::Readmission> next_readmission_;  // For every call but the first.
+  datapath::DeliveryVerdict delivery_verdict_{.drop_reason = datapath::DropReason::kConnectionBlocked};
+  std::optional<datapath::DeliveryVerdict> next_revalidation_;  // For every call but the first.
   size_t enqueued_count_ = 0;
   FileDescriptor vm_socket_;
   std::shared_ptr<AttachedDevice> device_;
@@ -104,7 +104,7 @@ TEST_F(SlowTunWritersTest, UnfinishedMessageDelaysOnlyLaterBarriersAndNoOtherTen
 }
 
 TEST_F(SlowTunWritersTest, MessageIsNotWrittenAfterItsLease) {
-  readmission_ = {.expiry = BootClock::now()};
+  delivery_verdict_ = {.expiry = BootClock::now()};
   BlockWriter();
   Enqueue(kTenant, 1, BootClock::now());
   EXPECT_THAT(UnblockWriter(), ElementsAre(SendResult::kSent, testing::Ne(SendResult::kSent)));
@@ -134,19 +134,19 @@ TEST_F(SlowTunWritersTest, InheritedMessageNeedsTheVerdictsOfBothProcesses) {
   writers_.SuspendWrites();
   Enqueue(kTenant, 100);
   EXPECT_EQ(ExportBacklog().writes_size(), 0);
-  const datapath::Readmission denial = std::exchange(readmission_, {.expiry = Instant::max()});
+  const datapath::DeliveryVerdict denial = std::exchange(delivery_verdict_, {.expiry = Instant::max()});
   SlowTunWriters successor;
   ImportTunBacklog(ExportTunBacklog(writers_, *this, kMaxBlockingBacklogSize), successor);
-  readmission_ = denial;
+  delivery_verdict_ = denial;
   successor.SetProcessor(this);
   successor.EnqueueInheritedMessages(device_);
   while (!successor.has_finished_messages()) std::this_thread::sleep_for(1ms);
-  EXPECT_EQ(successor.TakeFinishedMessages().at(0).refusal, denial.refusal);
+  EXPECT_EQ(successor.TakeFinishedMessages().at(0).refusal, denial.drop_reason);
   EXPECT_FALSE(HasUnreadBytes());
 }
 
 TEST_F(SlowTunWritersTest, InheritedMessageWaitsForTheFirstLease) {
-  readmission_ = {.refusal = datapath::DropReason::kLeaseExpired};
+  delivery_verdict_ = {.drop_reason = datapath::DropReason::kLeaseExpired};
   writers_.SuspendWrites();
   Enqueue(kTenant, 100);
   SlowTunWriters successor;
@@ -156,17 +156,17 @@ TEST_F(SlowTunWritersTest, InheritedMessageWaitsForTheFirstLease) {
   EXPECT_FALSE(WaitUntilReadable(vm_socket_, BootClock::now() + 50ms));
   successor.SetProcessor(nullptr);
   ASSERT_FALSE(successor.has_finished_messages());
-  readmission_ = {.expiry = Instant::max()};
+  delivery_verdict_ = {.expiry = Instant::max()};
   successor.SetProcessor(this);
   EXPECT_TRUE(WaitUntilReadable(vm_socket_, BootClock::now() + 30s));
 }
 
 TEST_F(SlowTunWritersTest, InheritedMessagesPrecedeThoseThatArrivedDuringTheirCopy) {
-  readmission_ = {.expiry = Instant::max()};
+  delivery_verdict_ = {.expiry = Instant::max()};
   writers_.AwaitInheritedMessages(TenantId{2});
   ASSERT_TRUE(Enqueue(TenantId{2}, 1));
   for (const uint8_t mark : {1, 2}) {
-    writers_.AddInheritedMessage(PortId{1}, {.tenant = TenantId{2}, .bytes = {mark}, .admissions = {{}}});
+    writers_.AddInheritedMessage(PortId{1}, {.tenant = TenantId{2}, .bytes = {mark}, .records = {{}}});
     writers_.EnqueueInheritedMessages(device_);
   }
   EXPECT_FALSE(WaitUntilReadable(vm_socket_, BootClock::now() + 50ms));
@@ -179,10 +179,10 @@ TEST_F(SlowTunWritersTest, InheritedMessagesPrecedeThoseThatArrivedDuringTheirCo
 TEST_F(SlowTunWritersTest, MessageWaitsForALeaseAfterEachPause) {
   for (const Duration delay : {0ms, 2100ms}) {
     std::this_thread::sleep_for(delay);
-    SetReadmission({.refusal = datapath::DropReason::kLeaseExpired});
+    SetDeliveryVerdict({.drop_reason = datapath::DropReason::kLeaseExpired});
     Enqueue(kTenant, 1, BootClock::now());
     EXPECT_FALSE(WaitUntilReadable(vm_socket_, BootClock::now() + 50ms));
-    SetReadmission({.expiry = Instant::max()});
+    SetDeliveryVerdict({.expiry = Instant::max()});
     ASSERT_TRUE(WaitUntilReadable(vm_socket_, BootClock::now() + 10s));
     char byte = 0;
     ASSERT_EQ(recv(vm_socket_.get(), &byte, 1, 0), 1);
@@ -190,14 +190,14 @@ TEST_F(SlowTunWritersTest, MessageWaitsForALeaseAfterEachPause) {
 }
 
 TEST_F(SlowTunWritersTest, VoidedWriteIsJudgedAgain) {
-  readmission_ = {.expiry = BootClock::now()};
-  next_readmission_ = {.expiry = Instant::max()};
+  delivery_verdict_ = {.expiry = BootClock::now()};
+  next_revalidation_ = {.expiry = Instant::max()};
   Enqueue(kTenant, 1, BootClock::now());
   EXPECT_TRUE(WaitUntilReadable(vm_socket_, BootClock::now() + 10s));
 }
 
 TEST_F(SlowTunWritersTest, ExportIsLimitedAndRedistributesUnusedShares) {
-  readmission_ = {.expiry = Instant::max()};
+  delivery_verdict_ = {.expiry = Instant::max()};
   writers_.StartWriter(TenantId{2}, 1s);
   writers_.SuspendWrites();
   for (int count = 0; count < 20; ++count) Enqueue(kTenant, 1'000'000);
@@ -218,7 +218,7 @@ TEST_F(SlowTunWritersTest, OmittedMessagesAreCountedAfterTwoRestarts) {
   ImportTunBacklog(ExportTunBacklog(writers_, *this, kMaxBlockingBacklogSize), first_successor);
   first_successor.EnqueueInheritedMessages(device_);
   ASSERT_EQ(first_successor.ListBacklogs().size(), 1);
-  readmission_ = {.expiry = Instant::max()};
+  delivery_verdict_ = {.expiry = Instant::max()};
   SlowTunWriters second_successor;
   ImportTunBacklog(ExportTunBacklog(first_successor, *this, kMaxBlockingBacklogSize), second_successor);
   second_successor.SetProcessor(this);
@@ -233,7 +233,7 @@ TEST_F(SlowTunWritersTest, OmittedMessagesAreCountedAfterTwoRestarts) {
 
 TEST_F(SlowTunWritersTest, InheritedMessageWithoutADeviceIsCountedAsDropped) {
   writers_.AddInheritedMessage(PortId{2}, {});
-  writers_.ExpireInheritedMessages(BootClock::now() + datapath::kMaxAdmissionAge);
+  writers_.ExpireInheritedMessages(BootClock::now() + datapath::kMaxDeliveryRecordAge);
   EXPECT_EQ(writers_.TakeFinishedMessages().at(0).result, SendResult::kNoDevice);
 }
 
@@ -255,8 +255,8 @@ TEST_F(SlowTunWritersTest, MessageThatIsDeniedAfterABarrierIsDropped) {
   EXPECT_FALSE(HasUnreadBytes());
 }
 
-TEST_F(SlowTunWritersTest, ReadmittedMessageOutlastsItsLeaseAndABarrier) {
-  readmission_ = {.expiry = Instant::max()};
+TEST_F(SlowTunWritersTest, RevalidatedMessageOutlastsItsLeaseAndABarrier) {
+  delivery_verdict_ = {.expiry = Instant::max()};
   BlockWriter();
   Enqueue(kTenant, 1, BootClock::now());
   StartBarrier(5);
@@ -269,7 +269,7 @@ TEST_F(SlowTunWritersTest, MessageWaitsForItsVerdictAndDelaysNoBarrier) {
   Enqueue(kTenant, 1);
   EXPECT_FALSE(WaitUntilReadable(vm_socket_, BootClock::now() + 50ms));
   EXPECT_TRUE(writers_.HasPassedBarrier(5));
-  readmission_ = {.expiry = Instant::max()};
+  delivery_verdict_ = {.expiry = Instant::max()};
   writers_.SetProcessor(this);
   EXPECT_TRUE(WaitUntilReadable(vm_socket_, BootClock::now() + 30s));
 }

@@ -11,27 +11,27 @@
 namespace epochwall::vswitch {
 namespace {
 
-using datapath::Admission;
+using datapath::DeliveryRecord;
 using datapath::DropReason;
 using packet::AsBytes;
 using Message = SlowTunWriters::Message;
 
 constexpr size_t kMessageOverhead = 512;
 
-void EncodeAdmission(const Admission& admission, proto::TunBacklog::Admission& encoded) {
+void EncodeDeliveryRecord(const DeliveryRecord& record, proto::TunBacklog::Admission& encoded) {
   std::array<uint8_t, conntrack::Record::kMaxSize> key{};
   packet::Writer writer(key.data());
-  conntrack::WriteKey(writer, admission.key);
-  encoded.set_binding(admission.binding);
-  encoded.set_remote_port(ToNumber(admission.remote_port));
+  conntrack::WriteKey(writer, record.key);
+  encoded.set_binding(record.binding);
+  encoded.set_remote_port(ToNumber(record.remote_port));
   encoded.set_key(key.data(), writer.GetWritten().size());
-  encoded.set_orientations(admission.orientations);
-  encoded.set_has_entry(admission.has_entry);
-  encoded.set_epoch(admission.epoch);
-  encoded.set_boot_nanoseconds(admission.time.time_since_epoch().count());
+  encoded.set_orientations(record.orientations);
+  encoded.set_has_entry(record.has_entry);
+  encoded.set_epoch(record.epoch);
+  encoded.set_boot_nanoseconds(record.time.time_since_epoch().count());
 }
 
-Admission DecodeAdmission(PortId port, const proto::TunBacklog::Admission& encoded) {
+DeliveryRecord DecodeDeliveryRecord(PortId port, const proto::TunBacklog::Admission& encoded) {
   packet::Reader key(AsBytes(encoded.key()));
   return {.port = port,
           .binding = encoded.binding(),
@@ -48,23 +48,23 @@ void EncodeMessage(const Message& message, proto::TunBacklog::Write& encoded) {
   encoded.set_port(ToNumber(message.device->port));
   encoded.set_data(message.bytes.data(), message.bytes.size());
   encoded.set_packet_count(message.packet_count);
-  for (const Admission& admission : message.admissions) EncodeAdmission(admission, *encoded.add_admissions());
+  for (const DeliveryRecord& record : message.records) EncodeDeliveryRecord(record, *encoded.add_admissions());
 }
 
 Message DecodeMessage(const proto::TunBacklog::Write& encoded) {
   const PortId port{encoded.port()};
   const packet::ByteSpan bytes = AsBytes(encoded.data());
-  // Only an error that the switch has built has no admission, and it needs no lease.
+  // Only an error that the switch has built has no record, and it needs no lease.
   Message message{.tenant = TenantId{encoded.tenant()},
                   .bytes = {bytes.begin(), bytes.end()},
                   .first_frame = packet::BuildVmFrame(port, bytes.subspan(sizeof(OffloadHeader))),
                   .packet_count = encoded.packet_count(),
                   .lease_expiry = encoded.admissions().empty() ? Instant::max() : Instant()};
-  for (const auto& admission : encoded.admissions()) message.admissions.push_back(DecodeAdmission(port, admission));
+  for (const auto& record : encoded.admissions()) message.records.push_back(DecodeDeliveryRecord(port, record));
   return message;
 }
 
-// Without bytes, admissions and a lease, the message is only counted.
+// Without bytes, records and a lease, the message is only counted.
 Message DecodeDrop(const proto::TunBacklog::Drop& encoded) {
   Message message{.tenant = TenantId{encoded.tenant()},
                   .first_frame = {encoded.first_frame().begin(), encoded.first_frame().end()},
@@ -80,9 +80,9 @@ Message DecodeDrop(const proto::TunBacklog::Drop& encoded) {
 // The next process lacks this one's DeletionLog. It checks the rules, which can be costly, and the lease itself.
 std::optional<DropReason> FindRefusal(const Message& message, PacketProcessor& processor) {
   if (message.bytes.empty()) return message.refusal;  // From DecodeDrop.
-  for (Admission admission : message.admissions) {
-    admission.epoch = lease::kInfiniteEpoch;
-    const std::optional<DropReason> refusal = processor.Readmit(admission).refusal;
+  for (DeliveryRecord record : message.records) {
+    record.epoch = lease::kInfiniteEpoch;
+    const std::optional<DropReason> refusal = processor.RevalidateDelivery(record).drop_reason;
     if (refusal && refusal != DropReason::kLeaseExpired) return refusal;
   }
   return std::nullopt;

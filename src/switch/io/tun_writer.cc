@@ -46,7 +46,7 @@ void TunWriter::Flush(DeliveryGuard& guard, Instant deadline, std::span<const De
       frames = frames.subspan(joined.size());
       const TenantId tenant = grants[joined.front().tag].tenant;
       SendResult result = SendResult::kNoDevice;
-      // All tenants share the external device's stack, and a gateway's frames cannot be readmitted.
+      // All tenants share the external device's stack, and a gateway's frames cannot be revalidated.
       if (device && device->port == datapath::kExternalPort) {
         result = WriteTunMessage(*device, joined.front().flow_hash, builder_.GetBuffers(), guard, deadline);
       } else if (device) {
@@ -82,8 +82,8 @@ SlowTunWriters::Message TunWriter::CopyMessage(std::shared_ptr<const AttachedDev
   for (const OutgoingPacket& frame : frames) {
     const DeliveryGrant& grant = grants[frame.tag];
     message.lease_expiry = std::min(message.lease_expiry, grant.lease.expiry);
-    if (grant.admission && (message.admissions.empty() || message.admissions.back() != *grant.admission))
-      message.admissions.push_back(*grant.admission);
+    if (grant.record && (message.records.empty() || message.records.back() != *grant.record))
+      message.records.push_back(*grant.record);
   }
   for (const iovec& buffer : builder_.GetBuffers()) {
     const auto* const bytes = static_cast<const uint8_t*>(buffer.iov_base);

@@ -38,8 +38,8 @@ class VmOutput final : private SendListener {
   }
   // As datapath::Output::ReserveTun.
   uint8_t* ReserveTun(TenantId tenant, size_t size, uint32_t flow_hash, lease::Lease lease,
-                      const datapath::Admission& admission) {
-    return ReserveWithGrant({tenant, lease, admission}, {}, size, flow_hash);
+                      const datapath::DeliveryRecord& record) {
+    return ReserveWithGrant({tenant, lease, record}, {}, size, flow_hash);
   }
   void Flush();
   bool IsFull() const;

@@ -26,10 +26,10 @@ struct PacketHeader {
     kSynFragment = 0x80,           // A later fragment of a SYN.
     kRetransmittedSynAck = 0x100,  // The sender's entry had recorded this handshake before.
     // The packet's path.
-    kRedirected = 0x40,     // Passed on by the destination port's previous host.
-    kUnsavedRoute = 0x200,  // The sender would forget the destination port's announced host at a restart.
-    kRouted = 0x400,        // It has crossed a router, so an Ethernet port gets it from the router's MAC address.
-    kExternal = 0x800,      // One of the two port numbers is that of a public address's assignment.
+    kRedirected = 0x40,        // Passed on by the destination port's previous host.
+    kUnsavedLocation = 0x200,  // The sender would forget the destination port's announced host at a restart.
+    kRouted = 0x400,           // It has crossed a router, so an Ethernet port gets it from the router's MAC address.
+    kExternal = 0x800,         // One of the two port numbers is that of a public address's assignment.
   };
   static constexpr uint16_t kConnectionFlags =
       kHasEntry | kConfirmed | kFromInitiator | kSourceMayOpen | kDestinationMayOpen;

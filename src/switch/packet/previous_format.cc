@@ -27,7 +27,7 @@ constexpr uint8_t kMessageFlag = 0x80;
 
 // Values of the header's last byte that are no IP protocol.
 constexpr uint8_t kFirstSendTime = 160;
-constexpr uint8_t kUnsavedRouteMark = kFirstSendTime + kSendTimeCount;
+constexpr uint8_t kUnsavedLocationMark = kFirstSendTime + kSendTimeCount;
 
 uint32_t GetRetransmissionId(const IpPacket& syn_ack) { return syn_ack.tcp_acknowledgement ^ 0x8000'0000; }
 
@@ -74,7 +74,7 @@ std::optional<ByteSpan> ParseMessages(ByteSpan datagram) {
 void DecodePreviousFields(const IpPacket& ip, uint8_t flags, uint8_t last_byte, PacketHeader& header) {
   const uint32_t word = std::exchange(header.entry_id, 0);
   header.flags = flags & kUnchangedFlags;
-  const bool is_protocol = last_byte < kFirstSendTime || last_byte > kUnsavedRouteMark;
+  const bool is_protocol = last_byte < kFirstSendTime || last_byte > kUnsavedLocationMark;
   if (ip.fragment == FragmentKind::kLater || (is_protocol && ip.HasInferredPorts())) {
     header.inferred_ports = {static_cast<uint16_t>(word >> 16), static_cast<uint16_t>(word),
                              (flags & kIcmpReplyFlag) != 0};
@@ -87,8 +87,8 @@ void DecodePreviousFields(const IpPacket& ip, uint8_t flags, uint8_t last_byte, 
   } else if (is_protocol || !NeedsSerialNumber(header, ip)) {
     header.entry_id = word;
   }
-  if (is_protocol || last_byte == kUnsavedRouteMark) {
-    header.flags |= PacketHeader::kUnsavedRoute;  // Only a send time rules it out.
+  if (is_protocol || last_byte == kUnsavedLocationMark) {
+    header.flags |= PacketHeader::kUnsavedLocation;  // Only a send time rules it out.
   } else {
     header.send_time = last_byte - kFirstSendTime;
   }
@@ -188,8 +188,8 @@ void PreviousFormatCodec::EncodePacket(const PacketHeader& header, ByteSpan ip_p
   }
   uint8_t flags = header.flags & kUnchangedFlags;
   uint32_t word = NeedsSerialNumber(header, ip) ? next_serial_number_++ : header.entry_id;
-  uint8_t last_byte =
-      header.Has(PacketHeader::kUnsavedRoute) ? kUnsavedRouteMark : kFirstSendTime + header.send_time % kSendTimeCount;
+  uint8_t last_byte = header.Has(PacketHeader::kUnsavedLocation) ? kUnsavedLocationMark
+                                                                 : kFirstSendTime + header.send_time % kSendTimeCount;
   if (header.Has(PacketHeader::kHasInferredPorts)) {
     word = uint32_t{header.inferred_ports.src_port} << 16 | header.inferred_ports.dst_port;
     last_byte = header.inferred_protocol;

@@ -88,7 +88,7 @@ class TunnelTest : public testing::Test {
 
 TEST_F(TunnelTest, EveryLayoutRoundTripsWithPadding) {
   header.flow_hash = 77;
-  header.flags |= PacketHeader::kRouted | PacketHeader::kUnsavedRoute | PacketHeader::kRetransmittedSynAck;
+  header.flags |= PacketHeader::kRouted | PacketHeader::kUnsavedLocation | PacketHeader::kRetransmittedSynAck;
   ExpectRoundTrip(header);
   header.flags |= PacketHeader::kRedirected;
   header.sender = {0xc0a80001, 6081};
@@ -362,12 +362,12 @@ TEST_F(UpgradeTest, PreviousFormatKeepsEachMeaning) {
   header.entry_id = 0;
   header.flags |= PacketHeader::kRetransmittedSynAck;
   inner = builder.BuildTcp({1, 2, kTcpSyn | kTcpAck, 3, 4});
-  ExpectPreviousFormat(PacketHeader::kUnsavedRoute);
+  ExpectPreviousFormat(PacketHeader::kUnsavedLocation);
   header.flags = PacketHeader::kHasInferredPorts | PacketHeader::kSynFragment;
   header.inferred_ports = {1, 2};
   header.inferred_protocol = IPPROTO_TCP;
   inner = SplitIntoFragments(builder.BuildTcp({1, 2, kTcpSyn}, Bytes(2000)), kOverlayMtu, 1).back();
-  ExpectPreviousFormat(PacketHeader::kUnsavedRoute);
+  ExpectPreviousFormat(PacketHeader::kUnsavedLocation);
 }
 
 TEST_F(UpgradeTest, PreviousFormatIsAuthenticated) {

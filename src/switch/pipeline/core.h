@@ -16,7 +16,7 @@ struct Core {
       : context(shared.contexts[shard_index]),
         ports(shared.ports),
         port_states(shared.port_states),
-        routes(shared.routes),
+        locations(shared.locations),
         outages(shared.outages),
         gateways(shared.gateways),
         replicator(shared.replicator),
@@ -33,7 +33,7 @@ struct Core {
   Context& context;
   PortTable& ports;
   PortStateStore& port_states;
-  const Routes& routes;
+  const PortLocations& locations;
   const PeerOutages& outages;
   const GatewaySelector& gateways;
   replica::Replicator& replicator;
@@ -46,7 +46,7 @@ struct Core {
   PendingDrops pending_drops{context, ports, drops};
   HoldQueue held{context, ports};
   PeerExchange exchange{context, ports, tracker, held};
-  EntryQueries entry_queries{context, ports, routes, tracker, pending_drops};
+  EntryQueries entry_queries{context, ports, locations, tracker, pending_drops};
 };
 
 }  // namespace epochwall::datapath

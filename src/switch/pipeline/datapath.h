@@ -90,8 +90,8 @@ class Datapath {
   void RecordIoDrop(Time time, const IoDrop& drop, size_t worker_index = 0);
   // As LeaseSet::GetDeliveryExpiry.
   Instant GetDeliveryExpiry(Epoch effective_epoch, size_t worker_index = 0) const;
-  // As datapath::Readmit. For threads that are not workers.
-  Readmission Readmit(Instant now, const Admission& admission) const;
+  // As datapath::RevalidateDelivery. For threads that are not workers.
+  DeliveryVerdict RevalidateDelivery(Instant now, const DeliveryRecord& record) const;
   // Calls `work`, which must not send, unless the port's shard is stalled. For any thread that has locked no shard.
   void TryLockShard(PortId port, absl::FunctionRef<void(Shard&)> work) const;
   // The worker's packets and messages since the last call have made Tick due at this time at the earliest.
@@ -177,7 +177,7 @@ class Datapath {
   std::vector<TableVersion> ListTableVersions(Time time, TenantId tenant);
   // Removes each of `versions` whose deletions every holder has acknowledged, and whose barrier has passed. Until it is
   // empty, call again at least every 50 ms; silent holders are delisted meanwhile.
-  void AwaitDeletions(Time time, std::vector<TableVersion>& versions);
+  void PollDeletions(Time time, std::vector<TableVersion>& versions);
   // What would happen to a packet with `tuple` from the VM at `source_port`. A TCP packet is taken to be mid-stream if
   // its connection has an entry and is not closed, and a SYN otherwise. Changes no entry. `header` is from the source's
   // switch; without it, both ends are taken to agree.

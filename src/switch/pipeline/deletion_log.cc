@@ -17,14 +17,13 @@ uint64_t DeletionLog::FindSequence(uint64_t hash) const {
   return 0;
 }
 
-bool DeletionLog::MayBeDeleted(const Admission& admission) const {
-  return admission.deletion_sequence <
-         std::max(FindSequence(absl::HashOf(admission.port, admission.remote_port, admission.key)),
-                  admission.has_entry ? 0 : FindSequence(absl::HashOf(admission.port)));
+bool DeletionLog::MayBeDeleted(const DeliveryRecord& record) const {
+  return record.deletion_sequence < std::max(FindSequence(absl::HashOf(record.port, record.remote_port, record.key)),
+                                             record.has_entry ? 0 : FindSequence(absl::HashOf(record.port)));
 }
 
 void DeletionLog::EraseExpired(Instant now) {
-  if (!previous_expiry_) previous_expiry_ = now + kMaxAdmissionAge;
+  if (!previous_expiry_) previous_expiry_ = now + kMaxDeliveryRecordAge;
   if (now < *previous_expiry_) return;
   previous_ = std::exchange(current_, {});
   previous_expiry_.reset();

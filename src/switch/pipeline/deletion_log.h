@@ -4,7 +4,7 @@
 #pragma once
 
 #include "absl/container/btree_map.h"
-#include "switch/pipeline/admission.h"
+#include "switch/pipeline/delivery_record.h"
 
 namespace epochwall::datapath {
 
@@ -13,8 +13,8 @@ class DeletionLog {
   void RecordDeletion(PortId port, PortId remote_port, const conntrack::Key& key);
   // A deletion has scanned `port`, and may have removed connections of which only the other end had an entry.
   void RecordScan(PortId port);
-  // Whether the frame's connection may have been deleted since `admission`.
-  bool MayBeDeleted(const Admission& admission) const;
+  // Whether the frame's connection may have been deleted since `record`.
+  bool MayBeDeleted(const DeliveryRecord& record) const;
   void EraseExpired(Instant now);
 
   uint64_t sequence() const { return sequence_; }

@@ -32,11 +32,11 @@ Dispatcher::Dispatcher(const Config& config, const policy::Store& store, lease::
 void Dispatcher::HandleBinding(PortId id, replica::ReplicatedPort& port) {
   LocalPort& added = shared.ports.Add(id, port);
   shared.port_states.AttachState(added);
-  shared.routes.StartAnnouncement(added);
+  shared.locations.StartAnnouncement(added);
 }
 
 void Dispatcher::HandleUnbinding(PortId id) {
-  shared.routes.StopAnnouncement(id);
+  shared.locations.StopAnnouncement(id);
   shared.port_states.DetachState(*shared.ports.Find(id));
   shared.former_ports.Add(*shared.ports.Find(id));
   shared.ports.Erase(id);
@@ -213,7 +213,7 @@ void Dispatcher::ListHotMemory(PrefetchList& list) const {
   shared.table.ListHotMemory(list);
   shared.replicator.ListHotMemory(list);
   host.ListHotMemory(list);
-  list.AddObjects(shared.routes);
+  list.AddObjects(shared.locations);
 }
 
 }  // namespace epochwall::datapath

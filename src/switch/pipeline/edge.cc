@@ -115,7 +115,7 @@ void Edge::SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacke
                       .send_time = EncodeSendTime(context_.now),
                       .flags = PacketHeader::kExternal};
   const Endpoint host =
-      port != nullptr ? core_.routes.Resolve(port->id, {port->binding, port->host->tunnel}).peer : Endpoint{};
+      port != nullptr ? core_.locations.Resolve(port->id, {port->binding, port->host->tunnel}).peer : Endpoint{};
   if (host == Endpoint{}) {
     context_.worker->host_inbox.needs_update = true;  // The relay may have deferred the port's creation.
     return RecordDrop({DropReason::kNoRoute}, header, &ip);
@@ -123,7 +123,7 @@ void Edge::SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacke
   header.destination_port = port->id;
   header.destination_binding = port->binding;
   if (ip.IsSyn() && !AdmitSyn(port->id)) return RecordDrop({DropReason::kOutsideOpenLimit}, header, &ip);
-  if (core_.routes.HasUnsavedRoute(port->id, port->binding)) header.flags |= PacketHeader::kUnsavedRoute;
+  if (core_.locations.HasUnsavedLocation(port->id, port->binding)) header.flags |= PacketHeader::kUnsavedLocation;
   if (state_.cut_off_hosts.Contains(context_.now, host) && !ip.HasInferredPorts() &&
       !GetClassifier(entry.tenant).IsThrottled(context_.now)) [[unlikely]] {
     for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
@@ -165,7 +165,7 @@ void Edge::ProcessPacket(const PacketHeader& header, const IpPacket& ip, bool is
     disposition = {.reason = DropReason::kLeaseExpired, .timeout = kAnswerTimeout};
   }
   if (disposition.is_forward && !core_.held.empty()) [[unlikely]]
-    disposition = core_.held.AwaitEarlierInbound(header.source_port, header.flow_hash).value_or(kForward);
+    disposition = core_.held.PollEarlierInbound(header.source_port, header.flow_hash).value_or(kForward);
   if (disposition.is_forward) [[likely]]
     return SendToOutside(header, ip, lease, is_replay);
   const HeldPacket held{HeldPacket::Stage::kInbound, header, header.flow_hash};

@@ -25,7 +25,7 @@ bool SelectsOtherPort(const OutboundPacket& packet, const Entry& entry) {
 }
 
 bool HasLocalPeer(const Core& core, const Entry& entry) {
-  return core.routes.Resolve(entry.remote_port, {entry.GetRemoteBinding(), entry.GetPeer()}).peer ==
+  return core.locations.Resolve(entry.remote_port, {entry.GetRemoteBinding(), entry.GetPeer()}).peer ==
          core.context.address;
 }
 
@@ -105,7 +105,7 @@ void Egress::ForwardPacket(const OutboundPacket& packet) {
 
 Slot Egress::FindEstablishedEntry(const OutboundPacket& packet, size_t max_size) {
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
-  if (slot == kNoSlot || MayConcernNote(packet.ip) || packet.ip.is_icmp_error) return kNoSlot;
+  if (slot == kNoSlot || MayConcernSynEntry(packet.ip) || packet.ip.is_icmp_error) return kNoSlot;
   const Entry& entry = table_.GetEntry(slot);
   if (!entry.IsAllowed() || !entry.HasAny(Entry::kResolved) || entry.peer_address == 0 ||
       SelectsOtherPort(packet, entry)) [[unlikely]]
@@ -129,15 +129,15 @@ void Egress::ApplyAction(const OutboundPacket& packet, Slot slot) {
 void Egress::SendPacket(const OutboundPacket& packet, PacketHeader& header, Endpoint peer) {
   Context& context = core_.context;
   const LocalPort& port = *packet.port;
-  peer = core_.routes.Resolve(header.destination_port, {header.destination_binding, peer}).peer;
+  peer = core_.locations.Resolve(header.destination_port, {header.destination_binding, peer}).peer;
   header.source_port = port.id;
   header.source_binding = port.binding;
   header.tenant = port.tenant->id;
   header.network = port.network;
   header.sender = context.address;
   CopyFlowToHeader(packet.ip, header);
-  if (core_.routes.HasUnsavedRoute(header.destination_port, header.destination_binding))
-    header.flags |= PacketHeader::kUnsavedRoute;
+  if (core_.locations.HasUnsavedLocation(header.destination_port, header.destination_binding))
+    header.flags |= PacketHeader::kUnsavedLocation;
   if (peer == context.address && context.IsInShard(header.destination_port))
     return ingress_.ProcessPacket(header, packet.ip);
   const packet::ByteSpan bytes =

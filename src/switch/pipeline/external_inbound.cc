@@ -61,7 +61,7 @@ PacketDisposition TranslateTuple(Core& core, InboundPacket& packet) {
     return kForward;
   }
   if (port.replicas->IsRestored() || packet.ip.IsSyn()) return {DropReason::kNoConnection};
-  port.replicas->AwaitRestore(key);  // Lets the planner delist a silent holder.
+  port.replicas->PollRestore(key);  // Lets the planner delist a silent holder.
   return kRestoreWait;
 }
 
@@ -91,7 +91,7 @@ bool Inbound::TranslateExternalTuple(InboundPacket& packet) {
 bool Inbound::TryReceiveEstablishedExternal(const InboundPacket& packet) {
   LocalPort& port = *packet.port;
   const Slot slot = core_.tracker.FindCurrent(port, packet.key);
-  if (slot == kNoSlot || MayConcernNote(packet.ip)) return false;
+  if (slot == kNoSlot || MayConcernSynEntry(packet.ip)) return false;
   const Entry& entry = table_.GetEntry(slot);
   const lease::Lease lease = FindLease(core_.context, packet.header, core_.tracker.GetEffectiveEpoch(port, entry));
   if (entry.remote_port != packet.header.source_port || !entry.IsAllowed() ||
@@ -120,12 +120,12 @@ void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
     result = {.reason = DropReason::kLeaseExpired, .timeout = kAnswerTimeout};
   }
   if (result.is_forward) result = is_open ? AdmitOutsideOpen(packet, plan) : TrackExternalPacket(packet, plan, slots);
-  // A packet that has used its note could not be judged again.
+  // A packet that has used its SYN entry could not be judged again.
   const bool has_connection = connection != kNoSlot && !packet.ip.IsSyn() &&
                               GetIngressOrientation(table_.GetEntry(connection)) == plan.orientations;
   if (result.is_forward && has_connection && plan.step != HandshakeStep::kRefuse)
     result = PollExternalReplication(core_, port, packet.key, plan.flow, packet.ip);
-  if (result.is_forward && !IsAdmittedByNote(plan.step)) result = PollEarlierPackets(packet);
+  if (result.is_forward && !IsAdmittedBySynEntry(plan.step)) result = PollEarlierPackets(packet);
   if (!result.is_forward) {
     if (is_open && !plan.disposition.is_forward && result.timeout == Duration())
       port.tenant_shard->CountRefusedOpen(core_.context.now, packet.header.source_port, packet.ip,
@@ -148,7 +148,7 @@ PacketDisposition Inbound::AdmitOutsideOpen(const InboundPacket& packet, Inbound
   if (!result.is_forward) return result;
   result =
       packet.ip.IsSyn()
-          ? core_.tracker.NoteSyn(port, packet.key, plan.flow, {assignment, 0, plan.verdict}, packet.ip)
+          ? core_.tracker.RecordSyn(port, packet.key, plan.flow, {assignment, 0, plan.verdict}, packet.ip)
           : core_.tracker.CreateConnection(port, packet.key, plan.flow, {assignment, Entry::kConfirmed, plan.verdict});
   if (!result.is_forward || !is_charged) return result;
   port.tenant_shard->CountRuleHits(plan.verdict.verdict);

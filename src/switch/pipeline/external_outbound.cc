@@ -16,7 +16,7 @@ PacketDisposition PollFormerTranslations(const Context& context, LocalPort& port
     const Entry& entry = context.table.GetEntry(slot);
     if (!entry.IsExternal() || PublicEnd::FromEntry(entry) == end) continue;
     if (entry.GetType() != EntryType::kTombstone) return {DropReason::kTupleInUse};
-    if (!port.replicas->AwaitDeletion(slot)) return kHolderWait;
+    if (!port.replicas->PollDeletion(slot)) return kHolderWait;
   }
   return kForward;
 }
@@ -30,7 +30,7 @@ PacketDisposition PollExternalReplication(Core& core, LocalPort& port, const Has
     result = core.pins.PinRemotePort(port, key, flow, entry.remote_port, port.GetAppliedEpoch(core.context), ip);
   if (!result.is_forward) return result;
   result = core.pins.PollReplication(port, key, entry.remote_port);
-  if (!port.replicas->AwaitReplication(slot)) return kHolderWait;
+  if (!port.replicas->PollReplication(slot)) return kHolderWait;
   if (result.is_forward) core.pins.UpdateResolvedFlag(port, key, slot);
   return result;
 }
@@ -54,7 +54,7 @@ void SendToGateway(const Context& context, const LocalPort& port, const Entry& e
 bool ExternalOutbound::TrySendEstablished(const OutboundPacket& packet) {
   const IpPacket& ip = packet.ip;
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
-  if (slot == kNoSlot || MayConcernNote(ip) || packet::GetHopLimit(ip.bytes.data()) <= 1) return false;
+  if (slot == kNoSlot || MayConcernSynEntry(ip) || packet::GetHopLimit(ip.bytes.data()) <= 1) return false;
   const Entry& entry = table_.GetEntry(slot);
   if (!entry.IsExternal() || !entry.IsAllowed() || !entry.HasAll(Entry::kResolved | Entry::kReplicated) ||
       IsUnacknowledgedHandshake(entry) || !SendPacket(packet, entry).is_forward)
@@ -71,7 +71,7 @@ PacketDisposition ExternalOutbound::ExecutePlan(const OutboundPacket& packet, co
   if (!result.is_forward) return result;
   const PacketDisposition sent = SendPacket(packet, table_.GetEntry(plan.slot));
   if (sent.is_forward && plan.step == HandshakeStep::kRefuse)
-    core_.tracker.DeleteNote(port, plan.flow, EntryType::kReceivedSyn);
+    core_.tracker.DeleteSynEntry(port, plan.flow, EntryType::kReceivedSyn);
   return sent;
 }
 
@@ -89,7 +89,7 @@ PacketDisposition ExternalOutbound::OpenConnection(const OutboundPacket& packet,
   PublicEnd end{plan.assignment};
   if (const Slot slot = FindExternalEntry(table_, slots); slot != kNoSlot) {
     end = PublicEnd::FromEntry(table_.GetEntry(slot));
-  } else if (!port.replicas->AwaitRestoreForHandshake(packet.key.key)) {
+  } else if (!port.replicas->PollRestoreForHandshake(packet.key.key)) {
     return kRestoreWait;
   } else if (FindAssignment(port, plan.assignment)->IsBlock()) {
     // The new translation is not chosen yet, so any former one counts.
@@ -107,10 +107,10 @@ PacketDisposition ExternalOutbound::OpenConnection(const OutboundPacket& packet,
                  .public_l4_port = end.l4_port};
   if (ip.IsSyn()) {
     const bool is_repeated = plan.flow[EntryType::kSentSyn] != kNoSlot;
-    result = core_.tracker.NoteSyn(port, packet.key, plan.flow, entry, ip);
+    result = core_.tracker.RecordSyn(port, packet.key, plan.flow, entry, ip);
     if (!result.is_forward) return result;
     if (!is_repeated) port.tenant_shard->CountRuleHits(plan.verdict.verdict);
-    // A later fragment creates no note, and is useless without the first one's.
+    // A later fragment creates no SYN entry, and is useless without the first one's.
     plan.slot = plan.flow[EntryType::kSentSyn];
     return plan.slot != kNoSlot ? kForward : PacketDisposition{DropReason::kNoConnection};
   }

@@ -1,7 +1,7 @@
 // The path from a VM to a gateway: executes external_plan.h, and translates the source.
 //
-// No other switch has an entry of such a connection, so nothing but a SYN, or what only a note admits, is sent before
-// two holders have this version of it. The gateway applies the delivery gate, to the packet's stamp.
+// No other switch has an entry of such a connection, so nothing but a SYN, or what only a SYN entry admits, is sent
+// before two holders have this version of it. The gateway applies the delivery gate, to the packet's stamp.
 #pragma once
 
 #include "switch/pipeline/external_plan.h"
@@ -22,14 +22,14 @@ class ExternalOutbound {
  private:
   PacketDisposition OpenConnection(const OutboundPacket& packet, const conntrack::SlotList& slots, ExternalPlan& plan);
   PacketDisposition TrackPacket(const OutboundPacket& packet, const conntrack::SlotList& slots, ExternalPlan& plan);
-  // `entry` is a connection or a note.
+  // `entry` is a connection or a SYN entry.
   PacketDisposition SendPacket(const OutboundPacket& packet, const Entry& entry);
 
   Core& core_;
   conntrack::Table& table_;
 };
 
-// Before `key` gets a connection or a note with the translation `end`, every holder must have deleted any other.
+// Before `key` gets a connection or a SYN entry with the translation `end`, every holder must have deleted any other.
 PacketDisposition PollFormerTranslations(const Context& context, LocalPort& port, const HashedKey& key, PublicEnd end);
 
 // For an admitted packet of the connection in `flow`, in either direction. Pins it, and waits for its replicas.

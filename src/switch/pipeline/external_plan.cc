@@ -16,7 +16,7 @@ bool HasConnectionOrNote(const FlowSlots& flow) {
          flow[EntryType::kReceivedSyn] != kNoSlot;
 }
 
-// A note admits what refuses a SYN, and the challenge ACK and RST that clear a stale socket.
+// A SYN entry admits what refuses a SYN, and the challenge ACK and RST that clear a stale socket.
 Slot FindAdmittingEntry(const Core& core, const OutboundPacket& packet, const conntrack::SlotList& slots,
                         const ExternalPlan& plan) {
   const IpPacket& ip = packet.ip;
@@ -92,7 +92,7 @@ ExternalPlan PlanExternalPacket(const Core& core, const OutboundPacket& packet, 
     plan.verdict = core.tracker.FindVerdict(port, packet.key, plan.flow, assignment,
                                             table.GetEntry(plan.slot).IsInitiator(), /*needs_rules=*/false, use);
     if (!plan.verdict.IsAllowed()) plan.disposition = HoldUntilFirstLease(core, {DropReason::kConnectionBlocked});
-  } else if (!ip.IsSyn() && use == VerdictUse::kPacket && !port.replicas->AwaitRestore(packet.key.key)) {
+  } else if (!ip.IsSyn() && use == VerdictUse::kPacket && !port.replicas->PollRestore(packet.key.key)) {
     plan.disposition = kRestoreWait;
   } else {
     plan.disposition = ip.IsSyn() || CanOpenFlow(ip) ? PlanOpen(core, packet, use, plan)

@@ -45,7 +45,7 @@ TEST_P(SynFragmentTest, SynHasItsOwnVerdictOnATupleInTheOppositeOrientation) {
   EXPECT_EQ(CountDeliveredFragments(client, server, BuildSyn()), 3);
 }
 
-TEST_P(SynFragmentTest, NoteAdmitsNoFragmentOfAnotherSegment) {
+TEST_P(SynFragmentTest, SynEntryAdmitsNoFragmentOfAnotherSegment) {
   ASSERT_TRUE(PassesToServer(kTcpSyn));
   const Bytes segment = client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpAck, 1, 1}, payload);
   EXPECT_EQ(CountDeliveredFragments(client, server, segment), 0);

@@ -100,7 +100,7 @@ std::optional<PacketDisposition> HoldQueue::FindEarlierWait(PortId port, Stage s
   return is_first ? std::nullopt : std::optional(flow->second.disposition);
 }
 
-std::optional<PacketDisposition> HoldQueue::AwaitEarlierInbound(PortId port, uint64_t flow_hash) {
+std::optional<PacketDisposition> HoldQueue::PollEarlierInbound(PortId port, uint64_t flow_hash) {
   const std::optional<PacketDisposition> earlier = FindEarlierWait(port, Stage::kInbound, flow_hash);
   if (!earlier) return std::nullopt;
   Queue& queue = queues_.at(port);

@@ -42,7 +42,7 @@ class HoldQueue {
   std::optional<PacketDisposition> FindEarlierWait(PortId port, HeldPacket::Stage stage, uint64_t flow_hash) const;
   // The same for an inbound packet that could pass now. What lets it pass nearly always releases the earlier ones too.
   // It overtakes one that a whole later replay has not released, such as a late duplicate from another connection.
-  std::optional<PacketDisposition> AwaitEarlierInbound(PortId port, uint64_t flow_hash);
+  std::optional<PacketDisposition> PollEarlierInbound(PortId port, uint64_t flow_hash);
   bool HasInboundFlow(PortId port, uint64_t flow_hash) const;
   bool empty() const { return queues_.empty(); }
 

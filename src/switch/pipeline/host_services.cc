@@ -15,7 +15,7 @@ constexpr size_t kMaxExclusiveMessageCount = 65536;
 
 void HostServices::ProcessInbox(HostInbox& inbox) {
   for (const ReceivedPackets& packets : inbox.received_counts) paths.RecordReceived(packets);
-  if (!inbox.received_counts.empty()) peer_leases_.NoteActivePeer(inbox.received_counts.back().peer);
+  if (!inbox.received_counts.empty()) peer_leases_.RecordActivePeer(inbox.received_counts.back().peer);
   for (const auto& [tenant, peer, packet_count] : inbox.sent_counts) paths.RecordSent(tenant, peer, packet_count);
   for (const IoDropSample& sample : inbox.drops) RecordIoDrop(*this, sample);
   for (const Endpoint peer : inbox.watched_peers) shared_.outages.WatchPeer(peer);
@@ -84,7 +84,7 @@ bool HostServices::HandleExclusiveMessage(Endpoint peer, MessageType type, packe
     case MessageType::kOpen:
       return shared_.replicator.HandleMessage(peer, type, body);
     default:
-      return shared_.routes.HandleMessage(peer, type, body);
+      return shared_.locations.HandleMessage(peer, type, body);
   }
 }
 
@@ -138,7 +138,7 @@ void HostServices::Tick() {
 void HostServices::TickExclusively() {
   ApplyPendingEpochs();
   shared_.replicator.Tick();
-  shared_.routes.Tick();
+  shared_.locations.Tick();
   shared_.outages.Tick(paths);
 }
 
@@ -160,7 +160,7 @@ Instant HostServices::GetNextDeadline() const {
 Instant HostServices::GetExclusiveDeadline() const {
   if (HasExclusiveMessages() || HasPendingEpochs()) return context.now;
   return std::min(
-      {shared_.replicator.GetNextDeadline(), shared_.routes.GetNextDeadline(), shared_.outages.GetNextDeadline()});
+      {shared_.replicator.GetNextDeadline(), shared_.locations.GetNextDeadline(), shared_.outages.GetNextDeadline()});
 }
 
 }  // namespace epochwall::datapath

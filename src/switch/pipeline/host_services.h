@@ -1,5 +1,5 @@
-// The protocols that concern the whole switch and no single port: peer leases, path counts, routes and the choice of
-// holders. Only the control thread runs them.
+// The protocols that concern the whole switch and no single port: peer leases, path counts, port locations and the
+// choice of holders. Only the control thread runs them.
 #pragma once
 
 #include "common/prefetch_list.h"

@@ -27,7 +27,7 @@ PacketDisposition RefreshQueryEntries(Core& core, LocalPort& port, const packet:
   }
   if (port.replicas->IsRestored() || FindQueryEntry(core, port, tuple)) return kForward;
   bool is_restored = true;
-  for (const HashedKey& key : keys) is_restored &= port.replicas->AwaitRestore(key.key);
+  for (const HashedKey& key : keys) is_restored &= port.replicas->PollRestore(key.key);
   PacketDisposition wait = kRestoreWait;
   wait.may_be_denied = true;
   return is_restored ? kForward : wait;
@@ -49,7 +49,7 @@ std::optional<QueryEntry> FindQueryEntry(const Core& core, const LocalPort& port
         continue;
       QueryEntry query{slot, key.key.ToTuple().ports, entry.IsAllowed()};
       if (tracker.IsStale(port, slot)) {
-        const std::optional<VersionedVerdict> verdict = tracker.Evaluate(port, slot);
+        const std::optional<VersionedVerdict> verdict = tracker.EvaluateEntry(port, slot);
         if (!verdict) continue;
         query.is_allowed = verdict->IsAllowed();
       }

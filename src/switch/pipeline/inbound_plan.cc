@@ -26,7 +26,7 @@ Orientations GetRequiredOrientations(const conntrack::Table& table, const Inboun
   switch (plan.step) {
     case HandshakeStep::kNone:
       return GetEntryOrientations(table, packet, plan.flow[EntryType::kConnection]);
-    case HandshakeStep::kNoteSyn:
+    case HandshakeStep::kRecordSyn:
     case HandshakeStep::kResetChallenge:
       return kSourceOpened;
     case HandshakeStep::kComplete:
@@ -82,12 +82,12 @@ class InboundPlanner {
     return entry.IsAllowed() && plan_.orientations == GetIngressOrientation(entry);
   }
 
-  // A SYN and an exact answer to a noted one are judged alike whatever entry a deferred holder has.
+  // A SYN and an exact answer to a recorded one are judged alike whatever entry a deferred holder has.
   bool PollRestore() {
-    const bool is_handshake = plan_.step == HandshakeStep::kNoteSyn || plan_.step == HandshakeStep::kComplete ||
+    const bool is_handshake = plan_.step == HandshakeStep::kRecordSyn || plan_.step == HandshakeStep::kComplete ||
                               plan_.step == HandshakeStep::kRefuse;
-    return is_handshake ? port_.replicas->AwaitRestoreForHandshake(packet_.key.key)
-                        : port_.replicas->AwaitRestore(packet_.key.key);
+    return is_handshake ? port_.replicas->PollRestoreForHandshake(packet_.key.key)
+                        : port_.replicas->PollRestore(packet_.key.key);
   }
 
   // An entry that has yet to be restored could forbid the packet. Only a TCP sender's confirmed entry decides alone,

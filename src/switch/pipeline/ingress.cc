@@ -64,7 +64,7 @@ bool Ingress::CheckDestination(InboundPacket& packet) {
   const PacketHeader& header = packet.header;
   const LocalPort* port = packet.port = core_.ports.Find(header.destination_port);
   if (port == nullptr || IsForLaterBinding(header, *port, core_.context.GetAppliedEpoch()) ||
-      core_.routes.Resolve(port->id, {port->binding}).binding != port->binding) [[unlikely]] {
+      core_.locations.Resolve(port->id, {port->binding}).binding != port->binding) [[unlikely]] {
     slow_path_.ProcessForOtherBinding(packet);
     return false;
   }
@@ -91,7 +91,7 @@ void Ingress::ReceivePacket(const InboundPacket& packet) {
 
 Slot Ingress::FindEstablishedEntry(const InboundPacket& packet) {
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
-  if (slot == kNoSlot || MayConcernNote(packet.ip) || MayHaveUnsolicitedPorts(packet.ip)) return kNoSlot;
+  if (slot == kNoSlot || MayConcernSynEntry(packet.ip) || MayHaveUnsolicitedPorts(packet.ip)) return kNoSlot;
   const PacketHeader& header = packet.header;
   const Entry& entry = table_.GetEntry(slot);
   const unsigned required_flags =
@@ -113,49 +113,49 @@ Slot Ingress::FindEstablishedEntry(const InboundPacket& packet) {
 void Ingress::DeliverPacket(const InboundPacket& packet, Orientations orientations, bool has_entry,
                             lease::Lease lease) {
   const LocalPort& port = *packet.port;
-  if (port.redirect_order && !MayHaveUnsavedRoute(packet.header, port.binding)) [[unlikely]]
+  if (port.redirect_order && !MayHaveUnsavedLocation(packet.header, port.binding)) [[unlikely]]
     port.redirect_order->RecordDelivery(packet.header, packet.ip, port.partition->usage.entry_count);
   const Context& context = core_.context;
   if (packet.header.source_binding > context.leases.GetFloor(context.now).epoch) [[unlikely]]
     RecordSender(core_, packet);
-  std::optional<Admission> admission;
+  std::optional<DeliveryRecord> record;
   if (port.udp_address == Endpoint{}) {
     if (port.has_ethernet_device && ethernet::IsLinkConfiguration(packet.ip)) [[unlikely]]
       return core_.drops.Record({DropReason::kForgedFrame},
                                 {&port, packet.header.source_port, port.id, &packet.ip.tuple});
-    admission = {.port = port.id,
-                 .binding = port.binding,
-                 .remote_port = packet.header.source_port,
-                 .key = packet.key.key,
-                 .orientations = orientations,
-                 .has_entry = has_entry,
-                 .epoch = lease.epoch,
-                 .time = core_.context.now,
-                 .deletion_sequence = core_.deletions.sequence(),
-                 .hairpin_epoch = packet.header.hairpin_epoch};
+    record = {.port = port.id,
+              .binding = port.binding,
+              .remote_port = packet.header.source_port,
+              .key = packet.key.key,
+              .orientations = orientations,
+              .has_entry = has_entry,
+              .epoch = lease.epoch,
+              .time = core_.context.now,
+              .deletion_sequence = core_.deletions.sequence(),
+              .hairpin_epoch = packet.header.hairpin_epoch};
   }
   const bool is_routed = packet.header.Has(PacketHeader::kRouted);
   packet::ByteSpan bytes = packet.ip.bytes;
   if (packet.ip.tuple.protocol == packet::kVrrpProtocol && !is_routed && !packet.header.Has(PacketHeader::kExternal))
       [[unlikely]]
     bytes = ethernet::DecapsulateVrrp(packet.ip).value_or(packet.ip).bytes;
-  uint8_t* const written = WriteFrame(*packet.port, bytes, packet.key.hash, lease, admission ? &*admission : nullptr);
+  uint8_t* const written = WriteFrame(*packet.port, bytes, packet.key.hash, lease, record ? &*record : nullptr);
   if (is_routed) packet::SetHopLimit(written, packet::GetHopLimit(bytes.data()) - 1);
 }
 
 uint8_t* Ingress::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
-                             const Admission* admission) {
+                             const DeliveryRecord* record) {
   const size_t size = packet::kVmLinkHeaderSize + ip_packet.size();
   const bool is_ethernet = port.udp_address == Endpoint{} && port.has_ethernet_device;
   const size_t frame_size = size + (is_ethernet ? packet::kEthernetHeaderSize : 0);
   Output& output = core_.context.worker->output;
-  uint8_t* const frame = admission != nullptr
-                             ? output.ReserveTun(port.tenant->id, frame_size, flow_hash, lease, *admission)
+  uint8_t* const frame = record != nullptr
+                             ? output.ReserveTun(port.tenant->id, frame_size, flow_hash, lease, *record)
                              : output.ReserveVm(port.tenant->id, port.udp_address, frame_size, flow_hash, lease);
   packet::Writer writer(frame);
   writer.Write<uint64_t>(ToNumber(port.id) | (is_ethernet ? kEthernetFrameFlag : 0));
   if (is_ethernet) {
-    const PortId sender = admission != nullptr ? admission->remote_port : PortId{};
+    const PortId sender = record != nullptr ? record->remote_port : PortId{};
     writer.WriteBytes(MakeEthernetHeader(core_, port, ip_packet, sender).bytes());
   }
   writer.WriteBytes(ip_packet);

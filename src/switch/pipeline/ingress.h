@@ -26,7 +26,7 @@ class Ingress {
   // Writes a VM-link frame, which must leave before `lease` expires.
   // Returns the copy of `ip_packet`, which may be changed until the next frame is written.
   uint8_t* WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,
-                      const Admission* admission = nullptr);
+                      const DeliveryRecord* record = nullptr);
 
  private:
   void ParsePackets(std::span<const packet::TunnelDatagram* const> datagrams, PacketBatch<InboundPacket>& batch);

@@ -45,7 +45,7 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPo
         table.FindFlow(*port.partition, table.Hash(*port.partition, table.GetKey(slot)), entry.remote_port);
     if (DescribeConnection(core, port, flow[EntryType::kConnection])) return std::nullopt;
   }
-  const std::optional<VersionedVerdict> current = core.tracker.Evaluate(port, slot);
+  const std::optional<VersionedVerdict> current = core.tracker.EvaluateEntry(port, slot);
   if (!current) return std::nullopt;
 
   const bool is_initiator = entry.HasAny(Entry::kInitiator);

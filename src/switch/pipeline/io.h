@@ -10,7 +10,7 @@
 #include "switch/packet/ecn.h"
 #include "switch/packet/ethernet_header.h"
 #include "switch/packet/ip_packet.h"
-#include "switch/pipeline/admission.h"
+#include "switch/pipeline/delivery_record.h"
 
 namespace epochwall::datapath {
 
@@ -81,9 +81,9 @@ class Output {
   // `lease`, which has the epoch at which it passed the delivery gate.
   virtual uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
                              lease::Lease lease) = 0;
-  // The same for a TUN port. Datapath::Readmit can replace the frame's lease.
+  // The same for a TUN port. Datapath::RevalidateDelivery can replace the frame's lease.
   virtual uint8_t* ReserveTun(TenantId tenant, size_t size, uint32_t flow_hash, lease::Lease lease,
-                              const Admission& /*admission*/) {
+                              const DeliveryRecord& /*record*/) {
     return ReserveVm(tenant, {}, size, flow_hash, lease);
   }
 
@@ -96,7 +96,7 @@ class Output {
   virtual void RemovePort(PortId /*port*/) {}
   virtual DeviceState GetDeviceState(PortId /*port*/, Endpoint /*udp_address*/) { return DeviceState::kPresent; }
   // A barrier has passed once the VM frames that any worker had reserved at its start are sent or dropped, or will be
-  // readmitted before they are sent. All three are called only on worker 0's Output.
+  // revalidated before they are sent. All three are called only on worker 0's Output.
   virtual uint64_t StartDeliveryBarrier() { return 0; }
   // A barrier that need only wait for the frames of tenants for which `is_affected` returns true.
   virtual uint64_t StartTenantBarrier(absl::FunctionRef<bool(TenantId)> /*is_affected*/) {

@@ -168,7 +168,7 @@ TEST_P(IsolationTest, FloodWithinALargeQuotaLeavesRoomForNeighbours) {
   fleet.Run(100ms);
   FloodOpens(5000);
   EXPECT_EQ(fleet.TakeDeliveries().size(), 4000);
-  EXPECT_TRUE(fleet.GetDatapath(0).GetStatus().has_refused_for_room);
+  EXPECT_TRUE(fleet.GetDatapath(0).GetStatus().has_table_full_drop);
   EXPECT_TRUE(Connect());
 }
 

@@ -165,19 +165,19 @@ TEST_P(RedirectOrderTest, RecordOutlastsANewBindingOnItsHostAndIsThenFreed) {
     EXPECT_NE(pages.GetTag(page), conntrack::PageStore::kPortRowTag);
 }
 
-TEST_P(RedirectOrderTest, CutOffSenderKeepsAnAnnouncedRouteAcrossARestart) {
+TEST_P(RedirectOrderTest, CutOffSenderKeepsAnAnnouncedLocationAcrossARestart) {
   ASSERT_TRUE(Connect());
   fleet.Run(1s);
   ExpectNoLossAtCutOffSendersRestart();
 }
 
-TEST_P(RedirectOrderTest, CutOffSenderThatCannotSaveARouteLosesNoPacketAtARestart) {
+TEST_P(RedirectOrderTest, CutOffSenderThatCannotSaveALocationLosesNoPacketAtARestart) {
   using conntrack::PageStore;
   ASSERT_TRUE(Connect());
   fleet.Run(1s);
   PageStore& pages = fleet.GetDatapath(client.host_index).GetPages();
   for (conntrack::PageNumber page = 0; page < pages.page_count(); ++page) {
-    if (pages.GetTag(page) == PageStore::kRouteTag) pages.FreePage(page);
+    if (pages.GetTag(page) == PageStore::kLocationTag) pages.FreePage(page);
   }
   while (pages.AllocatePage(PageStore::kUpdateLogTag) != 0) continue;
   Restart(client.host_index);

@@ -9,8 +9,8 @@ namespace {
 
 using conntrack::HandshakeStep;
 
-bool PollRestore(const OutboundPacket& packet, VerdictUse use) {
-  return use == VerdictUse::kQuery || packet.port->replicas->AwaitRestore(packet.key.key);
+bool IsKeyRestored(const OutboundPacket& packet, VerdictUse use) {
+  return use == VerdictUse::kQuery || packet.port->replicas->PollRestore(packet.key.key);
 }
 
 // A restore may have yet to return the destination's entry, or a pin that names another owner of the address.
@@ -52,7 +52,7 @@ PacketDisposition CheckDestination(const Core& core, const OutboundPacket& packe
   if (plan.step == HandshakeStep::kDrop) return {DropReason::kNoConnection};
   if (ip.IsSynAck() && plan.step != HandshakeStep::kComplete &&
       !MayRepeatSynAck(core.context, *packet.port, packet.key, slots, remote_port, ip))
-    return PollRestore(packet, use) ? PacketDisposition{DropReason::kNoConnection} : kRestoreWait;
+    return IsKeyRestored(packet, use) ? PacketDisposition{DropReason::kNoConnection} : kRestoreWait;
   return kForward;
 }
 
@@ -80,7 +80,7 @@ OutboundPlan PlanOutboundPacket(const Core& core, const OutboundPacket& packet, 
   // The header of a first SYN-ACK describes an entry that does not exist yet.
   if (!plan.disposition.is_forward || plan.step == HandshakeStep::kComplete) return plan;
   Slot& slot = plan.flow[EntryType::kConnection];
-  if (ip.IsSyn() || (slot == kNoSlot && CanOpenFlow(ip) && PollRestore(packet, use))) {
+  if (ip.IsSyn() || (slot == kNoSlot && CanOpenFlow(ip) && IsKeyRestored(packet, use))) {
     PlanOpen(core, packet, use, plan);
     return plan;
   }
@@ -120,8 +120,8 @@ void PlanWithoutOpen(const Core& core, const OutboundPacket& packet, VerdictUse 
   header.stamp = newest.epoch;
   header.destination_binding = newest.remote_binding;
   header.flags |= allowed;
-  plan.peer = core.routes.Resolve(header.destination_port, {newest.remote_binding, newest.peer}).peer;
-  if (NeedsRestoredEntry(core, packet, plan, may_pass) && !PollRestore(packet, use)) {
+  plan.peer = core.locations.Resolve(header.destination_port, {newest.remote_binding, newest.peer}).peer;
+  if (NeedsRestoredEntry(core, packet, plan, may_pass) && !IsKeyRestored(packet, use)) {
     plan.disposition = kRestoreWait;
     plan.disposition.may_be_denied = slot == kNoSlot ? !header.Has(PacketHeader::kSourceMayOpen) : !may_pass;
   } else if (!may_pass) {

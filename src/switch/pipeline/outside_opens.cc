@@ -15,7 +15,7 @@ size_t GetPortEntryLimit(const Core& core, const LocalPort& port) {
 void EvictHandshake(conntrack::Table& table, LocalPort& port, const OutsideOpens::Handshake& handshake) {
   conntrack::Partition& partition = *port.partition;
   const FlowSlots flow = table.FindFlow(partition, table.Hash(partition, handshake.key), handshake.assignment);
-  if (const Slot note = flow[EntryType::kReceivedSyn]; note != kNoSlot) table.Delete(partition, note);
+  if (const Slot syn_entry = flow[EntryType::kReceivedSyn]; syn_entry != kNoSlot) table.Delete(partition, syn_entry);
   const Slot slot = flow[EntryType::kConnection];
   if (slot == kNoSlot || !IsUnacknowledgedHandshake(table.GetEntry(slot))) return;
   table.Delete(partition, slot);

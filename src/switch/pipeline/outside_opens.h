@@ -10,7 +10,7 @@
 namespace epochwall::datapath {
 
 PacketDisposition CheckOutsideOpen(const Core& core, const LocalPort& port);
-// After the open's note or entry has been created.
+// After the open's SYN entry or entry has been created.
 void RecordOutsideOpen(Core& core, LocalPort& port, const conntrack::Key& key, PortId assignment);
 // Frees what an idle port no longer needs.
 void ExpireExternalState(Instant now, LocalPort& port);

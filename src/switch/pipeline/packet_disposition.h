@@ -12,9 +12,9 @@ struct PacketDisposition {
   RuleId rule{};               // The denying rule, if one matched.
   Duration timeout{};          // From the packet's arrival.
   bool may_be_denied = false;  // It would be denied as a new connection, so it is held apart from allowed packets.
-  Duration retry_interval = replica::ReplicatedPort::kAwaitInterval;  // Unless an event causes a replay sooner.
-  bool may_be_overtaken = false;  // By its VM's later segments without the SYN flag.
-  bool awaits_budget = false;     // Its tenant may lack time for verdicts.
+  Duration retry_interval = replica::ReplicatedPort::kPollInterval;  // Unless an event causes a replay sooner.
+  bool may_be_overtaken = false;                                     // By its VM's later segments without the SYN flag.
+  bool awaits_budget = false;                                        // Its tenant may lack time for verdicts.
   bool is_forward = false;
 };
 

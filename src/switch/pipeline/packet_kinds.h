@@ -66,8 +66,8 @@ inline bool IsTooBig(const IpPacket& ip, size_t mtu) {
                                    (packet::Load<uint16_t>(&ip.bytes[6]) & packet::kIpv4DontFragment) != 0);
 }
 
-// Even with a connection, such a segment may create, answer or refuse a noted SYN.
-inline bool MayConcernNote(const IpPacket& ip) { return (ip.tcp_flags & (packet::kTcpSyn | packet::kTcpRst)) != 0; }
+// Even with a connection, such a segment may create, answer or refuse a recorded SYN.
+inline bool MayConcernSynEntry(const IpPacket& ip) { return (ip.tcp_flags & (packet::kTcpSyn | packet::kTcpRst)) != 0; }
 
 inline void SetInferredFlow(const IpPacket& ip, PacketHeader& header) {
   header.entry_id = 0;

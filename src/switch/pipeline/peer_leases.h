@@ -15,7 +15,7 @@ class PeerLeases {
 
   // Switches to ask besides those that were heard from recently.
   void SetFallbackPeers(std::vector<Endpoint> peers);
-  void NoteActivePeer(Endpoint peer) { GetCell(peer).peer = peer; }
+  void RecordActivePeer(Endpoint peer) { GetCell(peer).peer = peer; }
   // For a packet from `peer` that failed the delivery gate.
   void RequestFromSender(Endpoint peer);
 

@@ -73,7 +73,7 @@ std::optional<uint64_t> DescribeConnection(const Core& core, const LocalPort& ow
   const conntrack::Table& table = core.context.table;
   const Slot slot = table.FindFlow(*owner.partition, table.Hash(*owner.partition, query.key),
                                    query.sending_port)[EntryType::kConnection];
-  if (slot == kNoSlot) return owner.replicas->AwaitRestore(query.key) ? std::optional(uint64_t{0}) : std::nullopt;
+  if (slot == kNoSlot) return owner.replicas->PollRestore(query.key) ? std::optional(uint64_t{0}) : std::nullopt;
   const Entry& entry = table.GetEntry(slot);
   if (!entry.HasAny(Entry::kConfirmed) || conntrack::IsClosed(entry)) return 0;
   return kHasConnection | (entry.IsInitiator() ? kIsInitiator : uint64_t{0});
@@ -120,7 +120,7 @@ bool MayLackPin(const Context& context, const OutboundPacket& packet, const conn
   return HasSharedAddresses(*packet.port) && packet.port->policy->OwnsAddress(ip.tuple.source) &&
          std::ranges::none_of(slots, [&](Slot slot) {
            const Entry& entry = context.table.GetEntry(slot);
-           return entry.HasAny(Entry::kPinned) || entry.IsNote() ||
+           return entry.HasAny(Entry::kPinned) || entry.IsSynEntry() ||
                   (!is_tcp && entry.IsConnection() && entry.IsInitiator());
          });
 }
@@ -145,7 +145,7 @@ PacketDisposition PinRecovery::RecoverPin(Core& core, const OutboundPacket& pack
 
   PacketDisposition wait = kRestoreWait;
   wait.may_be_denied = true;
-  Query* const query = port.replicas->AwaitRestore(packet.key.key) ? FindOrStartQuery(core, packet) : nullptr;
+  Query* const query = port.replicas->PollRestore(packet.key.key) ? FindOrStartQuery(core, packet) : nullptr;
   if (query == nullptr) return wait;
   std::erase_if(query->pending_owners, [&](PortId owner) {
     return !policy::CanReceive(context.store.FindPort(owner), packet.ip.tuple.destination);
@@ -155,7 +155,7 @@ PacketDisposition PinRecovery::RecoverPin(Core& core, const OutboundPacket& pack
     query->next_send_time = context.now + wait.retry_interval;
     for (const PortId owner : query->pending_owners) {
       const policy::Port& remote = *context.store.FindPort(owner);
-      SendOwnerMessage(context, core.routes.Resolve(owner, {remote.binding, remote.host->tunnel}).peer,
+      SendOwnerMessage(context, core.locations.Resolve(owner, {remote.binding, remote.host->tunnel}).peer,
                        {.receiving_port = owner,
                         .sending_port = port.id,
                         .nonce = query->nonce,

@@ -53,35 +53,38 @@ PortId ResolveDatagram(const Context& context, const OutboundPacket& packet, con
   return policy::CanReceive(owner, address) ? owner->id : pin.remote_port;
 }
 
-// Of the notes that `matches` selects: one whose port can receive, and then the latest.
+// Of the SYN entries that `matches` selects: one whose port can receive, and then the latest.
 template <typename Predicate>
-const Entry* FindNote(const Context& context, const OutboundPacket& packet, const SlotList& slots, Predicate matches) {
-  const auto get_rank = [&](const Entry& note) {
-    return std::pair(CanReceive(context, *packet.port, packet.ip.tuple, note), note.last_seen);
+const Entry* FindSynEntry(const Context& context, const OutboundPacket& packet, const SlotList& slots,
+                          Predicate matches) {
+  const auto get_rank = [&](const Entry& syn_entry) {
+    return std::pair(CanReceive(context, *packet.port, packet.ip.tuple, syn_entry), syn_entry.last_seen);
   };
   const Entry* found = nullptr;
   for (const Slot slot : slots) {
     const Entry& entry = context.table.GetEntry(slot);
-    if (entry.IsNote() && matches(entry) && (found == nullptr || get_rank(entry) > get_rank(*found))) found = &entry;
+    if (entry.IsSynEntry() && matches(entry) && (found == nullptr || get_rank(entry) > get_rank(*found)))
+      found = &entry;
   }
   return found;
 }
 
-const Entry* FindAnsweredNote(const Context& context, const OutboundPacket& packet, const SlotList& slots, Slot pin) {
+const Entry* FindAnsweredSynEntry(const Context& context, const OutboundPacket& packet, const SlotList& slots,
+                                  Slot pin) {
   const IpPacket& ip = packet.ip;
-  const auto answers_syn = [&](const Entry& note) {
-    return note.GetType() == EntryType::kReceivedSyn && conntrack::AnswersSyn(note.syn, ip);
+  const auto answers_syn = [&](const Entry& syn_entry) {
+    return syn_entry.GetType() == EntryType::kReceivedSyn && conntrack::AnswersSyn(syn_entry.syn, ip);
   };
-  const auto has_exact_number = [&](const Entry& note) {
-    if (note.GetType() == EntryType::kSentSyn)
-      return ip.tcp_flags == packet::kTcpRst && note.syn.HasChallenge(ip.tcp_sequence);
-    return answers_syn(note) && (ip.is_icmp_error || ip.tcp_acknowledgement == note.syn.sequence + 1);
+  const auto has_exact_number = [&](const Entry& syn_entry) {
+    if (syn_entry.GetType() == EntryType::kSentSyn)
+      return ip.tcp_flags == packet::kTcpRst && syn_entry.syn.HasChallenge(ip.tcp_sequence);
+    return answers_syn(syn_entry) && (ip.is_icmp_error || ip.tcp_acknowledgement == syn_entry.syn.sequence + 1);
   };
-  if (const Entry* const note = FindNote(context, packet, slots, has_exact_number)) return note;
+  if (const Entry* const syn_entry = FindSynEntry(context, packet, slots, has_exact_number)) return syn_entry;
   // A retransmitted SYN-ACK's number may also lie within the data of another owner's SYN.
   if (pin != kNoSlot && ip.IsSynAck() && conntrack::BelongsToHandshake(FindHandshake(context.table, pin), ip))
     return nullptr;
-  return FindNote(context, packet, slots, answers_syn);
+  return FindSynEntry(context, packet, slots, answers_syn);
 }
 
 PortId ResolveSegment(const Context& context, const OutboundPacket& packet, const SlotList& slots, Slot pin_slot) {
@@ -93,10 +96,12 @@ PortId ResolveSegment(const Context& context, const OutboundPacket& packet, cons
         handshake && handshake->syn_sequence == ip.tcp_sequence && context.store.FindPort(pin->remote_port) != nullptr;
     return is_repeated ? pin->remote_port : ResolveUnpinned(context, packet, slots);
   }
-  if (const Entry* const note = FindAnsweredNote(context, packet, slots, pin_slot)) return note->remote_port;
+  if (const Entry* const syn_entry = FindAnsweredSynEntry(context, packet, slots, pin_slot))
+    return syn_entry->remote_port;
   if (conntrack::IsEmptyAck(ip) && (pin == nullptr || IsTcpPinInactive(context, *packet.port, ip.tuple, *pin))) {
-    const Entry* const challenged = FindNote(context, packet, slots, [&](const Entry& note) {
-      return note.GetType() == EntryType::kReceivedSyn && CanReceive(context, *packet.port, packet.ip.tuple, note);
+    const Entry* const challenged = FindSynEntry(context, packet, slots, [&](const Entry& syn_entry) {
+      return syn_entry.GetType() == EntryType::kReceivedSyn &&
+             CanReceive(context, *packet.port, packet.ip.tuple, syn_entry);
     });
     if (challenged != nullptr) return challenged->remote_port;
   }

@@ -23,20 +23,20 @@ void PinTracker::SetPin(LocalPort& port, Slot slot, const std::optional<Handshak
   if (!handshake) return;
   // Another owner's late SYN-ACK must not take the connection.
   for (const Slot other : slots) {
-    if (const Entry& note = table_.GetEntry(other);
-        note.IsNote() && note.remote_port != table_.GetEntry(slot).remote_port)
+    if (const Entry& syn_entry = table_.GetEntry(other);
+        syn_entry.IsSynEntry() && syn_entry.remote_port != table_.GetEntry(slot).remote_port)
       table_.Delete(*port.partition, other);
   }
 }
 
 PacketDisposition PinTracker::CompleteHandshake(LocalPort& port, const HashedKey& key, FlowSlots& flow,
                                                 conntrack::Sender sender, const IpPacket& syn_ack) {
-  const Slot note = flow[sender == conntrack::Sender::kRemote ? EntryType::kSentSyn : EntryType::kReceivedSyn];
-  const uint32_t syn_sequence = table_.GetEntry(note).syn.sequence;
+  const Slot syn_entry = flow[sender == conntrack::Sender::kRemote ? EntryType::kSentSyn : EntryType::kReceivedSyn];
+  const uint32_t syn_sequence = table_.GetEntry(syn_entry).syn.sequence;
   const auto data_size = static_cast<uint16_t>(syn_ack.tcp_acknowledgement - syn_sequence - 1);
   const PacketDisposition result = tracker_.CompleteHandshake(port, key, flow, sender, syn_ack);
   if (result.is_forward)
-    SetPin(port, flow[EntryType::kConnection], Handshake{syn_sequence, data_size, /*was_noted=*/true});
+    SetPin(port, flow[EntryType::kConnection], Handshake{syn_sequence, data_size, /*was_syn_observed=*/true});
   return result;
 }
 
@@ -44,7 +44,7 @@ PacketDisposition PinTracker::PinRemotePort(LocalPort& port, const HashedKey& ke
                                             Epoch epoch, const IpPacket& ip) {
   Slot slot = flow.FindConnectionOrTombstone();
   const bool is_pinned = slot != kNoSlot && table_.GetEntry(slot).HasAny(Entry::kPinned);
-  if (!is_pinned && !port.replicas->AwaitRestore(key.key)) return kRestoreWait;
+  if (!is_pinned && !port.replicas->PollRestore(key.key)) return kRestoreWait;
   if (slot == kNoSlot) {
     if (const PacketDisposition result = tracker_.CheckCapacity(port); !result.is_forward) return result;
     Entry tombstone{
@@ -57,7 +57,8 @@ PacketDisposition PinTracker::PinRemotePort(LocalPort& port, const HashedKey& ke
   if (Entry& entry = table_.GetEntry(slot); !entry.IsConnection()) entry.last_seen = context_.pages.progress().clock;
   const std::optional<Handshake> handshake = ip.IsSynAck() ? FindHandshake(table_, slot) : std::nullopt;
   // A stray SYN-ACK must not keep the entry from carrying the retransmissions of a handshake in progress.
-  const bool is_in_progress = handshake && handshake->was_noted && !table_.GetEntry(slot).HasAny(Entry::kEstablished);
+  const bool is_in_progress =
+      handshake && handshake->was_syn_observed && !table_.GetEntry(slot).HasAny(Entry::kEstablished);
   const bool is_new_handshake = ip.IsSynAck() && !is_in_progress && !BelongsToHandshake(handshake, ip);
   SetPin(port, slot, is_new_handshake ? std::optional(Handshake{ip.tcp_acknowledgement - 1}) : std::nullopt);
   return kForward;
@@ -68,7 +69,7 @@ PacketDisposition PinTracker::UnpinOtherPort(LocalPort& port, const HashedKey& k
   if (slots.empty()) return kForward;
   if (const Slot pin = FindPin(table_, slots); pin != kNoSlot) {
     if (table_.GetEntry(pin).remote_port == remote_port) return kForward;
-    if (!port.replicas->AwaitRestore(key.key)) return kRestoreWait;
+    if (!port.replicas->PollRestore(key.key)) return kRestoreWait;
     MovePin(table_, *port.partition, slots, kNoSlot);
   }
   return PollReplication(port, key, remote_port);
@@ -82,11 +83,11 @@ PacketDisposition PinTracker::PollReplication(LocalPort& port, const HashedKey& 
     if (entry.remote_port == remote_port && IsSoleOwner(port, key, entry)) continue;
     if (entry.HasAny(Entry::kPinned) && !entry.HasAny(Entry::kPinReplicated)) {
       // An unread holder may store another pin.
-      if (!port.replicas->AwaitRestore(key.key)) return kRestoreWait;
-      entry.SetFlags(Entry::kPinReplicated, port.replicas->AwaitRestoreQuorum(slot));
+      if (!port.replicas->PollRestore(key.key)) return kRestoreWait;
+      entry.SetFlags(Entry::kPinReplicated, port.replicas->PollRestoreQuorum(slot));
       is_replicated &= entry.HasAny(Entry::kPinReplicated);
     }
-    if (entry.HasAny(Entry::kReplacedPin) && port.replicas->AwaitDeletion(slot)) entry.flags &= ~Entry::kReplacedPin;
+    if (entry.HasAny(Entry::kReplacedPin) && port.replicas->PollDeletion(slot)) entry.flags &= ~Entry::kReplacedPin;
     is_replicated &= !entry.HasAny(Entry::kReplacedPin);
   }
   return is_replicated ? kForward : kHolderWait;

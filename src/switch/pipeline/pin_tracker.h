@@ -20,7 +20,7 @@ class PinTracker {
   // Tracker::CompleteHandshake, and the pin that follows from it.
   PacketDisposition CompleteHandshake(LocalPort& port, const HashedKey& key, FlowSlots& flow, conntrack::Sender sender,
                                       const IpPacket& syn_ack);
-  // For an admitted packet that answers no note. Adds a tombstone to `flow` if no entry can carry the pin.
+  // For an admitted packet that answers no SYN entry. Adds a tombstone to `flow` if no entry can carry the pin.
   // `remote_port` existed at `epoch`.
   PacketDisposition PinRemotePort(LocalPort& port, const HashedKey& key, FlowSlots& flow, PortId remote_port,
                                   Epoch epoch, const IpPacket& ip);

@@ -260,7 +260,7 @@ TEST_P(TcpTest, ResetThatMatchesSomeBitsDoesNotEndTheConnection) {
   }
 }
 
-TEST_P(TcpTest, HandshakeWhoseNoteWasOverwrittenReopensClosedEntries) {
+TEST_P(TcpTest, HandshakeWhoseSynEntryWasOverwrittenReopensClosedEntries) {
   Handshake();
   ASSERT_TRUE(SendToServer(packet::kTcpFin | kTcpAck, 101, 501) && SendToClient(packet::kTcpFin | kTcpAck, 501, 102));
   ASSERT_TRUE(SendToServer(kTcpAck, 102, 502) && SendToServer(kTcpSyn, 200, 0) && SendToServer(kTcpSyn, 100, 0));

@@ -95,7 +95,7 @@ TEST_P(HandshakeWipeTest, ServersEntryCarriesARetransmittedSynAck) {
   ExpectOnlyAllowedRetransmissionPasses();
 }
 
-TEST_P(HandshakeWipeTest, FirstSynAckNeedsTheNotesOfBothEnds) {
+TEST_P(HandshakeWipeTest, FirstSynAckNeedsTheSynEntriesOfBothEnds) {
   for (const Vm* vm : {&server, &client}) {
     ASSERT_TRUE(PassesToServer(kTcpSyn));
     WipeAndRestore(*vm);

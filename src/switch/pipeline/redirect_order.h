@@ -12,9 +12,9 @@
 namespace epochwall::datapath {
 
 // Whether the packet came by an announced route that its sender may forget at a restart.
-inline bool MayHaveUnsavedRoute(const packet::PacketHeader& header, Epoch binding) {
+inline bool MayHaveUnsavedLocation(const packet::PacketHeader& header, Epoch binding) {
   return !header.Has(packet::PacketHeader::kRedirected) && header.destination_binding < binding &&
-         header.Has(packet::PacketHeader::kUnsavedRoute);
+         header.Has(packet::PacketHeader::kUnsavedLocation);
 }
 
 class RedirectOrder {

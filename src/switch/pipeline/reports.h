@@ -146,8 +146,8 @@ struct Counters {
 struct Status {
   size_t entry_count = 0;  // One for each end of a connection, or of an unanswered SYN, that is on this host.
   size_t max_entries = 0;
-  bool has_refused_for_room = false;  // A packet was dropped as kTableFull in the last minute.
-  size_t attached_entry_count = 0;    // Found in the table at start.
+  bool has_table_full_drop = false;  // A packet was dropped as kTableFull in the last minute.
+  size_t attached_entry_count = 0;   // Found in the table at start.
   bool discarded_state_file = false;
   // Holders that are not listed or not filled, and replicas here that their hosts have not begun to fill.
   size_t missing_replica_count = 0;

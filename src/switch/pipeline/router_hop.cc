@@ -73,7 +73,7 @@ bool Outbound::TryProcessAtGateway(const OutboundPacket& packet, const conntrack
   ExternalPlan plan = PlanExternalPacket(core_, packet, slots, assignment, VerdictUse::kPacket);
   PacketDisposition disposition = external_.ExecutePlan(packet, slots, plan);
   if (disposition.is_forward) return true;
-  // A SYN changes no entry, and a stray one must not stall its tuple's connection.
+  // A SYN changes no connection, and a stray one must not stall its tuple's connection.
   disposition.may_be_overtaken = ip.IsSyn() && plan.flow[EntryType::kConnection] != kNoSlot;
   if (!TryHoldPacket(packet, disposition)) DropPacket(port, ip, disposition, assignment);
   return true;

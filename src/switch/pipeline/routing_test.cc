@@ -699,7 +699,7 @@ TEST_P(ReusedTupleTest, AnswerToASynDoesNotReachThePreviousOwner) {
   EXPECT_FALSE(reaches_previous_owner(kTcpAck | packet::kTcpRst));
   EXPECT_FALSE(reaches_previous_owner(kTcpSynAck));
   SetPreferredEnabled(true);
-  WipeAndStart({client.host_index});  // No replica has the note of the SYN.
+  WipeAndStart({client.host_index});  // No replica has the SYN entry.
   fleet.Run(1s);
   EXPECT_FALSE(reaches_previous_owner(kTcpSynAck));
   ConnectFrom(preferred, 101'000'000);

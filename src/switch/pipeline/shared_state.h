@@ -9,8 +9,8 @@
 #include "switch/pipeline/former_ports.h"
 #include "switch/pipeline/gateway_selector.h"
 #include "switch/pipeline/peer_outages.h"
+#include "switch/pipeline/port_locations.h"
 #include "switch/pipeline/port_state_store.h"
-#include "switch/pipeline/routes.h"
 #include "switch/replica/replicator.h"
 
 namespace epochwall::datapath {
@@ -30,7 +30,7 @@ struct SharedState {
         table(pages, ~config.seed, config.prepared_index, config.GetShardCount()),
         contexts(MakeContexts(config, dependencies, time)),
         ports(contexts, config.default_tenant_quota),
-        routes(contexts.back(), ports),
+        locations(contexts.back(), ports),
         replicator(
             contexts.back(), [this](size_t index) -> replica::Context& { return contexts[index]; },
             dependencies.listener, config.imported_entries),
@@ -47,7 +47,7 @@ struct SharedState {
   PortStateStore port_states{contexts.back()};
   PortTable ports;
   FormerPorts former_ports;
-  Routes routes;
+  PortLocations locations;
   PeerOutages outages{contexts.back()};
   GatewaySelector gateways{contexts.back(), ports};
   replica::Replicator replicator;

@@ -103,7 +103,7 @@ std::optional<uint16_t> FindPrivatePort(Context& context, LocalPort& port, Publi
 PacketDisposition AllocateSnatPort(Core& core, LocalPort& port, const Key& key, PublicEnd& end) {
   const Context& context = core.context;
   if (!port.replicas->IsRestored()) {
-    port.replicas->AwaitRestore(key);  // Lets the planner delist a silent holder.
+    port.replicas->PollRestore(key);  // Lets the planner delist a silent holder.
     return kRestoreWait;
   }
   SnatIndex& index = port.GetExternalState().snat;
@@ -147,7 +147,7 @@ PacketDisposition AllocateSnatPort(Core& core, LocalPort& port, const Key& key, 
   }
   if (undeleted_tombstone != kNoSlot) {
     end = PublicEnd::FromEntry(context.table.GetEntry(undeleted_tombstone));
-    if (!port.replicas->AwaitDeletion(undeleted_tombstone)) return kHolderWait;
+    if (!port.replicas->PollDeletion(undeleted_tombstone)) return kHolderWait;
     AddHint(context, port, key, end, index);
     return kForward;
   }

@@ -146,7 +146,7 @@ TEST_P(SynAckRetransmissionTest, DoesNotAnswerAnotherOwnersLowerSyn) {
       Build(client, server, {kClientPort, kServerPort, kTcpAck | packet::kTcpFin, kClientIsn + 1, kServerIsn + 1})));
   EXPECT_TRUE(PassesSynAck(client));
   ExpectEstablished(server);
-  EXPECT_FALSE(PassesSynAck(other, kClientIsn - 1000, kReversedSequence));  // The handshake has cleared that note.
+  EXPECT_FALSE(PassesSynAck(other, kClientIsn - 1000, kReversedSequence));  // The handshake has cleared that SYN entry.
 }
 
 TEST_P(SynAckRetransmissionTest, PassesIfAWipeRestoresAnEarlierConnection) {

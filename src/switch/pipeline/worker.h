@@ -39,7 +39,7 @@ class alignas(64) Worker {
   // Frees their results. The inboxes must be empty.
   void ReleaseLocalCopies();
 
-  // Only notes what EncryptPackets will send, so that no shard is locked while the bytes are moved.
+  // Only SYN entries what EncryptPackets will send, so that no shard is locked while the bytes are moved.
   void QueueTunnelPacket(TenantId tenant, Endpoint peer, const packet::PacketHeader& header, packet::ByteSpan ip_packet,
                          uint32_t flow_hash, uint16_t gso_size = 0) {
     tunnel_packets_.push_back({header, tenant, peer, ip_packet, flow_hash, gso_size});

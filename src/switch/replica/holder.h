@@ -75,7 +75,7 @@ class Holder {
   bool ApplyPush(Replica& replica, const Push& push);
   bool HandleRead(Endpoint peer, const Partition& partition, uint64_t token, packet::Reader body);
   bool HandleLookup(Endpoint peer, PortId port, const Replica& replica, packet::Reader body);
-  // Skips notes, and tombstones without a pin. Returns false if `message` has no room.
+  // Skips SYN entries, and tombstones without a pin. Returns false if `message` has no room.
   bool WriteRecord(MessageWriter& message, Slot slot) const;
 
   Context& context_;

@@ -29,27 +29,27 @@ ReplicatedPort::~ReplicatedPort() {
   partition_.log.clear();
 }
 
-bool ReplicatedPort::AwaitRestore(const conntrack::Key& key) { return IsRestored() || AwaitLookup(key, Holders::kAll); }
+bool ReplicatedPort::PollRestore(const conntrack::Key& key) { return IsRestored() || PollLookup(key, Holders::kAll); }
 
-bool ReplicatedPort::AwaitRestoreForHandshake(const conntrack::Key& key) {
+bool ReplicatedPort::PollRestoreForHandshake(const conntrack::Key& key) {
   if (IsRestored()) return true;
-  if (partition_.usage.tombstone_count >= kMaxDeferredTombstoneCount) return AwaitRestore(key);
-  if (AwaitLookup(key, Holders::kUndeferred)) return true;
-  handshake_awaited_until_ = context_.now + 4 * kAwaitInterval;
+  if (partition_.usage.tombstone_count >= kMaxDeferredTombstoneCount) return PollRestore(key);
+  if (PollLookup(key, Holders::kUndeferred)) return true;
+  handshake_awaited_until_ = context_.now + 4 * kPollInterval;
   scheduler_.needs_plan |= CountStreams(Holders::kUndeferred, &Stream::IsSilent) > 0;
   return false;
 }
 
-bool ReplicatedPort::AwaitLookup(const conntrack::Key& key, Holders holders) {
+bool ReplicatedPort::PollLookup(const conntrack::Key& key, Holders holders) {
   if (lookups_.Add(key)) ScheduleRun(context_.now);
   const uint64_t number = *lookups_.FindNumber(key);
   return has_placement_ && imported_records_.empty() &&
          CountStreams(holders, [&](const Stream& stream) { return !stream.HasAnsweredLookup(number); }) == 0 &&
-         AwaitCurrentAnswers(holders);
+         PollCurrentAnswers(holders);
 }
 
 // No later table could use a deferred holder's copy of a TCP entry, so that holder does not count.
-bool ReplicatedPort::AwaitReplication(Slot slot) {
+bool ReplicatedPort::PollReplication(Slot slot) {
   Entry& entry = context_.table.GetEntry(slot);
   const size_t ack_count =
       CountStreams(Holders::kUndeferred, [&](const Stream& stream) { return stream.HasVersion(entry.version); });
@@ -76,7 +76,7 @@ size_t ReplicatedPort::GetRequiredAckCount() const {
   return std::min(streams_.size(), std::clamp<size_t>(count, 1, 2));
 }
 
-bool ReplicatedPort::AwaitRestoreQuorum(Slot slot) {
+bool ReplicatedPort::PollRestoreQuorum(Slot slot) {
   const Entry& entry = context_.table.GetEntry(slot);
   const size_t holder_count =
       CountStreams(Holders::kUndeferred, [](const Stream& stream) { return !stream.is_suspended; });
@@ -91,7 +91,7 @@ bool ReplicatedPort::AwaitRestoreQuorum(Slot slot) {
   return false;
 }
 
-bool ReplicatedPort::AwaitDeletion(Slot slot) {
+bool ReplicatedPort::PollDeletion(Slot slot) {
   const Holders holders = context_.table.GetEntry(slot).IsTcp() ? Holders::kUndeferred : Holders::kAll;
   if (IsDeletedAt(holders, context_.table.GetEntry(slot))) return true;
   ExpediteEntry(slot);
@@ -100,11 +100,11 @@ bool ReplicatedPort::AwaitDeletion(Slot slot) {
     if (IsAmong(holders, stream) && !stream.HasVersion(version)) MarkNeeded(stream);
   }
   if (CountStreams(holders, [&](const Stream& stream) { return !stream.HasDeletion(version); }) == 0)
-    AwaitCurrentAnswers(holders);
+    PollCurrentAnswers(holders);
   return false;
 }
 
-bool ReplicatedPort::AwaitDeletions(uint64_t version) {
+bool ReplicatedPort::PollDeletions(uint64_t version) {
   if (partition_.usage.tombstone_count == 0) return true;
   bool is_acknowledged = has_placement_;
   for (auto& [host, stream] : streams_) {
@@ -113,7 +113,7 @@ bool ReplicatedPort::AwaitDeletions(uint64_t version) {
     MarkNeeded(stream);
   }
   if (!is_acknowledged) Flush();
-  return is_acknowledged && (version <= deleted_version_ || AwaitCurrentAnswers(Holders::kAll));
+  return is_acknowledged && (version <= deleted_version_ || PollCurrentAnswers(Holders::kAll));
 }
 
 bool ReplicatedPort::IsDeletedEverywhere(const Entry& tombstone) const { return IsDeletedAt(Holders::kAll, tombstone); }
@@ -133,7 +133,7 @@ bool ReplicatedPort::AreAnswersCurrent(Holders holders) const {
 }
 
 // All holders are asked together, so that no answer expires while a later one is awaited.
-bool ReplicatedPort::AwaitCurrentAnswers(Holders holders, Duration duration) {
+bool ReplicatedPort::PollCurrentAnswers(Holders holders, Duration duration) {
   if (AreAnswersCurrent(holders)) return true;
   const bool is_requested = CountStreams(holders, &Stream::AwaitsRequestedAnswer) > 0;
   for (auto& [host, stream] : streams_) {
@@ -145,7 +145,7 @@ bool ReplicatedPort::AwaitCurrentAnswers(Holders holders, Duration duration) {
   return false;
 }
 
-void ReplicatedPort::AwaitAllHolders(Duration duration) {
+void ReplicatedPort::MarkAllHoldersAwaited(Duration duration) {
   for (auto& [host, stream] : streams_) MarkNeeded(stream, duration);
 }
 
@@ -170,7 +170,7 @@ void ReplicatedPort::ExpediteEntry(Slot slot) {
   if (CountStreams([&](const Stream& stream) { return stream.IsLeftToScan(entry.version); }) > 0) {
     context_.table.MarkChanged(partition_, slot);
   }
-  for (auto& [host, stream] : streams_) stream.expedited_until = context_.now + 4 * kAwaitInterval;
+  for (auto& [host, stream] : streams_) stream.expedited_until = context_.now + 4 * kPollInterval;
   // Each poll of a held packet gets here, and running the port every time would take the CPU that its answers need.
   const auto is_delayed = [&](const Stream& stream) {
     return !stream.IsFlushRequested(entry.version) || stream.AwaitsBackgroundAdmission();
@@ -323,7 +323,7 @@ void ReplicatedPort::HandleReadProgress() {
 
 void ReplicatedPort::FinishRestoreIfRead() {
   if (IsRestored() || !has_placement_ || CountStreams(&Stream::IsRead) < streams_.size()) return;
-  if (!AwaitCurrentAnswers(Holders::kAll, kRestoreAwaitDuration)) return;
+  if (!PollCurrentAnswers(Holders::kAll, kRestoreAwaitDuration)) return;
   for (auto& [host, stream] : streams_) stream.RestartScan();
   scheduler_.needs_plan = true;
   if (CountCompleteReplicas() == 0) {

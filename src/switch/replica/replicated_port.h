@@ -25,24 +25,24 @@ class ReplicatedPort {
   ReplicatedPort(const ReplicatedPort&) = delete;
   ~ReplicatedPort();
 
-  // For the packet path. Each Await function returns true if there is nothing to wait for. Otherwise it starts the
-  // exchange, and the caller calls it again at least every kAwaitInterval while its packet waits.
-  static constexpr Duration kAwaitInterval = 50ms;
+  // For the packet path. Each Poll function returns true if there is nothing to wait for. Otherwise it starts the
+  // exchange, and the caller calls it again at least every kPollInterval while its packet waits.
+  static constexpr Duration kPollInterval = 50ms;
   bool IsRestored() const { return partition_.header->is_restored; }
   // Until every holder has answered for `key`, the lack of an entry proves nothing.
-  bool AwaitRestore(const conntrack::Key& key);
+  bool PollRestore(const conntrack::Key& key);
   // The same for a TCP handshake, which replaces any entry of its key, and so needs no deferred holder's answer.
-  bool AwaitRestoreForHandshake(const conntrack::Key& key);
+  bool PollRestoreForHandshake(const conntrack::Key& key);
   // For two other switches to store the connection in `slot`.
-  bool AwaitReplication(Slot slot);
+  bool PollReplication(Slot slot);
   // For so many holders to store the entry in `slot` that every restore reads it: all but one, and at least two.
-  bool AwaitRestoreQuorum(Slot slot);
+  bool PollRestoreQuorum(Slot slot);
   // For every holder to overwrite or delete its earlier copy of the entry in `slot`.
-  bool AwaitDeletion(Slot slot);
+  bool PollDeletion(Slot slot);
   // For every holder to delete each connection that the table had deleted by `version`.
-  bool AwaitDeletions(uint64_t version);
+  bool PollDeletions(uint64_t version);
   // Lets the planner replace the holders that are silent within `duration`, as if a packet waited for them.
-  void AwaitAllHolders(Duration duration);
+  void MarkAllHoldersAwaited(Duration duration);
   bool IsDeletedEverywhere(const Entry& tombstone) const;
   // Pushes every change so far without waiting for more.
   void Flush();
@@ -108,12 +108,12 @@ class ReplicatedPort {
   // No holder has copied entries since its last answer, or can copy those of a delisted holder.
   bool AreAnswersCurrent(Holders holders = Holders::kAll) const;
   bool IsAnswerCurrent(const Stream& stream) const;
-  bool AwaitLookup(const conntrack::Key& key, Holders holders);
+  bool PollLookup(const conntrack::Key& key, Holders holders);
   bool IsDeletedAt(Holders holders, const Entry& tombstone) const;
-  bool AwaitCurrentAnswers(Holders holders, Duration duration = 4 * kAwaitInterval);
-  void MarkAwaited(Stream& stream, Duration duration = 4 * kAwaitInterval);
+  bool PollCurrentAnswers(Holders holders, Duration duration = 4 * kPollInterval);
+  void MarkAwaited(Stream& stream, Duration duration = 4 * kPollInterval);
   // Like MarkAwaited, for a wait that only the holder's answer or its delisting ends.
-  void MarkNeeded(Stream& stream, Duration duration = 4 * kAwaitInterval);
+  void MarkNeeded(Stream& stream, Duration duration = 4 * kPollInterval);
   void ExpediteEntry(Slot slot);
   void AnnounceListings();
   void HandleReadProgress();

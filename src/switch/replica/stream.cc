@@ -412,7 +412,7 @@ bool Stream::MergeDeferredRecord(Record record, uint32_t clock) {
     if (IsDeferredByOtherTable()) return true;
     for (const Slot slot : table.FindAll(partition_, table.Hash(partition_, record.key))) {
       const Entry& entry = table.GetEntry(slot);
-      if (entry.IsNote() || entry.version == conntrack::kInitialVersion) continue;
+      if (entry.IsSynEntry() || entry.version == conntrack::kInitialVersion) continue;
       if (entry.remote_port == record.remote_port || record.Has(Record::kTombstone)) return true;
       record.flags &= ~Record::kPinned;
     }

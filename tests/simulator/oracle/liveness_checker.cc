@@ -11,7 +11,7 @@ constexpr Duration kTransitTime = 50ms;
 constexpr Duration kAnnouncementInterval = 640ms;
 constexpr Duration kLeaseRetryInterval = 100ms;
 // Just under a handshake's idle timeout.
-constexpr Duration kNoteLifetime = 119s;
+constexpr Duration kSynEntryLifetime = 119s;
 
 // Only the opener's entry of a datagram flow can be tentative.
 bool RetainsConfirmedEntry(const Connection& connection, Side side) {
@@ -58,7 +58,7 @@ std::optional<LivenessChecker::Conditions> LivenessChecker::FindConditions(const
 // Whether the pins of both ends must let the packet use one of the connections of `alternatives`.
 bool LivenessChecker::IsRouteCertain(const SentPacket& sent, const std::vector<Conditions>& alternatives) const {
   const PacketKind kind = sent.segment.kind;
-  if (kind == kSynAck || kind == kRefusal) return true;  // The note of its SYN routes it.
+  if (kind == kSynAck || kind == kRefusal) return true;  // Its SYN entry routes it.
   RouteChecker::Ports destinations = routes_.ListDestinations(sent);
   for (const Conditions& conditions : alternatives) {
     const PortId receiver = conditions.connection->ports[1 - sent.side];
@@ -203,7 +203,7 @@ bool LivenessChecker::AreConditionsMet(const SentPacket& sent, const Conditions&
   return (conditions.openers & ~context_.ledger.GetSurelyAllowed(connection, interval)) == 0 &&
          fleet.CanCommunicate(interval.ExtendStart(kExchangeTime), first, second) && has_leases &&
          IsEndReady(sent, conditions, 0) && IsEndReady(sent, conditions, 1) &&
-         (!conditions.syn_time || AreNotesIntact(sent, conditions));
+         (!conditions.syn_time || AreSynEntriesIntact(sent, conditions));
 }
 
 bool LivenessChecker::IsEndReady(const SentPacket& sent, const Conditions& conditions, Side side) const {
@@ -246,8 +246,8 @@ bool LivenessChecker::IsEndReady(const SentPacket& sent, const Conditions& condi
          (!condition.needs_two_holders || (*available & placement.GetOtherHolders()).count() >= 2);
 }
 
-// A note is not replicated, and another handshake on the tuple overwrites or clears it.
-bool LivenessChecker::AreNotesIntact(const SentPacket& sent, const Conditions& conditions) const {
+// A SYN entry is not replicated, and another handshake on the tuple overwrites or clears it.
+bool LivenessChecker::AreSynEntriesIntact(const SentPacket& sent, const Conditions& conditions) const {
   const RealTime syn_time = *conditions.syn_time;
   const std::vector<HandshakeInput>& inputs = handshake_inputs_.at(sent.flow);
   const auto is_foreign = [&](const HandshakeInput& input) {
@@ -258,14 +258,14 @@ bool LivenessChecker::AreNotesIntact(const SentPacket& sent, const Conditions& c
            !(sent.segment.kind == kSynAck && other.segment.local_isn == sent.segment.local_isn);
   };
   const auto has_same_table = [&](PortId port) { return replicas_.GetState(port).restored_at <= syn_time; };
-  return sent.time < syn_time + kNoteLifetime && std::ranges::none_of(inputs, is_foreign) &&
+  return sent.time < syn_time + kSynEntryLifetime && std::ranges::none_of(inputs, is_foreign) &&
          std::ranges::all_of(conditions.connection->ports, has_same_table);
 }
 
-bool LivenessChecker::MayLackNote(const SentPacket& sent, const Connection& connection) const {
+bool LivenessChecker::MayLackSynEntry(const SentPacket& sent, const Connection& connection) const {
   Conditions conditions{.syn_time = sent.segment.answered_syn.time};
   conditions.connection = &connection;
-  return !AreNotesIntact(sent, conditions);
+  return !AreSynEntriesIntact(sent, conditions);
 }
 
 void LivenessChecker::CheckRequiredPackets() const {

@@ -27,8 +27,8 @@ class LivenessChecker {
 
   size_t GetRequiredCount() const { return required_packets_.size(); }
   size_t restored_count() const { return restored_count_; }
-  // Whether a note of the SYN that `sent` answers may be gone.
-  bool MayLackNote(const SentPacket& sent, const Connection& connection) const;
+  // Whether the entry of the SYN that `sent` answers may be gone.
+  bool MayLackSynEntry(const SentPacket& sent, const Connection& connection) const;
 
  private:
   struct EndCondition {
@@ -43,7 +43,7 @@ class LivenessChecker {
     const Connection* connection = nullptr;
     Openers openers = 0;  // All are allowed.
     bool needs_admission = false;
-    std::optional<RealTime> syn_time;  // Both ends keep their notes of the SYN that was sent then.
+    std::optional<RealTime> syn_time;  // Both ends keep their SYN entries of the SYN that was sent then.
     std::array<EndCondition, 2> ends;
     bool may_wait = false;
   };
@@ -64,7 +64,7 @@ class LivenessChecker {
   bool AreConditionsMet(const SentPacket& sent, const Conditions& conditions) const;
   bool IsEndReady(const SentPacket& sent, const Conditions& conditions, Side side) const;
   bool IsRouteKnown(const SentPacket& sent, const Connection& connection) const;
-  bool AreNotesIntact(const SentPacket& sent, const Conditions& conditions) const;
+  bool AreSynEntriesIntact(const SentPacket& sent, const Conditions& conditions) const;
   const Attachment& GetAttachment(const Connection& connection, Side side) const;
   const SwitchNode& GetHost(const Connection& connection, Side side) const;
 

@@ -122,7 +122,7 @@ Openers Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId po
   const Openers openers = safety_.CheckDelivery(packet, connection, node);
   routes_.CheckDelivery(packet, connection, node);
   retention_.CheckDelivery(sent, connection, node,
-                           segment.kind == PacketKind::kSynAck && liveness_.MayLackNote(sent, connection));
+                           segment.kind == PacketKind::kSynAck && liveness_.MayLackSynEntry(sent, connection));
   if (segment.kind == PacketKind::kSynAck && !segment.is_stray && segment.openers != kBothOpeners &&
       segment.peer == port) {
     // A switch keeps its VM's packets in order, so this handshake is later than any SYN-ACK sent before its own packet.

@@ -41,7 +41,7 @@ void RetentionTracker::ScanSwitch(const SwitchNode& node) {
 }
 
 void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& connection, const SwitchNode& node,
-                                     bool may_lack_note) const {
+                                     bool may_lack_syn_entry) const {
   const End& sender = connection.ends[sent.side];
   const End& receiver = connection.ends[1 - sent.side];
   const bool has_entry = receiver.HasTableEntry(node.index());
@@ -61,7 +61,7 @@ void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& c
     return context_.vms.record().sent[packet].segment.answered_syn.isn == sent.segment.answered_syn.isn;
   };
   const bool lacks_entry =
-      !had_entry && !(may_lack_note && std::ranges::count_if(sender.syn_ack_inputs, is_same_syn_ack) > 1);
+      !had_entry && !(may_lack_syn_entry && std::ranges::count_if(sender.syn_ack_inputs, is_same_syn_ack) > 1);
   if (opens && (lacks_entry || (!is_datagram && sender.past_openers == 0))) {
     context_.ledger.ReportViolation("recording", connection, 1 - sent.side, "an open left no entry");
   }

@@ -23,7 +23,7 @@ class RetentionTracker {
   void ScanSwitch(const SwitchNode& node);
   void ObserveSend(const SentPacket& sent) { ++unused_datagram_counts_[{sent.flow, sent.port}]; }
   void CheckDelivery(const SentPacket& sent, const Connection& connection, const SwitchNode& node,
-                     bool may_lack_note) const;
+                     bool may_lack_syn_entry) const;
   void HandleWipe(const SwitchNode& node);
   // Returns the delisted holders that had the last copies of an entry.
   SwitchSet HandlePlacementChange(PortId port, const PortPlacement& previous);

@@ -237,12 +237,12 @@ RouteChecker::Ports RouteChecker::ListDestinations(const Tuple& tuple, const Sen
     }
   }
   for (const auto& [peer, syn_time] : tuple.syn_times) {
-    if (MayUseNote(tuple, sent, peer)) destinations.insert(peer);
+    if (MayUseSynEntry(tuple, sent, peer)) destinations.insert(peer);
   }
   return destinations;
 }
 
-bool RouteChecker::MayUseNote(const Tuple& tuple, const SentPacket& sent, PortId peer) const {
+bool RouteChecker::MayUseSynEntry(const Tuple& tuple, const SentPacket& sent, PortId peer) const {
   const PacketKind kind = sent.segment.kind;
   if (AnswersSyn(kind) || kind >= kChallengeReset) return peer == sent.segment.peer;
   if (kind < kAck) return false;

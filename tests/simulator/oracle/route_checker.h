@@ -59,7 +59,7 @@ class RouteChecker {
     std::map<PortId, Candidate> pins{{PortId{}, {}}};  // Port 0 stands for no pin.
     std::vector<Input> inputs;
     std::set<std::pair<PortId, uint32_t>> handshakes;  // The peer and the SYN's number of each SYN-ACK.
-    std::map<PortId, RealTime> syn_times;              // When a note of a SYN from or to each port may have begun.
+    std::map<PortId, RealTime> syn_times;              // When the entry of a SYN from or to each port may have begun.
     RealTime used_at{};                                // The sending of the last packet that was delivered.
     RealTime pinned_at{};                              // When a delivery last ruled out a stored value.
     RealTime received_at{};                            // When a switch last got a packet for this end.
@@ -84,8 +84,8 @@ class RouteChecker {
   void CheckReplication(Tuple& tuple, const Connection& connection, const SwitchNode& node, RealTime since) const;
   static Ports ListPins(const Tuple& tuple, RealTime since);
   Ports ListDestinations(const Tuple& tuple, const SentPacket& sent) const;
-  // Whether the note of a SYN from or to `peer` may route `sent` to that port.
-  bool MayUseNote(const Tuple& tuple, const SentPacket& sent, PortId peer) const;
+  // Whether the entry of a SYN from or to `peer` may route `sent` to that port.
+  bool MayUseSynEntry(const Tuple& tuple, const SentPacket& sent, PortId peer) const;
   Ports ListActiveOwners(const Tuple& tuple, size_t host, RealTime since) const;
   bool MayBeUnreachable(const Tuple& tuple, PortId peer, size_t host, RealTime since) const;
   // Whether the sender's switch must know that `peer` cannot receive, and can have seen no newer stamp.

@@ -6,8 +6,8 @@ namespace {
 
 using enum PacketKind;
 
-// A blocked note's 180 s, and the outages of a run, which do not count.
-constexpr Duration kMaxNoteLifetime = 240s;
+// A blocked SYN entry's 180 s, and the outages of a run, which do not count.
+constexpr Duration kMaxSynEntryLifetime = 240s;
 
 }  // namespace
 
@@ -82,7 +82,7 @@ Openers SafetyChecker::GetTcpOpeners(const SentPacket& sent, const Connection& c
     const bool is_ack = segment.kind == kAck || segment.kind == kChallengeAck;
     const Side opener = is_ack ? receiver : sent.side;
     const auto syn = syn_times_.find({sent.flow, connection.ports[opener]});
-    if (segment.kind >= kAck && syn != syn_times_.end() && sent.time < syn->second + kMaxNoteLifetime) {
+    if (segment.kind >= kAck && syn != syn_times_.end() && sent.time < syn->second + kMaxSynEntryLifetime) {
       openers |= GetOpener(opener);
     }
   }

@@ -8,7 +8,7 @@
 
 namespace epochwall::api {
 
-// `settled` comes from Edit::Settle(). The result is ordered by number.
+// `settled` comes from Edit::FinalizeChanges(). The result is ordered by number.
 std::vector<proto::ResourceChange> ListResourceChanges(const RowStore& store, const UndoLog& settled);
 
 // Returns the state after the change or, for a deletion, before it.

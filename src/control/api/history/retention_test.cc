@@ -210,7 +210,7 @@ TEST(ExpiryTest, ALargestProjectWithOnlyItsNewRowCostsAQuietOneNothing) {
     Edit edit(store, caller, random, stamp);
     edit.AddRetainedRow(RowType::kHistory, project, 0, std::string(byte_count, 'x'));
     ExpireRows(edit, kPolicy, {project});
-    edit.Keep();
+    edit.TakeUndoLog();
   }
   EXPECT_NE(store.GetRetainedRows(RowType::kHistory).FindOldest(2), nullptr);
   EXPECT_EQ(store.GetRetainedRows(RowType::kHistory).FindOldest(3), nullptr);

@@ -136,7 +136,7 @@ proto::OperationResult ExecuteRollback(Edit& edit, const Call& call) {
   json::array summaries;
   for (const proto::ResourceChange* change : reverted) {
     CheckConsistency(edit, *change);
-    if (GetSubject(*change).has_rule()) edit.Touch(GetSubject(*change).rule().rule().security_group());
+    if (GetSubject(*change).has_rule()) edit.MarkModified(GetSubject(*change).rule().rule().security_group());
     summaries.push_back(SummarizeChange(InvertSummary(*change)));
   }
   CheckRollbackQuotas(edit, project, reverted);

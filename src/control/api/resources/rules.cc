@@ -217,7 +217,9 @@ void CreateRule(Edit& edit, FieldReader& fields, Resource& resource) {
   if (group.epoch() != edit.GetEpoch()) edit.Put(group);
 }
 
-void PrepareRuleDelete(Edit& edit, const Resource& resource) { edit.Touch(resource.rule().rule().security_group()); }
+void PrepareRuleDelete(Edit& edit, const Resource& resource) {
+  edit.MarkModified(resource.rule().rule().security_group());
+}
 
 void RenderRule(const Resource& resource, FieldWriter& fields) {
   const proto::RuleResource& entry = resource.rule();

@@ -171,7 +171,7 @@ void UpdateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
                    fmt::format("gateway_ip {} conflicts with the allocation pool {}.", gateway->ToString(),
                                DecodePool(pool).ToString()));
   }
-  edit.Touch(subnet.network().number());
+  edit.MarkModified(subnet.network().number());
 }
 
 int GetIpVersion(const IpPrefix& cidr) { return cidr.address.family == IpFamily::kV4 ? 4 : 6; }
@@ -209,7 +209,7 @@ void PrepareSubnetDelete(Edit& edit, const Resource& resource) {
   for (const ResourceKind kind : {Resource::kPort, Resource::kFloatingIp, Resource::kRouter})
     RefuseIfUsed(edit, resource, edit.GetIndex().FindFirst(Index::kReference, resource.number(), kind));
   ReleaseSubnetPrefix(edit, resource);
-  edit.Touch(resource.subnet().network().number());
+  edit.MarkModified(resource.subnet().network().number());
 }
 
 void RenderGuestSettings(const proto::SubnetResource& subnet, FieldWriter& fields) {

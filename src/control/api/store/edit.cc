@@ -62,7 +62,7 @@ void Edit::Put(Resource& resource) {
   SetRow(MakeKey(RowType::kResource, resource.number()), resource.SerializeAsString());
 }
 
-void Edit::Touch(uint64_t number) {
+void Edit::MarkModified(uint64_t number) {
   std::optional<Resource> resource = GetStore().FindResource(number);
   if (resource && resource->epoch() != stamp_.epoch) Put(*resource);
 }
@@ -110,7 +110,7 @@ bool Edit::ReserveDeletion(size_t byte_count) {
   return !NeedsAnotherStep();
 }
 
-const UndoLog& Edit::Settle() {
+const UndoLog& Edit::FinalizeChanges() {
   RemoveAccessLimit();
   std::ranges::stable_sort(undo_log_, {}, &UndoEntry::key);
   const auto repeated = std::ranges::unique(undo_log_, {}, &UndoEntry::key);

@@ -61,7 +61,7 @@ class Edit : public View {
   // Stores `resource`, and advances its revision once in each epoch.
   void Put(Resource& resource);
   // Advances the revision of a resource whose children changed.
-  void Touch(uint64_t number);
+  void MarkModified(uint64_t number);
   void Delete(uint64_t number);
   void SetRow(std::string key, RowValue value);
   // Adds a row that expires, dated by this edit.
@@ -94,15 +94,15 @@ class Edit : public View {
 
   // Returns the rows that differ from the start of the edit, with their original values, in key
   // order. Rows may be set afterwards, each once; they are appended, and count toward no limit.
-  const UndoLog& Settle();
-  // Undoes every change, and settles the edit.
+  const UndoLog& FinalizeChanges();
+  // Undoes every change, and finalizes the edit.
   void Discard();
-  // Replaces the placeholder in the settled rows, and dates the rows that are added from now on.
+  // Replaces the placeholder in the finalized rows, and dates the rows that are added from now on.
   void AssignEpoch(const EpochPlaceholder& placeholder, Epoch epoch, proto::LogClockReading log_clock);
   // Call this when the edit commits: other edits may have advanced the counter since it began.
   void WriteCounter();
   const UndoLog& GetUndoLog() const { return undo_log_; }
-  UndoLog Keep() { return std::exchange(undo_log_, {}); }
+  UndoLog TakeUndoLog() { return std::exchange(undo_log_, {}); }
 
  private:
   RowStore& mutable_store_;

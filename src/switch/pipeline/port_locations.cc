@@ -1,4 +1,4 @@
-#include "switch/pipeline/routes.h"
+#include "switch/pipeline/port_locations.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -15,9 +15,9 @@ constexpr int kMaxRetryDoublings = 5;
 
 }  // namespace
 
-void Routes::EraseAppliedRoutes() { learned_.EraseRoutes(context_.store.GetMinAppliedEpoch()); }
+void PortLocations::EraseAppliedLocations() { learned_.EraseLocations(context_.store.GetMinAppliedEpoch()); }
 
-void Routes::StartAnnouncement(const LocalPort& port) {
+void PortLocations::StartAnnouncement(const LocalPort& port) {
   if (port.partition->header->is_announced) return;
   Announcement& announcement = announcements_[port.id];
   if (port.redirect_order) {
@@ -29,17 +29,17 @@ void Routes::StartAnnouncement(const LocalPort& port) {
   ScheduleAnnouncement(port.id, announcement, context_.now);
 }
 
-void Routes::StopAnnouncement(PortId port) {
+void PortLocations::StopAnnouncement(PortId port) {
   if (const auto stopped = announcements_.extract(port)) due_ports_.erase({stopped.mapped().due_time, port});
 }
 
-void Routes::ScheduleAnnouncement(PortId port, Announcement& announcement, Instant time) {
+void PortLocations::ScheduleAnnouncement(PortId port, Announcement& announcement, Instant time) {
   due_ports_.erase({std::exchange(announcement.due_time, time), port});
   due_ports_.emplace(time, port);
 }
 
 // Returns the next cursor.
-uint32_t Routes::ScanPages(const LocalPort& port, Announcement& announcement) const {
+uint32_t PortLocations::ScanPages(const LocalPort& port, Announcement& announcement) const {
   return context_.table.Scan(*port.partition, announcement.cursor, kPagesPerSlice, [&](Slot slot) {
     // The other end of a later connection has the binding from its first packet.
     if (context_.table.GetProvenance(slot).admission_epoch >= port.binding) return true;
@@ -49,7 +49,7 @@ uint32_t Routes::ScanPages(const LocalPort& port, Announcement& announcement) co
   });
 }
 
-void Routes::ScanEntries(const LocalPort& port, Announcement& announcement) const {
+void PortLocations::ScanEntries(const LocalPort& port, Announcement& announcement) const {
   bool may_find_peers = true;
   if (announcement.cursor == 0) {
     announcement.is_last_scan = port.replicas->IsRestored();
@@ -65,7 +65,7 @@ void Routes::ScanEntries(const LocalPort& port, Announcement& announcement) cons
 }
 
 // Returns the time of the next attempt.
-Instant Routes::SendAnnouncements(const LocalPort& port, Announcement& announcement) {
+Instant PortLocations::SendAnnouncements(const LocalPort& port, Announcement& announcement) {
   Instant deadline = Instant::max();
   for (auto& [host, target] : announcement.targets) {
     if (target.next_attempt <= context_.now) {
@@ -80,7 +80,7 @@ Instant Routes::SendAnnouncements(const LocalPort& port, Announcement& announcem
   return deadline;
 }
 
-void Routes::Tick() {
+void PortLocations::Tick() {
   size_t scan_count = 0;
   for (size_t count = 0; count < kMaxPortsPerTick && scan_count < kMaxScansPerTick; ++count) {
     if (context_.now < GetNextDeadline()) return;
@@ -100,7 +100,7 @@ void Routes::Tick() {
   }
 }
 
-bool Routes::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
+bool PortLocations::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {
   const auto [port_number, binding, host] = ReadFields<3>(body);
   if (!body.is_valid()) return false;
   const PortId port{port_number};
@@ -112,7 +112,7 @@ bool Routes::HandleMessage(Endpoint peer, MessageType type, packet::Reader body)
   } else if (binding <= context_.store.GetMinAppliedEpoch()) {
     context_.outbox.Add(peer, MessageWriter(MessageType::kAnnouncementAck, {port_number, binding, host}));
   } else {
-    learned_.PutRoute(port, {binding, peer});
+    learned_.PutLocation(port, {binding, peer});
   }
   return true;
 }

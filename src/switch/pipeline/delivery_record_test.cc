@@ -5,62 +5,62 @@
 namespace epochwall::datapath::testing {
 namespace {
 
-class AdmissionTest : public FleetTest {
+class DeliveryRecordTest : public FleetTest {
  protected:
   // The server is a TUN port, and sends nothing.
   void SetUp() override {
     proto::Change change = server.PutPort();
     change.mutable_put_port()->clear_udp_address();
     fleet.Commit(1, {change});
-    admission = SendRequest();
+    record = SendRequest();
   }
 
-  Admission SendRequest(uint16_t client_port = kClientPort) {
+  DeliveryRecord SendRequest(uint16_t client_port = kClientPort) {
     EXPECT_TRUE(PassesToServer(packet::kTcpSyn, client_port));
-    return fleet.GetHost(server.host_index).last_admission;
+    return fleet.GetHost(server.host_index).last_record;
   }
-  Readmission Readmit(const Admission& frame) {
-    return fleet.GetDatapath(server.host_index).Readmit(fleet.now(), frame);
+  DeliveryVerdict RevalidateDelivery(const DeliveryRecord& frame) {
+    return fleet.GetDatapath(server.host_index).RevalidateDelivery(fleet.now(), frame);
   }
 
-  Admission admission;
+  DeliveryRecord record;
 };
 
-EPOCHWALL_INSTANTIATE_FLEET_SUITE(AdmissionTest, true);
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(DeliveryRecordTest, true);
 
-TEST_P(AdmissionTest, FrameOutlastsAnEditAndItsLeaseButNotItsMaxAge) {
+TEST_P(DeliveryRecordTest, FrameOutlastsAnEditAndItsLeaseButNotItsMaxAge) {
   AllowReverse();
-  fleet.Run(kMaxAdmissionAge - 500ms);
-  EXPECT_EQ(Readmit(admission).expiry, admission.time + kMaxAdmissionAge);
+  fleet.Run(kMaxDeliveryRecordAge - 500ms);
+  EXPECT_EQ(RevalidateDelivery(record).expiry, record.time + kMaxDeliveryRecordAge);
   fleet.Run(500ms);
-  EXPECT_EQ(Readmit(admission).refusal, DropReason::kReceiveOverflow);
+  EXPECT_EQ(RevalidateDelivery(record).drop_reason, DropReason::kReceiveOverflow);
 }
 
-TEST_P(AdmissionTest, DeniedFrameIsRefusedAlthoughTheReverseIsAllowed) {
+TEST_P(DeliveryRecordTest, DeniedFrameIsRefusedAlthoughTheReverseIsAllowed) {
   AllowReverse();
   Revoke();
-  EXPECT_EQ(Readmit(admission).refusal, DropReason::kConnectionBlocked);
+  EXPECT_EQ(RevalidateDelivery(record).drop_reason, DropReason::kConnectionBlocked);
 }
 
-TEST_P(AdmissionTest, CutOffHostRenewsNoLease) {
+TEST_P(DeliveryRecordTest, CutOffHostRenewsNoLease) {
   for (size_t index = 0; index < kHostCount; ++index) fleet.SetRelay(index, false);
   fleet.Run(2s);
-  EXPECT_EQ(Readmit(admission).refusal, DropReason::kLeaseExpired);
+  EXPECT_EQ(RevalidateDelivery(record).drop_reason, DropReason::kLeaseExpired);
 }
 
-TEST_P(AdmissionTest, OnlyADeletedConnectionsFrameIsRefusedAlthoughItsTupleReopens) {
-  const Admission kept = SendRequest(kClientPort + 1);
+TEST_P(DeliveryRecordTest, OnlyADeletedConnectionsFrameIsRefusedAlthoughItsTupleReopens) {
+  const DeliveryRecord kept = SendRequest(kClientPort + 1);
   for (const size_t index : {0, 1}) {
     Datapath& datapath = fleet.GetDatapath(index);
     datapath.DeleteConnections(fleet.GetTime(), {}, {}, UINT32_MAX,
                                [](const ConnectionView& view) { return view.tuple.ports.src_port == kClientPort; });
     datapath.ListTableVersions(fleet.GetTime(), TenantId{1});
   }
-  const Admission reopened = SendRequest();
-  fleet.Run(kMaxAdmissionAge - 500ms);
-  EXPECT_EQ(Readmit(admission).refusal, DropReason::kNoConnection);
-  EXPECT_TRUE(Readmit(kept).expiry);
-  EXPECT_TRUE(Readmit(reopened).expiry);
+  const DeliveryRecord reopened = SendRequest();
+  fleet.Run(kMaxDeliveryRecordAge - 500ms);
+  EXPECT_EQ(RevalidateDelivery(record).drop_reason, DropReason::kNoConnection);
+  EXPECT_TRUE(RevalidateDelivery(kept).expiry);
+  EXPECT_TRUE(RevalidateDelivery(reopened).expiry);
 }
 
 TEST(DeletionLogTest, EachOfManyDeletionsIsKeptUntilItsFramesAreTooOld) {
@@ -70,7 +70,7 @@ TEST(DeletionLogTest, EachOfManyDeletionsIsKeptUntilItsFramesAreTooOld) {
     for (uint64_t remote = 1; remote < 5000; ++remote) log.RecordDeletion(PortId{round}, PortId{remote}, {});
     EXPECT_FALSE(log.MayBeDeleted({.port = PortId{round}, .remote_port = PortId{5000}}));
     log.EraseExpired(now += 1s);
-    const PortId oldest_port{round - std::min<uint64_t>(round - 1, kMaxAdmissionAge / 1s)};
+    const PortId oldest_port{round - std::min<uint64_t>(round - 1, kMaxDeliveryRecordAge / 1s)};
     EXPECT_TRUE(log.MayBeDeleted({.port = oldest_port, .remote_port = PortId{1}}));
   }
   EXPECT_FALSE(log.MayBeDeleted({.port = PortId{1}, .remote_port = PortId{1}}));

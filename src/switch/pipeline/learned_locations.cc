@@ -1,4 +1,4 @@
-#include "switch/pipeline/learned_routes.h"
+#include "switch/pipeline/learned_locations.h"
 
 #include <span>
 #include <utility>
@@ -10,63 +10,63 @@ namespace epochwall::datapath {
 using conntrack::PageNumber;
 using conntrack::PageStore;
 
-LearnedRoutes::LearnedRoutes(PageStore& pages) : pages_(pages) {
+LearnedLocations::LearnedLocations(PageStore& pages) : pages_(pages) {
   static_assert(sizeof(Row) == 24);
   for (PageNumber page = 0; page < pages.page_count(); ++page) {
-    if (pages.GetTag(page) == PageStore::kRouteTag) AttachPage(page);
+    if (pages.GetTag(page) == PageStore::kLocationTag) AttachPage(page);
   }
   if (page_numbers_.empty()) AddPage();
 }
 
-bool LearnedRoutes::AddPage() {
-  const PageNumber page = pages_.AllocatePage(PageStore::kRouteTag);
+bool LearnedLocations::AddPage() {
+  const PageNumber page = pages_.AllocatePage(PageStore::kLocationTag);
   if (page != 0) AttachPage(page);
   return page != 0;
 }
 
-void LearnedRoutes::AttachPage(PageNumber page) {
+void LearnedLocations::AttachPage(PageNumber page) {
   page_numbers_.push_back(page);
   for (Row& row : std::span(reinterpret_cast<Row*>(pages_.GetPage(page)), PageStore::kPageSize / sizeof(Row))) {
     if (row.port == PortId{}) {
       free_rows_.push_back(&row);
     } else {
-      routes_[row.port] = {row.route, &row};
+      locations_[row.port] = {row.location, &row};
     }
   }
 }
 
-LearnedRoutes::Row* LearnedRoutes::AllocateRow() {
+LearnedLocations::Row* LearnedLocations::AllocateRow() {
   if (free_rows_.empty() && !AddPage()) return nullptr;
   Row* const row = free_rows_.back();
   free_rows_.pop_back();
   return row;
 }
 
-void LearnedRoutes::PutRoute(PortId port, Route route) {
-  LearnedRoute& learned = routes_[port];
-  if (route.binding < learned.route.binding) return;
-  const Route previous = std::exchange(learned.route, route);
-  if (learned.row != nullptr && previous.binding == route.binding && previous.peer == route.peer) return;
+void LearnedLocations::PutLocation(PortId port, PortLocation location) {
+  LearnedLocation& learned = locations_[port];
+  if (location.binding < learned.location.binding) return;
+  const PortLocation previous = std::exchange(learned.location, location);
+  if (learned.row != nullptr && previous.binding == location.binding && previous.peer == location.peer) return;
   if (learned.row == nullptr) learned.row = AllocateRow();
   if (learned.row == nullptr) return;
   learned.row->port = PortId{};
   conntrack::OrderStores();
-  learned.row->route = route;
+  learned.row->location = location;
   conntrack::OrderStores();
   learned.row->port = port;
 }
 
-void LearnedRoutes::EraseRoutes(Epoch max_binding) {
-  absl::erase_if(routes_, [&](const auto& item) {
-    const LearnedRoute& learned = item.second;
-    if (learned.route.binding > max_binding) return false;
+void LearnedLocations::EraseLocations(Epoch max_binding) {
+  absl::erase_if(locations_, [&](const auto& item) {
+    const LearnedLocation& learned = item.second;
+    if (learned.location.binding > max_binding) return false;
     if (learned.row != nullptr) {
       learned.row->port = PortId{};
       free_rows_.push_back(learned.row);
     }
     return true;
   });
-  if (!routes_.empty() || page_numbers_.size() <= 1) return;
+  if (!locations_.empty() || page_numbers_.size() <= 1) return;
   free_rows_.clear();
   const std::vector<PageNumber> old_pages = std::exchange(page_numbers_, {});
   AttachPage(old_pages.front());

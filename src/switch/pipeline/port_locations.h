@@ -1,26 +1,28 @@
 // Tells switches that may lack a port's new binding where the port is, and remembers what others have told this one.
 //
-// A route only chooses a packet's next hop. It has no part in a verdict, so it needs no lease.
+// A location only chooses a packet's next hop. It has no part in a verdict, so it needs no lease.
 #pragma once
 
 #include <map>
 #include <optional>
 
 #include "absl/container/btree_set.h"
-#include "switch/pipeline/learned_routes.h"
+#include "switch/pipeline/learned_locations.h"
 #include "switch/pipeline/ports.h"
 
 namespace epochwall::datapath {
 
-class Routes {
+class PortLocations {
  public:
-  Routes(Context& context, PortTable& ports) : context_(context), ports_(ports), learned_(context.pages) {}
+  PortLocations(Context& context, PortTable& ports) : context_(context), ports_(ports), learned_(context.pages) {}
 
-  // `known`, or an announced route that is newer.
-  Route Resolve(PortId port, Route known) const { return learned_.ResolveRoute(port, known); }
-  bool HasUnsavedRoute(PortId port, Epoch known_binding) const { return learned_.HasUnsavedRoute(port, known_binding); }
-  bool HasLearnedRoutes() const { return !learned_.IsEmpty(); }
-  void EraseAppliedRoutes();
+  // `known`, or an announced location that is newer.
+  PortLocation Resolve(PortId port, PortLocation known) const { return learned_.ResolveLocation(port, known); }
+  bool HasUnsavedLocation(PortId port, Epoch known_binding) const {
+    return learned_.HasUnsavedLocation(port, known_binding);
+  }
+  bool HasLearnedLocations() const { return !learned_.IsEmpty(); }
+  void EraseAppliedLocations();
 
   // Announces to the port's previous hosts, every entry's peer and the gateways, until each has applied the binding.
   void StartAnnouncement(const LocalPort& port);
@@ -54,7 +56,7 @@ class Routes {
 
   Context& context_;
   PortTable& ports_;
-  LearnedRoutes learned_;
+  LearnedLocations learned_;
   std::map<PortId, Announcement> announcements_;
   absl::btree_set<std::pair<Instant, PortId>> due_ports_;
 };

@@ -12,10 +12,10 @@ namespace epochwall::datapath {
 struct Core;
 
 // Well below every idle timeout, so that the VM's reply still finds the entries that the frame has refreshed.
-inline constexpr Duration kMaxAdmissionAge = 10s;
+inline constexpr Duration kMaxDeliveryRecordAge = 10s;
 
-struct Admission {
-  bool operator==(const Admission&) const = default;
+struct DeliveryRecord {
+  bool operator==(const DeliveryRecord&) const = default;
 
   PortId port{};
   Epoch binding = 0;
@@ -29,13 +29,13 @@ struct Admission {
   Epoch hairpin_epoch = 0;         // As in PacketHeader.
 };
 
-// Without `expiry` and `refusal`, there is no verdict yet, and the caller should try again.
-struct Readmission {
+// Without `expiry` and `drop_reason`, there is no verdict yet, and the caller should try again.
+struct DeliveryVerdict {
   std::optional<Instant> expiry;  // The frame may be written until then.
-  std::optional<DropReason> refusal;
+  std::optional<DropReason> drop_reason;
 };
 
 // Needs the lock of the port's shard.
-Readmission Readmit(Core& core, Instant now, const Admission& admission);
+DeliveryVerdict RevalidateDelivery(Core& core, Instant now, const DeliveryRecord& record);
 
 }  // namespace epochwall::datapath

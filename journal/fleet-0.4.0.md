@@ -93,3 +93,19 @@ The switches' counters cover only a fifth of the packets. The sample before a ro
 and 2,442 `admission_closed` outside the partition, are lower bounds.
 
 The CPU time is that of [wake-ups](wake-ups.md#the-floor): a switch handles only 5,000 packets a second, for so many peers that few share a datagram.
+
+## Runs 4 and 5: `region` at f187b0cb
+
+The machines of run 2's kind, a new set for both runs. The hypervisors stole 2 to 24%. **Both failed in their set-up,** when a simulated host did not answer within 90 s.
+
+Registration took 17 s, switches stayed on their leaves, and those that were sampled in run 4 had loaded the largest tenant. I blamed that run on its 1.3M opens a second, four times what
+45 such machines carry, and lowered the set-up's rate to 200,000. That was at best half of the cause: run 5 failed in the same way.
+
+After it, two thirds of the machines were nearly idle. The others stayed at a load average near 100, and seven dropped 11,000 to 41,000 packets a second at their interface. On one of those:
+
+- 45% of the datagrams had the size of a ping or a lease request;
+- the holder planner took about 40% of the CPU time, and leases lapsed 2,000 times a minute.
+
+An overloaded machine's switches all find their holders silent. Each then planned every 5 ms and pinged 24 candidates, which kept the machine overloaded. Other holders cannot help a switch whose
+own machine is the cause, and the lack of a relay's lease shows that it may be. Without one, a switch now pings no candidate and, while a holder is silent, plans four times a second.
+With 26 hosts that are cut off from the relays at 80% loss, each sent 45 to 58 datagrams a second instead of 130 to 152.

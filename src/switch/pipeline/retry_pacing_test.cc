@@ -28,5 +28,25 @@ TEST(RetryPacingTest, PortsWithASilentHolderShareDatagrams) {
   EXPECT_EQ(datagram_count, 10);
 }
 
+TEST(RetryPacingTest, IsolatedSwitchPingsNoCandidateUntilItHasALease) {
+  Fleet fleet(8);
+  fleet.Commit(1, {Vm{100, 0, "10.1.0.1"}.PutPort()});
+  fleet.Run(2s);
+  size_t ping_count = 0;
+  fleet.filter = [&](const TunnelSend& send) {
+    replica::ForEachMessage(fleet.OpenDatagram(send).payload, [&](MessageType type, packet::Reader) {
+      ping_count += send.source == 0 && type == MessageType::kPing ? 1 : 0;
+      return true;
+    });
+    return false;
+  };
+  fleet.SetRelay(0, /*is_reachable=*/false);
+  fleet.Run(15s);
+  EXPECT_EQ(ping_count, 0);
+  fleet.SetRelay(0, /*is_reachable=*/true);
+  fleet.Run(300ms);
+  EXPECT_GT(ping_count, 0);
+}
+
 }  // namespace
 }  // namespace epochwall::datapath::testing

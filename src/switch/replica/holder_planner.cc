@@ -19,6 +19,9 @@ constexpr Duration kRequestInterval = 100ms;
 // A plan visits every port, so plans are spaced to take a small part of the time.
 constexpr Duration kMinPlanInterval = 5ms;
 constexpr Duration kPlanIntervalPerPort = 10us;
+// A switch that hears neither its relay nor a holder is probably overloaded or cut off itself. Other holders would not
+// help, and its plans and pings would keep its machine overloaded. See journal/fleet-0.4.0.md.
+constexpr Duration kPlanPauseWithoutLease = 250ms;
 // From this many ports on, a plan on a busy machine may outlast its interval, which therefore starts at its end.
 constexpr size_t kLongPlanPortCount = 1024;
 // Such a plan is followed by a pause of this many times its duration, up to a limit.
@@ -226,7 +229,7 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
     }
     return chosen;
   }
-  if (next_ping_ <= now) {
+  if (next_ping_ <= now && context_.CanAdmit(now)) {
     ping_count_ = std::min(ping_count_ + 1, kQuickPingCount);
     const Duration interval =
         chosen.size() < kHolderCount || has_unlisted_choice ? kShortagePingInterval : kPingInterval;
@@ -236,7 +239,7 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
       SendPing(context_, host);
     }
   }
-  next_plan_ = next_ping_;
+  next_plan_ = next_ping_ > now ? next_ping_ : now + kShortagePingInterval;
   return chosen;
 }
 
@@ -321,6 +324,13 @@ void HolderPlanner::PingSilentHosts() {
     next_commit_ping_ =
         context_.now + (++commit_ping_count_ < kQuickCommitPingCount ? kQuickPingInterval : kShortagePingInterval);
   }
+}
+
+Instant HolderPlanner::GetNextDeadline() const {
+  if (awaits_plan_end_time_) return context_.now;
+  const Instant deadline = needs_plan_ ? earliest_plan_ : next_plan_;
+  if (silent_hosts_.empty() || context_.CanAdmit(context_.now)) return deadline;
+  return std::max(deadline, earliest_plan_ + kPlanPauseWithoutLease);
 }
 
 void HolderPlanner::Tick(bool has_silent_stream) {

@@ -31,10 +31,7 @@ class HolderPlanner {
   void HandlePong(HostNumber host, std::optional<Instant> ping_time = std::nullopt);
   void RequestPlan() { needs_plan_ = true; }
   void Tick(bool has_silent_stream);
-  Instant GetNextDeadline() const {
-    if (awaits_plan_end_time_) return context_.now;
-    return needs_plan_ ? earliest_plan_ : next_plan_;
-  }
+  Instant GetNextDeadline() const;
   std::optional<policy::PlacementRequest> TakeRequest() { return std::exchange(request_, std::nullopt); }
   // Hosts that should be holders, but are not listed, not filled or lagging.
   size_t CountMissingHolders();

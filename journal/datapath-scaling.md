@@ -47,6 +47,24 @@ it had one, and twice the messages to send. A reader that is 60% busy therefore 
 At the peak to 3 peers no packet was lost, and the p99 was often under 2 ms, so the next step probably failed in the load generator. It pays for each message, as a hypervisor does. A polling worker forwards each message at
 once and divides it among its destinations, and the next switch divides each part again. From 400,000 packets a second a worker now reads once per 0.3 ms. Devices are exempt.
 
+Both changes were timed together, idle, in a later series than the first column. HTTP uses only the first, and small packets only the second.
+
+| 8 workers | 4e77710d | 8bf57706 | Kernel VXLAN |
+| --- | --- | --- | --- |
+| HTTP with 64 clients, thousands/s | 97, 102, 103 | 218, 232, 230 | 160, 167, 160 |
+| small packets to 3 peers, Mpps | 9.3, 7.9, 9.4 | 11.2, 8.3, 11.2 | |
+| 16 streams between 8 pairs, Gbit/s | 28.0, 26.2, 29.1 | 26.0, 24.8, 29.1 | 96, 101, 106 |
+| Redis with 50 clients, thousands/s | | 79, 85, 86 | |
+
+Redis did not fall to the 41 of [a queue for each worker](tun-ports.md). The gain on small packets is within the noise in one run of three, and the generator's limit remains a guess.
+That series' runs to 512 peers beside Open vSwitch exceeded their 60 s limit, and left no figures.
+
+## The price for one worker
+
+A single worker also divides its batches into eight classes, and gains nothing by it. At 0.7 Mpps to 3 peers it took 0.99, 0.96 and 1.00 cores, against 0.77, 0.97 and 0.76
+with four classes (loaded; other commits lie between the builds). 0.3.0 used one source port there. Doing so again would change a flow's queue whenever the worker count or the host changes, so the
+receiver must first keep a flow in order across its queues. That would also allow a class for each `udp_address`. It is not built.
+
 ## A packet in `baseline`
 
 A switch there wakes 460 times a second and makes about 1,000 `sendmmsg` and 900 `recvmmsg` calls, for some 1,400 packets each way. With [the costs measured before](wake-ups.md#the-floor), 20 us for a wake-up and 13 for

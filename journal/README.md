@@ -29,7 +29,6 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Keystone](keystone.md)
 - [A port's status, and Nova's events](port-status.md)
 - [Public addresses in the API](floating-ips.md)
-- [External connections on the VM's host](translation.md)
 
 ## Controllers and etcd
 
@@ -61,7 +60,6 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 ## The packet path
 
 - [The connection table and the packet pipeline](connection-table.md)
-- [The cost of opens and of revalidation](opens-and-revalidation.md)
 - [How long a blocked entry lives](blocked-entries.md)
 - [When an entry's timeout may shorten](entry-expiry.md)
 - [Packet I/O](packet-io.md)
@@ -80,6 +78,11 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [The fast path as stages](staged-fast-path.md)
 - [Bounding the delay under overload](overload-control.md)
 - [Ethernet ports](ethernet-ports.md)
+- [Scaling the encrypted path](datapath-scaling.md)
+- [The cost of opens and of revalidation](opens-and-revalidation.md)
+- [The kernel flow cache](kernel-flow-cache.md)
+- [External connections on the VM's host](translation.md)
+- [Gateways](gateways.md)
 
 ## Replicas and restarts
 
@@ -111,6 +114,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [The replicated state and tenant isolation against release 0.1.0](release-comparison.md)
 - [What the fixes of 0.3.0 cost](cost-of-fixes.md)
 - [What each change of 0.4.0 costs](cost-of-0.4.0.md)
+- [Runs of 0.4.0 on real machines](fleet-0.4.0.md)
 
 ## Testing
 

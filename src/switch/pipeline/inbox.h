@@ -18,6 +18,9 @@ struct PeerMessage {
 struct Inbox {
   void Clear() {
     messages.clear();
+    ClearPackets();
+  }
+  void ClearPackets() {
     datagrams.clear();
     frames.clear();
     local_packet_count = 0;

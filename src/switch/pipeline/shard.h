@@ -29,7 +29,7 @@ class alignas(64) Shard {
   void AdoptSnapshots();
   // Something that held packets may be waiting for has changed.
   void RequestReplay();
-  // Empties `inbox`.
+  // Empties `inbox`, except for local messages that its packets queue for this shard.
   void ProcessInbox(Inbox& inbox);
   void ReplayPacket(const HeldPacket& held, packet::ByteSpan bytes);
   void Tick();

@@ -30,7 +30,7 @@ class alignas(64) Worker {
   // These two fill the inboxes, which must be empty.
   void SortFrames(std::span<const Datagram> frames);
   void DecryptDatagrams(std::span<const Datagram> datagrams);
-  // These two are for what one port of this host sends to a port in another shard.
+  // These two are between ports of this host. A packet must be for another shard, and a message may be for any.
   void QueueLocalPacket(const packet::PacketHeader& header, packet::ByteSpan ip_packet);
   void QueueLocalMessage(Endpoint sender, const replica::MessageWriter& message);
   // The bytes of these two, like those of the input, may be queued.

@@ -251,3 +251,22 @@ def test_the_previous_release_restores_no_deleted_connection_from_its_pin(shared
     shared.cluster.wait_until_switches_recovered()
     assert shared.cluster.fetch_metrics("switch-3")["epochwall_switch_connections"] == 0
     assert not connection.try_send(from_client=True, timeout=0.3)
+
+
+def test_a_new_flow_reaches_an_owner_in_the_senders_shard_after_an_upgrade(
+        start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> None:
+    """With one worker, all ports of a host are in one shard, which must answer its own owner queries."""
+    cluster = start_cluster(2, "--workers", 1, build_directory=previous_build_directory)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    client = tenant.create_vm(0, [group_id])
+    owners = [tenant.create_vm(index, [group_id], allowed_address_pairs=[{"ip_address": VIRTUAL_ADDRESS}])
+              for index in (0, 0, 1)]
+    cluster.restart_nodes("switch-0", wipe=True)  # Release 0.3.0 then records that it may have lost entries.
+    cluster.wait_until_switches_recovered()
+    cluster.build_directory = BUILD_DIRECTORY
+    for role in ("relay", "controller", "switch"):
+        cluster.run_command("node", "restart", "--role", role)
+    packet = build_udp(client.address, VIRTUAL_ADDRESS, 4000, 53)
+    client.send(packet)
+    assert owners[0].is_received(packet, 5), "the first datagram did not reach the active owner"

@@ -21,6 +21,7 @@
 #include "bench/runner/switch_counters.h"
 #include "bench/runner/underlay_loss.h"
 #include "bench/workload/spec.h"
+#include "cli/cluster/node_monitor.h"
 #include "cli/cluster/node_process.h"
 #include "common/command_error.h"
 #include "common/crypto.h"
@@ -31,6 +32,7 @@ namespace {
 using workload::ToDuration;
 
 constexpr Duration kHostTimeout = 90s;
+constexpr Duration kLoadingTimeoutPerHost = 20ms;
 constexpr Duration kSetupStallTimeout = 20s;
 constexpr Duration kProgressInterval = 2s;
 // Time for every host to learn the origin.
@@ -85,6 +87,7 @@ class Runner {
     if (!workload_.heavy_loads().empty())
       RunStep("heavy_loads", "Creating the heavy tenants", [&] { CreateHeavyLoads(); });
     RunStep("policy", "Creating the policy", [&] { CreatePolicy(api_, deployment_); });
+    RunStep("loading", "Waiting for the switches to load the policy", [&] { WaitForHealthySwitches(); });
     {
       const absl::Cleanup release_hosts = [this] { fleet_.Release(); };
       RunStep("connections", "Opening the connections", [&] { OpenConnections(); });
@@ -135,6 +138,16 @@ class Runner {
     for (const proto::HeavyLoad& spec : workload_.heavy_loads()) {
       PrintProgress("  " + workload::GetHeavyLoadName(spec));
       heavy_loads_.push_back(CreateHeavyLoad(spec, api_, deployment_));
+    }
+  }
+
+  // A large tenant can take minutes to reach every host. Opens would meanwhile be refused and repeated, and delay it.
+  void WaitForHealthySwitches() const {
+    try {
+      cluster::WaitForNodes(switches_, cluster::NodeCondition::kHealthy,
+                            BootClock::now() + kLoadingTimeoutPerHost * workload_.host_count());
+    } catch (const CommandError&) {
+      PrintProgress("  some switches are still unhealthy");  // The run shows what that costs.
     }
   }
 

@@ -218,3 +218,11 @@ By a reader (a model) who wrote none of them, from the code.
 | e3eaa5e7: in the model, a migration or an outdated deferral excuses only a lost TCP entry. `QueuingHolderTest` gains a case. | **Stricter,** by their author's description. |
 | The new profile `gateways` requires a restored share of 1.5%, and lets a hairpin packet leave while its address has no assignment. | **New,** by their author's description. The share is half of the measured one, so it shows only that the check still applies. Unit tests catch two of its mutants, so nothing shows that the oracle would notice a SNAT port that is chosen before a restore, or a stale packet that is mapped. |
 | Tempest's floating IP tests leave out 13 of the operator's tests and one module. The large IPv6 ping to the outside is retried. | **New,** by their author's description. No earlier check is lost. |
+
+## A pin that outlives its entry
+
+Seed 1110 of `default` failed the rule `pin`. A tuple had connections with two owners. The pinned one's entry expired, its pin stayed because the other connection did, and 167 s later the same
+owner opened the tuple again. The switch did not wait, since the holders had that pin, but the oracle counted only copies of the new entry. It now also counts the running holders whose
+replica has that pin at that moment.
+
+`test_etcd_snapshots.py` counts "applying snapshot" instead of "applied snapshot". A second reading agrees: the count only shows that each rejoin used a snapshot, and the assertions about the rejoin are unchanged.

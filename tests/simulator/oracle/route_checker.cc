@@ -325,6 +325,25 @@ void RouteChecker::ObserveReceived(Tuple& tuple, const SentPacket& sent, const C
   if (pins_sender && has_entry) CheckReplication(tuple, connection, node, since);
 }
 
+SwitchSet RouteChecker::FindPinHolders(const Tuple& tuple, PortId peer) const {
+  const size_t tenant = context_.vms.record().flows[tuple.flow].tenant;
+  SwitchSet holders;
+  for (const SwitchNode& node : context_.fleet.switches) {
+    if (!node.is_running() || !context_.placements.GetPlacement(tuple.port).holders[node.index()]) continue;
+    const conntrack::Table& table = node.GetDatapath().GetTable();
+    const auto partition = table.partitions().find(tuple.port);
+    if (partition == table.partitions().end() || !partition->second.IsAttached()) continue;
+    table.Scan(partition->second, 0, SIZE_MAX, [&](conntrack::Slot slot) {
+      const conntrack::Entry& entry = table.GetEntry(slot);
+      if (entry.HasAny(conntrack::Entry::kPinned) && entry.remote_port == peer &&
+          context_.vms.FindFlow(tenant, table.GetKey(slot)) == std::pair(tuple.flow, tuple.side))
+        holders.set(node.index());
+      return true;
+    });
+  }
+  return holders;
+}
+
 void RouteChecker::CheckReplication(Tuple& tuple, const Connection& connection, const SwitchNode& node,
                                     RealTime since) const {
   const End& end = connection.ends[tuple.side];
@@ -347,8 +366,11 @@ void RouteChecker::CheckReplication(Tuple& tuple, const Connection& connection, 
   if (may_be_sole_owner || end.was_restored || end.ended_at >= since) return;
   const RealTime sync_time = std::max(context_.fleet.GetCommitSyncTime(node, end.retained_since), node.wiped_at());
   const size_t holder_count = context_.placements.GetMinHolderCount(tuple.port, sync_time);
-  if (SwitchSet(end.confirmed_copy_history).reset(node.index()).count() <
-      (holder_count <= 2 ? holder_count : holder_count - 1)) {
+  const auto is_quorum = [&](SwitchSet holders) {
+    return holders.reset(node.index()).count() >= (holder_count <= 2 ? holder_count : holder_count - 1);
+  };
+  // A pin outlives its entry while the tuple has a connection with another owner.
+  if (!is_quorum(end.confirmed_copy_history) && !is_quorum(end.confirmed_copy_history | FindPinHolders(tuple, peer))) {
     context_.ledger.ReportViolation("pin", connection, tuple.side, "a packet passed before its pin was replicated");
   }
 }

@@ -1,9 +1,9 @@
-// Derives which ports may be the peer of each VM's 5-tuple, from the VMs' packets and the clients' edits. It never
-// reads a pin.
+// Derives which ports may be the peer of each VM's 5-tuple, from the VMs' packets and the clients' edits. It reads
+// a pin only to confirm that holders have it.
 //
 //   route  A packet reaches only a port that the tuple may be pinned to or, where docs/connections.md says so, the
 //          address's active owner. A VM gets TCP data only from such a pinned port.
-//   pin    Before a packet pins one of several owners, all holders but one, and at least two, have its entry.
+//   pin    Before a packet pins one of several owners, all holders but one, and at least two, have its entry or pin.
 //
 // A packet that a switch has got may change the pin until it is delivered or can no longer be held. A delivery shows
 // what the pin was, and rules out the values that no packet in progress can set again.
@@ -81,6 +81,8 @@ class RouteChecker {
   void ObserveSent(Tuple& tuple, const SentPacket& sent, const Connection& connection) const;
   void ObserveReceived(Tuple& tuple, const SentPacket& sent, const Connection& connection,
                        const SwitchNode& node) const;
+  // The running holders whose replica pins the tuple to `peer`.
+  SwitchSet FindPinHolders(const Tuple& tuple, PortId peer) const;
   void CheckReplication(Tuple& tuple, const Connection& connection, const SwitchNode& node, RealTime since) const;
   static Ports ListPins(const Tuple& tuple, RealTime since);
   Ports ListDestinations(const Tuple& tuple, const SentPacket& sent) const;

@@ -63,7 +63,10 @@ TrafficScheduler::TrafficScheduler(const proto::HostPlan& plan, GuestStack& stac
     }
   }
   for (const proto::TimeWindow& sweep : plan.sweeps()) {
-    sweeps_.emplace_back(ListLongLivedBundles(true), sweep.begin_us(), sweep.end_us());
+    std::vector<BundleState*> bundles = ListLongLivedBundles(true);
+    // A region's final sweep lasts longer than an idle UDP entry.
+    std::ranges::stable_partition(bundles, [](const BundleState* bundle) { return !bundle->IsTcp(); });
+    sweeps_.emplace_back(std::move(bundles), sweep.begin_us(), sweep.end_us());
   }
 }
 

@@ -19,6 +19,9 @@ constexpr Duration kPollTick = 5ms;
 constexpr size_t kPollTickCount = 40;
 constexpr size_t kMaxPollsPerTick = 8;
 constexpr Duration kReleaseTimeout = 2s;
+// Thousands of handshakes and plans at once would outlast the hosts' timeouts, and all be repeated.
+constexpr size_t kMaxAwaitedCount = 256;
+constexpr Duration kWindowTimeout = 10s;
 
 }  // namespace
 
@@ -123,8 +126,11 @@ void HostFleet::CallAll(const std::function<void(size_t, proto::HostRequest&)>& 
     }
     awaited_count_ = 0;
   };
+  bool is_paced = true;  // Until hosts that do not answer have filled the window.
   for (size_t host = 0; host < links_.size(); ++host) {
     if (!links_[host].failure.empty()) continue;
+    if (is_paced && awaited_count_ >= kMaxAwaitedCount)
+      is_paced = WaitUntil(loop_, [this] { return awaited_count_ < kMaxAwaitedCount; }, kWindowTimeout);
     proto::HostRequest request;
     fill_request(host, request);
     Send(host, std::move(request), handle);

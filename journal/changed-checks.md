@@ -223,6 +223,9 @@ By a reader (a model) who wrote none of them, from the code.
 
 Seed 1110 of `default` failed the rule `pin`. A tuple had connections with two owners. The pinned one's entry expired, its pin stayed because the other connection did, and 167 s later the same
 owner opened the tuple again. The switch did not wait, since the holders had that pin, but the oracle counted only copies of the new entry. It now also counts the running holders whose
-replica has that pin at that moment.
+replica has that pin at that moment. An independent review found that this would excuse a new TCP handshake with the same owner, and a replica from an earlier listing, so both are excluded.
+
+The same review found `region.json` weaker for its lower set-up rate, which also paces the final sweep: that now takes 250 s instead of 38, so it would miss an idle connection that recovers late. Its
+machines cannot carry the faster one. The review also predicted that UDP entries would expire during it, so a sweep now takes them first.
 
 `test_etcd_snapshots.py` counts "applying snapshot" instead of "applied snapshot". A second reading agrees: the count only shows that each rejoin used a snapshot, and the assertions about the rejoin are unchanged.

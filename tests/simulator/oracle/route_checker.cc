@@ -326,17 +326,21 @@ void RouteChecker::ObserveReceived(Tuple& tuple, const SentPacket& sent, const C
 }
 
 SwitchSet RouteChecker::FindPinHolders(const Tuple& tuple, PortId peer) const {
-  const size_t tenant = context_.vms.record().flows[tuple.flow].tenant;
+  const Flow& flow = context_.vms.record().flows[tuple.flow];
+  const PortPlacement& placement = context_.placements.GetPlacement(tuple.port);
   SwitchSet holders;
+  if (flow.protocol == Protocol::kTcp) return holders;  // Each handshake must wait again.
   for (const SwitchNode& node : context_.fleet.switches) {
-    if (!node.is_running() || !context_.placements.GetPlacement(tuple.port).holders[node.index()]) continue;
+    if (!node.is_running() || !placement.holders[node.index()]) continue;
     const conntrack::Table& table = node.GetDatapath().GetTable();
     const auto partition = table.partitions().find(tuple.port);
     if (partition == table.partitions().end() || !partition->second.IsAttached()) continue;
+    const conntrack::PartitionHeader& header = *partition->second.header;
+    if (std::max(header.binding, header.listing) < placement.non_tcp_listed_since[node.index()]) continue;
     table.Scan(partition->second, 0, SIZE_MAX, [&](conntrack::Slot slot) {
       const conntrack::Entry& entry = table.GetEntry(slot);
       if (entry.HasAny(conntrack::Entry::kPinned) && entry.remote_port == peer &&
-          context_.vms.FindFlow(tenant, table.GetKey(slot)) == std::pair(tuple.flow, tuple.side))
+          context_.vms.FindFlow(flow.tenant, table.GetKey(slot)) == std::pair(tuple.flow, tuple.side))
         holders.set(node.index());
       return true;
     });

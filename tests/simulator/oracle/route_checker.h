@@ -81,7 +81,7 @@ class RouteChecker {
   void ObserveSent(Tuple& tuple, const SentPacket& sent, const Connection& connection) const;
   void ObserveReceived(Tuple& tuple, const SentPacket& sent, const Connection& connection,
                        const SwitchNode& node) const;
-  // The running holders whose replica pins the tuple to `peer`.
+  // The running holders whose current replica pins the tuple to `peer`. None for TCP.
   SwitchSet FindPinHolders(const Tuple& tuple, PortId peer) const;
   void CheckReplication(Tuple& tuple, const Connection& connection, const SwitchNode& node, RealTime since) const;
   static Ports ListPins(const Tuple& tuple, RealTime since);

@@ -109,3 +109,19 @@ After it, two thirds of the machines were nearly idle. The others stayed at a lo
 An overloaded machine's switches all find their holders silent. Each then planned every 5 ms and pinged 24 candidates, which kept the machine overloaded. Other holders cannot help a switch whose
 own machine is the cause, and the lack of a relay's lease shows that it may be. Without one, a switch now pings no candidate and, while a holder is silent, plans four times a second.
 With 26 hosts that are cut off from the relays at 80% loss, each sent 45 to 58 datagrams a second instead of 130 to 152.
+
+## Runs 6 to 8: `region` with that change
+
+A third set of machines, of which the hypervisors stole 2 to 38%. **None of the three reached the load.**
+
+| Run | Change | Result |
+| --- | --- | --- |
+| 6 | d2dd36bc | The benchmark gave up as before, with a third of the machines dropping packets. But they recovered by themselves: 80 s later none dropped any. |
+| 7 | The benchmark waits until the switches are healthy. | They were, 220 s after the policy's creation began. It then gave up in the same way on a nearly idle region, so this failure was its own. Most likely its 10,000 handshakes and plans at once outlasted the hosts' timeouts. It may have been part of the earlier failures too. |
+| 8 | It calls 256 hosts at a time. | The switches were healthy after 240 s, and the plans took 30 s. Connections opened at about 110,000 a second, not 200,000, which would have missed the start time. I stopped it at 16M. |
+
+In run 8 a machine that kept up sent 25,000 datagrams a second, so 45 machines are near their network's limit even at that rate. A quarter of them were past it, and offered 50,000 to 150,000.
+On one of those, over half of the datagrams were of full size. The opens' packets are small, so these are probably replicas: repeated rounds, and fills of newly chosen holders.
+That feedback loop is open. Replication has no congestion control for a whole machine.
+
+The machines used 11 to 14 GiB of their 32, so memory would allow fewer. Their network needs more: about 90, or a set-up of 20 minutes.

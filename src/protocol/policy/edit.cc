@@ -5,6 +5,7 @@
 #include "absl/strings/escaping.h"
 #include "protocol/policy/link_encoding.h"
 #include "protocol/policy/partial_parse.h"
+#include "protocol/policy/qos_encoding.h"
 
 namespace epochwall::policy {
 namespace {
@@ -78,6 +79,7 @@ std::shared_ptr<Port> DecodePort(const proto::Port& message) {
   }
   SortAndDeduplicate(port.security_groups);
   DecodePortLink(message, port);
+  port.qos = DecodeQosBinding(message.qos());
   return decoded;
 }
 
@@ -239,6 +241,10 @@ void DecodeChange(const proto::Change& change, ScopeEdit& edit) {
     case proto::Change::kDeleteAssignment:
       edit.assignments.emplace_back(change.delete_assignment(), std::nullopt);
       return;
+    case proto::Change::kPutNetworkQos:
+      edit.network_qos.emplace_back(DecodeId<NetworkId>("network_qos.network", change.put_network_qos().network()),
+                                    DecodeQosBinding(change.put_network_qos().binding()));
+      return;
     case proto::Change::kPutQuota:
       edit.connections_per_host = change.put_quota().connections_per_host();
       return;
@@ -322,6 +328,11 @@ void DecodeChange(const proto::Change& change, ClusterEdit& edit) {
                          DecodePrefix("public_prefix.prefix", change.put_public_prefix().prefix()));
     case proto::Change::kDeletePublicPrefix:
       return AssignEntry(edit.public_prefixes, change.delete_public_prefix(), std::nullopt);
+    case proto::Change::kPutQosPolicy:
+      return AssignEntry(edit.qos_policies, DecodeId<uint64_t>("qos_policy.number", change.put_qos_policy().number()),
+                         DecodeQosLimits(change.put_qos_policy()));
+    case proto::Change::kDeleteQosPolicy:
+      return AssignEntry(edit.qos_policies, change.delete_qos_policy(), std::nullopt);
     case proto::Change::kPutRelaySet:
       for (const proto::Relay& relay : change.put_relay_set().relays())
         DecodeEndpoint("relay.address", relay.address());
@@ -358,6 +369,7 @@ void EncodePort(const Port& port, proto::Port& message) {
   message.set_port_security_disabled(port.port_security_disabled);
   message.set_mtu(EncodeMtu(port.mtu));
   EncodePortLink(port, message);
+  if (port.qos.policy != 0) EncodeQosBinding(port.qos, *message.mutable_qos());
 }
 
 void EncodeRule(const Rule& rule, proto::Rule& message) {

@@ -24,6 +24,7 @@ struct ScopeEdit {
   RouteTable::Changes routers;
   AssignmentTable::Changes assignments;
   LinkTable::SubnetChanges subnets;
+  std::vector<std::pair<NetworkId, QosBinding>> network_qos;  // A binding without a policy deletes.
   std::optional<uint32_t> connections_per_host;
 };
 
@@ -31,6 +32,7 @@ struct ClusterEdit {
   bool replaces = false;
   absl::btree_map<HostNumber, std::unique_ptr<Host>> hosts;            // Null deletes.
   absl::btree_map<uint64_t, std::optional<IpPrefix>> public_prefixes;  // No value deletes.
+  absl::btree_map<uint64_t, std::optional<QosLimits>> qos_policies;    // Likewise.
   std::optional<proto::RelaySet> relay_set;
   uint32_t version = 0;
 };

@@ -14,6 +14,7 @@
 #include "common/mac_address.h"
 #include "common/mtu.h"
 #include "protocol/policy/placement.h"
+#include "protocol/policy/qos.h"
 
 namespace epochwall::policy {
 
@@ -106,6 +107,7 @@ struct Port {
   // Both are unset until the port is written at cluster version 4. A port on the VM link may have no `link`.
   MacAddress mac_address{};
   std::shared_ptr<const PortLink> link;
+  QosBinding qos;
 };
 
 enum class Direction : uint8_t { kIngress, kEgress };

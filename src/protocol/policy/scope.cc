@@ -52,8 +52,12 @@ std::vector<ScopeId> Scope::ListSharedGroups() const {
 }
 
 EditReach Scope::Apply(ScopeEdit& edit, WorkBudget& budget) {
-  // A new port, subnet or quota changes no verdict, but a packet on any host may depend on it.
-  bool is_unbounded = !classifies_ && (!edit.ports.empty() || !edit.subnets.empty() || edit.connections_per_host);
+  // A new port, subnet, limit or quota changes no verdict, but a packet on any host may depend on it.
+  bool is_unbounded = !classifies_ && (!edit.ports.empty() || !edit.subnets.empty() || !edit.network_qos.empty() ||
+                                       edit.connections_per_host);
+  budget.ChargeChanges(edit.network_qos.size());
+  for (const auto& change : std::exchange(edit.network_qos, {}))
+    network_qos_.Update({&change.first, 1}, {&change, change.second.policy != 0 ? size_t{1} : 0});
   link_table_.ApplySubnetChanges(std::exchange(edit.subnets, {}), budget);
   const bool removes_port = std::ranges::any_of(
       edit.ports, [&](const auto& change) { return change.second == nullptr && FindPort(change.first) != nullptr; });

@@ -25,7 +25,7 @@ struct ScopeEdit;
 
 // The next item of an export in slices. It holds keys, not iterators, so the scope may change between slices.
 struct ExportCursor {
-  enum class Section { kStart, kAddressGroups, kRules, kRouters, kAssignments, kSubnets, kPorts, kEnd };
+  enum class Section { kStart, kAddressGroups, kRules, kRouters, kAssignments, kSubnets, kNetworkQos, kPorts, kEnd };
 
   Section section = Section::kStart;
   uint64_t number = 0;
@@ -85,6 +85,7 @@ class Scope {
   }
   const RouteTable& route_table() const { return route_table_; }
   const LinkTable& link_table() const { return link_table_; }
+  const PersistentMap<NetworkId, QosBinding>& network_qos() const { return network_qos_; }
   const AssignmentTable& assignment_table() const { return assignment_table_; }
   // If so, a verdict may look up any address, and not only those of the tenant's ports.
   bool HasAssignments() const { return !assignment_table_.assignments().empty(); }
@@ -94,7 +95,7 @@ class Scope {
   // scope costs.
   size_t GetItemCount() const {
     return port_item_count_ + rules_.size() + address_groups_.member_count() + route_table_.item_count() +
-           assignment_table_.assignments().size() + link_table_.subnets().size();
+           assignment_table_.assignments().size() + link_table_.subnets().size() + network_qos_.size();
   }
   size_t port_item_count() const { return port_item_count_; }
   std::vector<ScopeId> ListSharedGroups() const;
@@ -146,6 +147,7 @@ class Scope {
   RouteTable route_table_;
   AssignmentTable assignment_table_;
   LinkTable link_table_;
+  PersistentMap<NetworkId, QosBinding> network_qos_;
   size_t port_item_count_ = 0;
   PortFilter port_filter_;
   Epoch last_removal_ = 0;  // Of a port. `last_change_` may not count it.

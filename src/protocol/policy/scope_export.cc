@@ -1,5 +1,6 @@
 #include "protocol/policy/edit.h"
 #include "protocol/policy/link_encoding.h"
+#include "protocol/policy/qos_encoding.h"
 #include "protocol/policy/scope.h"
 
 namespace epochwall::policy {
@@ -26,6 +27,12 @@ void Scope::Export(ExportCursor& cursor, size_t byte_limit, proto::ScopeDelta& s
     return export_item(subnet.first,
                        [&](proto::Change& change) { EncodeSubnet(*subnet.second, *change.mutable_put_subnet()); });
   };
+  const auto export_network_qos = [&](const auto& entry) {
+    return export_item(ToNumber(entry.first), [&](proto::Change& change) {
+      change.mutable_put_network_qos()->set_network(ToNumber(entry.first));
+      EncodeQosBinding(entry.second, *change.mutable_put_network_qos()->mutable_binding());
+    });
+  };
   const auto export_assignment = [&](const auto& assignment) {
     return export_item(assignment.first, [&](proto::Change& change) {
       EncodeAssignment(assignment.second, *change.mutable_put_assignment());
@@ -49,7 +56,10 @@ void Scope::Export(ExportCursor& cursor, size_t byte_limit, proto::ScopeDelta& s
     cursor = {kAssignments};
   if (cursor.section == kAssignments && assignment_table_.assignments().VisitFrom(cursor.number, export_assignment))
     cursor = {kSubnets};
-  if (cursor.section == kSubnets && link_table_.subnets().VisitFrom(cursor.number, export_subnet)) cursor = {kPorts};
+  if (cursor.section == kSubnets && link_table_.subnets().VisitFrom(cursor.number, export_subnet))
+    cursor = {kNetworkQos};
+  if (cursor.section == kNetworkQos && network_qos_.VisitFrom(NetworkId{cursor.number}, export_network_qos))
+    cursor = {kPorts};
   if (cursor.section == kPorts && ports_.VisitFrom(PortId{cursor.number}, export_port)) cursor = {kEnd};
 }
 

@@ -189,6 +189,7 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
     case proto::SwitchQuery::kDryRun:
       StartDryRun(std::move(running), std::move(*query.mutable_dry_run()));
       return std::nullopt;
+    case proto::SwitchQuery::kUsage:
     case proto::SwitchQuery::KIND_NOT_SET:
       break;
   }

@@ -40,6 +40,12 @@ Call Call::Parse(std::string_view method, std::string_view target) {
   call.path = target.substr(0, target.find('?'));
   for (std::string segment : url->segments()) call.segments.push_back(CheckUtf8(std::move(segment)));
   if (!call.segments.empty() && call.segments.back().empty()) call.segments.pop_back();
+  // These extensions put their collections under a prefix. Joined with it, each is one segment like any other.
+  if (std::vector<std::string>& segments = call.segments;
+      segments.size() > 2 && segments[0] == "v2.0" && (segments[1] == "qos" || segments[1] == "log")) {
+    segments[1] += "/" + segments[2];
+    segments.erase(segments.begin() + 2);
+  }
   // Neutron accepts a format suffix on a collection or an ID. In a tag or a host ID it is part of the name.
   constexpr std::string_view kSuffix = ".json";
   if ((call.HasPath({"v2.0", "*"}) || call.HasPath({"v2.0", "*", "*"})) && call.segments.back().ends_with(kSuffix)) {

@@ -27,7 +27,8 @@ const ResourceType& GetResourceType(ResourceKind kind) { return *kTypes[&GetName
 const ResourceType* FindNeutronType(std::string_view path) {
   for (const ResourceNames& names : kNeutronNames) {
     // Neutron also routes the spelling with underscores.
-    if (names.path == path || names.plural == path) return &GetResourceType(names.kind);
+    const bool has_prefix = names.path.find('/') != std::string_view::npos;
+    if (names.path == path || (names.plural == path && !has_prefix)) return &GetResourceType(names.kind);
   }
   return nullptr;
 }

@@ -245,6 +245,12 @@ void DecodeChange(const proto::Change& change, ScopeEdit& edit) {
       edit.network_qos.emplace_back(DecodeId<NetworkId>("network_qos.network", change.put_network_qos().network()),
                                     DecodeQosBinding(change.put_network_qos().binding()));
       return;
+    case proto::Change::kPutFlowLog:
+      edit.flow_logs.emplace_back(change.put_flow_log().number(), DecodeFlowLog(change.put_flow_log()));
+      return;
+    case proto::Change::kDeleteFlowLog:
+      edit.flow_logs.emplace_back(change.delete_flow_log(), std::nullopt);
+      return;
     case proto::Change::kPutQuota:
       edit.connections_per_host = change.put_quota().connections_per_host();
       return;

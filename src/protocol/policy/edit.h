@@ -10,6 +10,7 @@
 #include "protocol/policy/address_groups.h"
 #include "protocol/policy/assignment_table.h"
 #include "protocol/policy/cluster_version.h"
+#include "protocol/policy/flow_log_table.h"
 #include "protocol/policy/link_table.h"
 #include "protocol/policy/route_table.h"
 #include "protocol/policy/rule.h"
@@ -24,6 +25,7 @@ struct ScopeEdit {
   RouteTable::Changes routers;
   AssignmentTable::Changes assignments;
   LinkTable::SubnetChanges subnets;
+  FlowLogTable::Changes flow_logs;
   std::vector<std::pair<NetworkId, QosBinding>> network_qos;  // A binding without a policy deletes.
   std::optional<uint32_t> connections_per_host;
 };

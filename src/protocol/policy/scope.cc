@@ -6,6 +6,7 @@ namespace epochwall::policy {
 namespace {
 
 constexpr size_t kChangesPerRule = 4;  // Each level of the classifier rebuilds its sets of groups.
+constexpr size_t kLogsPerChange = 4;   // Each is copied.
 
 bool HasSameDefinition(const Port& one, const Port& other) {
   const auto get_fields = [](const Port& port) {
@@ -58,6 +59,11 @@ EditReach Scope::Apply(ScopeEdit& edit, WorkBudget& budget) {
   budget.ChargeChanges(edit.network_qos.size());
   for (const auto& change : std::exchange(edit.network_qos, {}))
     network_qos_.Update({&change.first, 1}, {&change, change.second.policy != 0 ? size_t{1} : 0});
+  if (!edit.flow_logs.empty()) {
+    is_unbounded |= !classifies_;
+    budget.ChargeChanges(edit.flow_logs.size() + (flow_logs_ ? flow_logs_->logs().size() / kLogsPerChange : 0));
+    flow_logs_ = FlowLogTable::ApplyChanges(flow_logs_.get(), std::exchange(edit.flow_logs, {}));
+  }
   link_table_.ApplySubnetChanges(std::exchange(edit.subnets, {}), budget);
   const bool removes_port = std::ranges::any_of(
       edit.ports, [&](const auto& change) { return change.second == nullptr && FindPort(change.first) != nullptr; });
@@ -73,7 +79,11 @@ EditReach Scope::Apply(ScopeEdit& edit, WorkBudget& budget) {
   return is_unbounded ? EditReach::MakeUnbounded() : reach;
 }
 
-void Scope::RecordChange(Epoch epoch, const EditReach& reach) {
+void Scope::RecordChange(Epoch epoch, const EditReach& reach, Epoch base_epoch) {
+  if (last_change() != epoch && (reach.has_port_removal() || !reach.IsEmpty())) {
+    previous_change_ = last_change();
+    last_change_base_ = base_epoch;
+  }
   if (reach.has_port_removal()) last_removal_ = epoch;
   if (reach.IsEmpty()) return;
   last_change_ = epoch;
@@ -86,6 +96,8 @@ void Scope::RecordChange(Epoch epoch, const EditReach& reach) {
 void Scope::CopyChangeEpochs(const Scope& current) {
   last_change_ = current.last_change_;
   last_removal_ = current.last_removal_;
+  previous_change_ = current.previous_change_;
+  last_change_base_ = current.last_change_base_;
   last_unbounded_change_ = current.last_unbounded_change_;
   bounded_reach_ = current.bounded_reach_;
 }

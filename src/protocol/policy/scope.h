@@ -21,6 +21,7 @@ class ScopeDelta;
 
 namespace epochwall::policy {
 
+class FlowLogTable;
 struct ScopeEdit;
 
 // The next item of an export in slices. It holds keys, not iterators, so the scope may change between slices.
@@ -45,7 +46,10 @@ class Scope {
   ScopeId id() const { return id_; }
   // A verdict computed at this epoch or a later one still holds at the store's applied_epoch.
   Epoch last_change() const { return std::max(last_change_, last_removal_); }
-  // The same for the verdicts of one port's connections, and never later.
+  // The last_change before the current one, and the store's applied_epoch when it began to apply the current one.
+  Epoch previous_change() const { return previous_change_; }
+  Epoch last_change_base() const { return last_change_base_; }
+  // As last_change, for the verdicts of one port's connections, and never later.
   Epoch GetLastChange(const Port& port) const { return std::max(GetLastChangeBesideRemovals(port), last_removal_); }
   // The same for those of its connections whose other port still exists.
   Epoch GetLastChangeBesideRemovals(const Port& port) const {
@@ -86,6 +90,8 @@ class Scope {
   const RouteTable& route_table() const { return route_table_; }
   const LinkTable& link_table() const { return link_table_; }
   const PersistentMap<NetworkId, QosBinding>& network_qos() const { return network_qos_; }
+  // Null if the tenant has no enabled log.
+  const std::shared_ptr<const FlowLogTable>& flow_logs() const { return flow_logs_; }
   const AssignmentTable& assignment_table() const { return assignment_table_; }
   // If so, a verdict may look up any address, and not only those of the tenant's ports.
   bool HasAssignments() const { return !assignment_table_.assignments().empty(); }
@@ -110,7 +116,7 @@ class Scope {
   // or, without `classifies`, whose hosts need the edit at once. If it throws WorkBudget::Exceeded, the scope must be
   // discarded.
   EditReach Apply(ScopeEdit& edit, WorkBudget& budget);
-  void RecordChange(Epoch epoch, const EditReach& reach);
+  void RecordChange(Epoch epoch, const EditReach& reach, Epoch base_epoch = 0);
   // For a version that was copied from an earlier state of `current`.
   void CopyChangeEpochs(const Scope& current);
   // 0 ends the lag.
@@ -148,10 +154,13 @@ class Scope {
   AssignmentTable assignment_table_;
   LinkTable link_table_;
   PersistentMap<NetworkId, QosBinding> network_qos_;
+  std::shared_ptr<const FlowLogTable> flow_logs_;
   size_t port_item_count_ = 0;
   PortFilter port_filter_;
   Epoch last_removal_ = 0;  // Of a port. `last_change_` may not count it.
   Epoch last_unbounded_change_ = 0;
+  Epoch previous_change_ = 0;
+  Epoch last_change_base_ = 0;
   EditReach bounded_reach_;  // Of all changes after last_unbounded_change_.
 };
 

@@ -48,6 +48,10 @@ void Scope::Export(ExportCursor& cursor, size_t byte_limit, proto::ScopeDelta& s
     if (connections_per_host_ != 0) {
       slice.add_changes()->mutable_put_quota()->set_connections_per_host(connections_per_host_);
     }
+    if (flow_logs_) {
+      for (const auto& [number, log] : flow_logs_->logs())
+        EncodeFlowLog(log, *slice.add_changes()->mutable_put_flow_log());
+    }
     cursor = {kAddressGroups};
   }
   if (cursor.section == kAddressGroups && ExportAddressGroups(cursor, byte_limit, byte_count, slice)) cursor = {kRules};

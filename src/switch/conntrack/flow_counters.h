@@ -21,7 +21,12 @@ struct FlowCounters {
   int64_t start_unix_ns = 0;  // 0 if the row is unused.
   TrafficCount sent;          // By the local VM.
   TrafficCount received;
-  std::array<uint64_t, 3> reserved{};
+  int64_t last_unix_ns = 0;  // Of the last packet.
+  // The rest is the state of datapath::FlowLogger.
+  uint64_t known_epoch = 0;  // `is_cut` is the verdict at this epoch.
+  uint8_t events = 0;        // The policy::LogEvents that select the connection.
+  bool is_cut = false;
+  bool is_closed = false;
 };
 static_assert(sizeof(FlowCounters) == 64);
 

@@ -190,6 +190,7 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
       StartDryRun(std::move(running), std::move(*query.mutable_dry_run()));
       return std::nullopt;
     case proto::SwitchQuery::kUsage:
+    case proto::SwitchQuery::kFlows:
     case proto::SwitchQuery::KIND_NOT_SET:
       break;
   }

@@ -41,7 +41,12 @@ A paused gateway must not read a packet from before an address changed its tenan
 | Each frame carries a lower bound of its arrival | Chosen. It is the last time at which the queue was empty, or the start of the last 1,024 reads under overload. An idle queue is polled every 100 ms. The bound is compared with the time at which the shard's policy was applied, not only with the worker's clock reading. |
 
 A packet between two public addresses waits in a tunnel socket instead, which the simulator showed in three of 2,500 seeds. Its stamp dates it, but a cut-off host's stamps are old too.
-So an old stamp is refused only just after a gap in the worker's activity. This misses a pause that ends within 2 s of the quarantine, if the packet was sent after the release and no other edit followed.
+
+| Option | Result |
+| --- | --- |
+| Refuse a stamp without a lease for 5 s after a gap in the worker's activity | Built, then replaced. It missed a pause that ended within 2 s of the quarantine if no other edit followed, and its 5 s were a guess. |
+| Refuse every stamp from before the destination's assignment | Rejected. An unaffected host learns epochs lazily, so its first answer to a new floating IP would be lost. |
+| A gateway's tunnel sockets report the kernel's timestamps | Chosen. The packet keeps that time while it is held. One that is over 50 s old passes only if the destination's tenant has not changed since its stamp. |
 
 A new process knows no bound, so it drops what has queued. At first a handover's successor did too, and lost a few packets in half of the restarts. It now inherits the bound.
 

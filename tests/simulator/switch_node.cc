@@ -89,8 +89,9 @@ void SwitchNode::ReceiveFromVm(VmFrame frame, size_t copy_count) {
   });
 }
 
-void SwitchNode::ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram) {
-  QueueInput({source, {datagram.begin(), datagram.end()}}, /*is_from_vm=*/false);
+void SwitchNode::ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram, std::optional<Instant> min_arrival_time) {
+  const auto time = std::chrono::floor<datapath::CoarseInstant::duration>(min_arrival_time.value_or(ReadClock()));
+  QueueInput({source, {datagram.begin(), datagram.end()}, 1, time}, /*is_from_vm=*/false);
 }
 
 void SwitchNode::QueueInput(Input input, bool is_from_vm) {

@@ -51,7 +51,8 @@ class SwitchNode final : public Node,
   // At a gateway, the frame is from the outside.
   void ReceiveFromVm(VmFrame frame, size_t copy_count);
   // Call inside Execute.
-  void ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram);
+  // `min_arrival_time` is by this node's clock.
+  void ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram, std::optional<Instant> min_arrival_time = {});
   // Pauses the process between its next delivery gate and the send.
   void PauseBeforeNextDelivery(std::function<Duration()> start_pause) { start_pause_ = std::move(start_pause); }
 

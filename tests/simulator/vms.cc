@@ -201,8 +201,8 @@ SwitchNode* Vms::FindPeer(const SwitchNode& source, Endpoint peer) {
 void Vms::SendToPeer(SwitchNode& source, Endpoint peer, const packet::Bytes& datagram) {
   SwitchNode* const target = FindPeer(source, peer);
   if (target == nullptr) return;
-  const auto receive = [target, address = source.GetTunnelAddress(), datagram] {
-    target->ReceiveFromPeer(address, datagram);
+  const auto receive = [target, address = source.GetTunnelAddress(), datagram, send_time = target->ReadClock()] {
+    target->ReceiveFromPeer(address, datagram, send_time);
   };
   if (!fleet_.network.SendDatagram(source, *target, receive)) RecordLoss(source, *target, datagram);
 }

@@ -75,7 +75,8 @@ SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
 
 PacketIo::Options MakeIoOptions(const proto::SwitchConfig& config, Endpoint tunnel_address) {
   PacketIo::Options options{.vm_link_address = Endpoint::ParseField("switch.vm_link_address", config.vm_link_address()),
-                            .tunnel_address = tunnel_address};
+                            .tunnel_address = tunnel_address,
+                            .is_gateway = config.is_gateway()};
   if (config.has_busy_poll_microseconds())
     options.busy_poll_time = std::chrono::microseconds(config.busy_poll_microseconds());
   if (config.coalescing_microseconds() > kMaxCoalescingMicroseconds) {

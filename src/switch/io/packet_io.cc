@@ -30,8 +30,8 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, const std::vector<Pa
                    const proto::SwitchSockets& sockets, LocalMessage* message)
     : loop_(loop),
       processors_(processors),
-      vm_link_(OpenLink(Link::kVmLink, options.vm_link_address, sockets.vm_link(), message)),
-      tunnel_(OpenLink(Link::kTunnel, options.tunnel_address, sockets.tunnel(), message)),
+      vm_link_(OpenLink(Link::kVmLink, options, sockets.vm_link(), message)),
+      tunnel_(OpenLink(Link::kTunnel, options, sockets.tunnel(), message)),
       tun_ports_(MakeTunHandlers()),
       source_sockets_(options.tunnel_address.address),
       thread_loops_(processors.size() - 1) {
@@ -69,10 +69,13 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, const std::vector<Pa
   }
 }
 
-SocketGroup PacketIo::OpenLink(Link link, Endpoint address, const SocketGroup::QueueList& queues,
+SocketGroup PacketIo::OpenLink(Link link, const Options& options, const SocketGroup::QueueList& queues,
                                LocalMessage* message) {
-  if (message != nullptr) return {queues, *message, link == Link::kTunnel, processors_.size()};
-  return {address, link == Link::kTunnel, processors_.size()};
+  const bool is_tunnel = link == Link::kTunnel;
+  const bool reports_arrival_times = is_tunnel && options.is_gateway;
+  if (message != nullptr) return {queues, *message, is_tunnel, processors_.size(), reports_arrival_times};
+  return {is_tunnel ? options.tunnel_address : options.vm_link_address, is_tunnel, processors_.size(),
+          reports_arrival_times};
 }
 
 void PacketIo::WatchWakeups() {

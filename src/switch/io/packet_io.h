@@ -29,6 +29,7 @@ class PacketIo final : public datapath::Output {
     // As in proto::SwitchConfig, whose defaults they have.
     std::optional<Duration> coalescing_interval;
     std::optional<Duration> busy_poll_time;
+    bool is_gateway = false;  // It needs the arrival times of tunnel datagrams.
   };
   struct LinkCounters {
     SendCounters sent;
@@ -93,7 +94,7 @@ class PacketIo final : public datapath::Output {
   };
 
   EventLoop& GetLoop(size_t worker_index) { return worker_index == 0 ? loop_ : thread_loops_[worker_index - 1]; }
-  SocketGroup OpenLink(PacketSource::Link link, Endpoint address, const SocketGroup::QueueList& queues,
+  SocketGroup OpenLink(PacketSource::Link link, const Options& options, const SocketGroup::QueueList& queues,
                        LocalMessage* message);
   TunPorts::Handlers MakeTunHandlers();
   void WatchWakeups();

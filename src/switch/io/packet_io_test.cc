@@ -3,6 +3,8 @@
 #include <gmock/gmock.h>
 #include <unistd.h>
 
+#include <thread>
+
 namespace epochwall::vswitch {
 namespace {
 
@@ -23,6 +25,7 @@ class PacketIoTest : public testing::Test, protected PacketProcessor {
       *io_.ReserveVm({}, GetLocalEndpoint(client_), 1, 0, {0, Instant::max()}) = 0;
     }
     events_.append(datagrams.size(), 't');
+    min_arrival_time_ = datagrams.front().min_arrival_time;
     if (on_datagrams_) std::exchange(on_datagrams_, nullptr)();
   }
   void FinishPass() override {}
@@ -50,12 +53,31 @@ class PacketIoTest : public testing::Test, protected PacketProcessor {
   const FileDescriptor client_ = OpenUdpSocket(kLoopback);
   const FileDescriptor control_ = OpenUdpSocket(kLoopback);
   UdpReceiver receiver_;
-  const PacketIo::Options options_{
-      FindUnusedEndpoint(), {INADDR_LOOPBACK + 1, FindUnusedEndpoint().port}, kCoalescingInterval};
+  const PacketIo::Options options_{FindUnusedEndpoint(),
+                                   {INADDR_LOOPBACK + 1, FindUnusedEndpoint().port},
+                                   kCoalescingInterval,
+                                   {},
+                                   /*is_gateway=*/true};
   PacketIo io_{loop_, options_, *this};
   std::string events_;
   std::function<void()> on_datagrams_;
+  datapath::CoarseInstant min_arrival_time_;
 };
+
+TEST_F(PacketIoTest, AGatewayKnowsHowLongADatagramWaited) {
+  // The kernel turns timestamps on asynchronously, and until then reports the time of the read.
+  bool has_arrival_time = false;
+  for (int attempt_count = 0; attempt_count < 50 && !has_arrival_time; ++attempt_count) {
+    const Instant start_time = BootClock::now();
+    Send(options_.tunnel_address);
+    const Instant send_time = BootClock::now();
+    std::this_thread::sleep_for(300ms);
+    ASSERT_TRUE(WaitForReplies(1));
+    ASSERT_GT(Instant(min_arrival_time_), start_time - 30s);
+    has_arrival_time = Instant(min_arrival_time_) < send_time + 100ms;
+  }
+  EXPECT_TRUE(has_arrival_time);
+}
 
 TEST_F(PacketIoTest, EditPrecedesPacketsThatArrivedEarlier) {
   const ReadWatcher watcher = WatchControlSocket();

@@ -10,11 +10,20 @@ using datapath::Datagram;
 constexpr Duration kMaxBatchTime = 500us;
 constexpr Duration kMaxBusyTime = 20ms;  // Of one batch. More is a pause.
 
+// `now` was read before the wall clock is, so a pause in between only lowers the bound. So does a step of that clock
+// to before the timestamp.
+void SetArrivalTimes(Instant now, WallTime timestamp, std::span<Datagram> datagrams) {
+  const Duration age = std::min<Duration>(std::chrono::abs(WallClock::now() - timestamp), now.time_since_epoch());
+  const auto time = std::chrono::floor<datapath::CoarseInstant::duration>(now - age);
+  for (Datagram& datagram : datagrams) datagram.min_arrival_time = time;
+}
+
 }  // namespace
 
 // An earlier process may have left the socket overloaded.
-ReceiveQueue::ReceiveQueue(FileDescriptor new_socket, uint32_t index) : socket(std::move(new_socket)), index(index) {
-  SetTimestampReports(socket, false);
+ReceiveQueue::ReceiveQueue(FileDescriptor new_socket, uint32_t index, bool reports_arrival_times)
+    : socket(std::move(new_socket)), index(index), reports_arrival_times_(reports_arrival_times) {
+  SetTimestampReports(socket, reports_arrival_times);
   LimitReceiveBuffer(socket);
   full_buffer_size_ = GetReceiveBufferSize(socket);
 }
@@ -24,9 +33,14 @@ bool ReceiveQueue::Receive(Instant now, ReadContext& context, std::vector<Datagr
   const size_t first_index = datagrams.size();
   unprocessed_time = empty_time;
   receiver.SetMessageLimit(size_message_limit_);
-  const bool has_more = receiver.Receive(
-      socket, [&](Endpoint source, std::span<uint8_t> bytes) { datagrams.push_back({source, bytes, receiver.ecn()}); },
-      time_message_limit_);
+  WallTime first_arrival_time = WallTime::max();
+  const auto add_datagram = [&](Endpoint source, std::span<uint8_t> bytes) {
+    datagrams.push_back({source, bytes, receiver.ecn()});
+    first_arrival_time = std::min(first_arrival_time, receiver.arrival_time());
+  };
+  const bool has_more = receiver.Receive(socket, add_datagram, time_message_limit_);
+  if (reports_arrival_times_ && datagrams.size() > first_index) [[unlikely]]
+    SetArrivalTimes(now, first_arrival_time, std::span(datagrams).subspan(first_index));
   size_message_limit_ = receiver.message_limit();
   last_message_count_ = receiver.message_count();
   if (!has_more) empty_time = now;

@@ -49,7 +49,8 @@ class alignas(64) ReceiveQueue {
     std::vector<Run> runs;  // Of the last batch, if it is part of a backlog.
   };
 
-  ReceiveQueue(FileDescriptor socket, uint32_t index);
+  // With `reports_arrival_times`, each datagram gets its `min_arrival_time`.
+  ReceiveQueue(FileDescriptor socket, uint32_t index, bool reports_arrival_times);
 
   // Appends datagrams, which are valid until the receiver's buffers are used again. Returns true if there may be more.
   bool Receive(Instant now, ReadContext& context, std::vector<datapath::Datagram>& datagrams);
@@ -91,6 +92,7 @@ class alignas(64) ReceiveQueue {
                              size_t first_index);
   void ReportOverflow(const ReadContext& context);
 
+  const bool reports_arrival_times_;
   size_t size_message_limit_ = UdpReceiver::kMaxMessageCount;
   size_t time_message_limit_ = UdpReceiver::kMaxMessageCount;
   size_t last_message_count_ = 0;

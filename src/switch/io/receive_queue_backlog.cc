@@ -138,7 +138,7 @@ void ReceiveQueue::ControlOverload(Instant now, const ReadContext& context, std:
 
 void ReceiveQueue::ConfigureSocket() {
   if (std::exchange(has_timestamps_, overload_.needs_timestamps()) != overload_.needs_timestamps())
-    SetTimestampReports(socket, has_timestamps_);
+    SetTimestampReports(socket, has_timestamps_ || reports_arrival_times_);
   const double buffer_share = account == kSharedAccount ? 1 : overload_.buffer_share();
   if (std::exchange(buffer_share_, buffer_share) == buffer_share) return;
   LimitReceiveBuffer(

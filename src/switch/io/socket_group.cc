@@ -22,9 +22,10 @@ uint32_t GetMinQueuesPerOwner(bool is_tunnel, size_t thread_count) {
 }  // namespace
 
 // SO_REUSEPORT would share the address with another process of this user, so an ordinary socket checks that it is free.
-SocketGroup::SocketGroup(Endpoint address, bool is_tunnel, size_t thread_count)
+SocketGroup::SocketGroup(Endpoint address, bool is_tunnel, size_t thread_count, bool reports_arrival_times)
     : address_(GetLocalEndpoint(OpenUdpSocket(address))),
       is_tunnel_(is_tunnel),
+      reports_arrival_times_(reports_arrival_times),
       thread_count_(thread_count),
       queues_per_owner_(GetMinQueuesPerOwner(is_tunnel, thread_count)),
       unowned_indexes_{kDefaultQueueIndex},
@@ -33,8 +34,10 @@ SocketGroup::SocketGroup(Endpoint address, bool is_tunnel, size_t thread_count)
   StartSteering();
 }
 
-SocketGroup::SocketGroup(const QueueList& queues, LocalMessage& message, bool is_tunnel, size_t thread_count)
+SocketGroup::SocketGroup(const QueueList& queues, LocalMessage& message, bool is_tunnel, size_t thread_count,
+                         bool reports_arrival_times)
     : is_tunnel_(is_tunnel),
+      reports_arrival_times_(reports_arrival_times),
       thread_count_(thread_count),
       queues_per_owner_(GetMinQueuesPerOwner(is_tunnel, thread_count)),
       is_program_stale_(true) {  // The other process may have been killed between a change and its export.
@@ -108,7 +111,7 @@ void SocketGroup::ExportQueues(QueueList& queues, DescriptorList& descriptors) c
 
 ReceiveQueue& SocketGroup::AddQueue(FileDescriptor socket) {
   if (is_tunnel_) EnableEcnReports(socket);
-  return queues_.emplace_back(std::move(socket), queues_.size());
+  return queues_.emplace_back(std::move(socket), queues_.size(), reports_arrival_times_);
 }
 
 // Without a program the kernel would hash datagrams into any further socket.

@@ -35,10 +35,11 @@ class SocketGroup {
 
   using QueueList = google::protobuf::RepeatedPtrField<proto::ReceiveQueue>;
 
-  // Throws if `address` cannot be bound.
-  SocketGroup(Endpoint address, bool is_tunnel, size_t thread_count);
+  // Throws if `address` cannot be bound. `reports_arrival_times` is ReceiveQueue's.
+  SocketGroup(Endpoint address, bool is_tunnel, size_t thread_count, bool reports_arrival_times = false);
   // Continues with the sockets that another process exported.
-  SocketGroup(const QueueList& queues, LocalMessage& message, bool is_tunnel, size_t thread_count);
+  SocketGroup(const QueueList& queues, LocalMessage& message, bool is_tunnel, size_t thread_count,
+              bool reports_arrival_times = false);
 
   void ExportQueues(QueueList& queues, DescriptorList& descriptors) const;
 
@@ -114,6 +115,7 @@ class SocketGroup {
 
   Endpoint address_;
   const bool is_tunnel_;
+  const bool reports_arrival_times_;
   const size_t thread_count_;
   uint32_t queues_per_owner_;
   std::deque<ReceiveQueue> queues_;          // None is ever closed, because the kernel would renumber the others.

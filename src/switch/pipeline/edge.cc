@@ -17,9 +17,7 @@ constexpr PacketDisposition kFirstFragmentWait{
 constexpr uint32_t kMaxSynsPerSecond = 20'000;
 
 // The part of a quarantine that exceeds a reply's longest delay, less a margin.
-constexpr Duration kMaxPause = 50s;
-// For reading the sockets, and for a packet's longest wait.
-constexpr Duration kBacklogDuration = 5s;
+constexpr Duration kMaxHairpinAge = 50s;
 
 // An IPv6 assignment translates nothing.
 IpAddress GetPrivateAddress(const policy::Assignment& assignment, const IpAddress& address) {
@@ -28,29 +26,28 @@ IpAddress GetPrivateAddress(const policy::Assignment& assignment, const IpAddres
 
 }  // namespace
 
-// An idle period and a start count too, because a datagram has no arrival time.
-void Edge::DetectPause() {
+// A pause may follow the reading of `now`, but not that of `policy_time`.
+bool Edge::MayBeOlderThan(Duration age, CoarseInstant min_arrival_time) const {
   const Instant now = std::max(context_.now, state_.policy_time.load(std::memory_order_relaxed));
-  if (std::exchange(last_run_time_, now) < now - kMaxPause) backlog_end_ = now + kBacklogDuration;
+  return now - age > Instant(min_arrival_time) + CoarseInstant::duration(1);
 }
 
 void Edge::ProcessInbox(Inbox& inbox) {
-  DetectPause();
   for (const PeerMessage& message : inbox.messages) {
     if (!HandleMessage(message)) RecordDrop({DropReason::kMalformedTunnel});
   }
-  for (const packet::TunnelDatagram* const datagram : inbox.datagrams) ProcessDatagram(*datagram);
+  for (const packet::TunnelDatagram* const datagram : inbox.datagrams)
+    ProcessDatagram(*datagram, inbox.min_arrival_time);
   for (const Datagram& frame : inbox.frames) ProcessFrame(frame);
   inbox.Clear();
 }
 
 void Edge::ReplayPacket(const HeldPacket& held, packet::ByteSpan bytes) {
-  DetectPause();
   if (held.stage == HeldPacket::Stage::kFrame) {
-    return ProcessFrame({.bytes = context_.worker->CopyBytes(bytes),
-                         .min_arrival_time = CoarseInstant(CoarseInstant::duration(held.header.stamp))});
+    return ProcessFrame({.bytes = context_.worker->CopyBytes(bytes), .min_arrival_time = held.min_arrival_time});
   }
-  if (IpPacket ip; ParseWithHeader(bytes, held.header, ip)) ProcessPacket(held.header, ip, /*is_replay=*/true);
+  if (IpPacket ip; ParseWithHeader(bytes, held.header, ip))
+    ProcessPacket(held.header, ip, held.min_arrival_time, /*is_replay=*/true);
 }
 
 void Edge::ProcessFrame(const Datagram& frame) {
@@ -59,10 +56,7 @@ void Edge::ProcessFrame(const Datagram& frame) {
   IpPacket ip;
   if (!packet::ParseIpPacket(frame.bytes.subspan(packet::kVmLinkHeaderSize), ip))
     return RecordDrop({DropReason::kMalformedPacket});
-  // A pause may follow the reading of `now`, but not that of `policy_time`.
-  const Instant now = std::max(context_.now, state_.policy_time.load(std::memory_order_relaxed));
-  if (now - kMaxExternalPacketAge > Instant(frame.min_arrival_time) + CoarseInstant::duration(1))
-    return RecordDrop({DropReason::kStalePacket});
+  if (MayBeOlderThan(kMaxExternalPacketAge, frame.min_arrival_time)) return RecordDrop({DropReason::kStalePacket});
   if (ip.fragment != FragmentKind::kNone && !ResolveFragment(frame, ip)) [[unlikely]]
     return;
   const policy::PublicAddresses& addresses = context_.store.public_addresses();
@@ -94,8 +88,8 @@ bool Edge::ResolveFragment(const Datagram& frame, IpPacket& ip) {
   l4_port = found.value_or(0);
   if (found) return true;
   PacketDisposition wait = kFirstFragmentWait;
-  const auto arrival_time = std::min(frame.min_arrival_time, std::chrono::floor<CoarseInstant::duration>(context_.now));
-  const HeldPacket held{HeldPacket::Stage::kFrame, {.stamp = arrival_time.time_since_epoch().count()}};
+  const HeldPacket held{.stage = HeldPacket::Stage::kFrame,
+                        .min_arrival_time = BoundArrivalTime(frame.min_arrival_time)};
   if (!core_.held.TryHold(kExternalPort, {}, held, frame.bytes, wait)) RecordDrop(wait, {}, &ip);
   return false;
 }
@@ -146,17 +140,18 @@ bool Edge::AdmitSyn(PortId port) {
   return ++syn_counts_[port] <= kMaxSynsPerSecond;
 }
 
-void Edge::ProcessDatagram(const packet::TunnelDatagram& datagram) {
+void Edge::ProcessDatagram(const packet::TunnelDatagram& datagram, CoarseInstant min_arrival_time) {
   const PacketHeader& header = datagram.header;
   if (datagram.kind == Kind::kUnmarkable) return RecordDrop({DropReason::kCongestionMark}, header);
   IpPacket ip;
   if (datagram.kind != Kind::kPacket || !ParseWithHeader(datagram.payload, header, ip)) [[unlikely]]
     return RecordDrop({GetTunnelDropReason(datagram.kind)});
   if (!header.Has(PacketHeader::kExternal)) return RecordDrop({DropReason::kUnknownPort}, header, &ip);
-  ProcessPacket(header, ip, /*is_replay=*/false);
+  ProcessPacket(header, ip, min_arrival_time, /*is_replay=*/false);
 }
 
-void Edge::ProcessPacket(const PacketHeader& header, const IpPacket& ip, bool is_replay) {
+void Edge::ProcessPacket(const PacketHeader& header, const IpPacket& ip, CoarseInstant min_arrival_time,
+                         bool is_replay) {
   lease::Lease lease;
   PacketDisposition disposition = RevalidatePacket(header, ip, lease.epoch);
   lease.expiry = context_.leases.GetDeliveryExpiry(lease.epoch);
@@ -166,9 +161,15 @@ void Edge::ProcessPacket(const PacketHeader& header, const IpPacket& ip, bool is
   }
   if (disposition.is_forward && !core_.held.empty()) [[unlikely]]
     disposition = core_.held.PollEarlierInbound(header.source_port, header.flow_hash).value_or(kForward);
-  if (disposition.is_forward) [[likely]]
-    return SendToOutside(header, ip, lease, is_replay);
-  const HeldPacket held{HeldPacket::Stage::kInbound, header, header.flow_hash};
+  if (disposition.is_forward) [[likely]] {
+    if (context_.store.public_addresses().Contains(ip.tuple.destination)) [[unlikely]]
+      return SendHairpin(header, ip, lease.epoch, min_arrival_time, is_replay);
+    return SendToOutside(header, ip, lease);
+  }
+  const HeldPacket held{.stage = HeldPacket::Stage::kInbound,
+                        .header = header,
+                        .flow_hash = header.flow_hash,
+                        .min_arrival_time = BoundArrivalTime(min_arrival_time)};
   if (!core_.held.TryHold(header.source_port, header.tenant, held, ip.bytes, disposition))
     RecordDrop(disposition, header, &ip);
 }
@@ -206,19 +207,20 @@ PacketDisposition Edge::RevalidatePacket(const PacketHeader& header, const IpPac
                                                                       : PacketDisposition{DropReason::kFormerHost};
 }
 
-void Edge::SendToOutside(const PacketHeader& header, const IpPacket& ip, lease::Lease lease, bool is_replay) {
-  const policy::PublicAddresses& addresses = context_.store.public_addresses();
-  if (addresses.Contains(ip.tuple.destination)) [[unlikely]] {
-    const auto* const entry = addresses.Find(ip.tuple.destination, ip.tuple.ports.dst_port);
-    if (entry == nullptr) return RecordDrop({DropReason::kNoAssignment}, header, &ip);
-    // The address may have been another tenant's when the packet was sent.
-    if (context_.now < backlog_end_ && !context_.HasLease(header.stamp) &&
-        header.stamp < context_.store.FindScope(entry->tenant)->last_change())
-      return RecordDrop({DropReason::kStalePacket}, header, &ip);
-    IpPacket copy = ip;
-    if (is_replay) copy.bytes = context_.worker->CopyBytes(ip.bytes);
-    return SendToHost(*entry, copy, /*gso_size=*/0, lease.epoch);
-  }
+void Edge::SendHairpin(const PacketHeader& header, const IpPacket& ip, Epoch epoch, CoarseInstant min_arrival_time,
+                       bool is_replay) {
+  const auto* const entry = context_.store.public_addresses().Find(ip.tuple.destination, ip.tuple.ports.dst_port);
+  if (entry == nullptr) return RecordDrop({DropReason::kNoAssignment}, header, &ip);
+  // The address may have been another tenant's when the packet arrived.
+  if (MayBeOlderThan(kMaxHairpinAge, min_arrival_time) &&
+      header.stamp < context_.store.FindScope(entry->tenant)->last_change())
+    return RecordDrop({DropReason::kStalePacket}, header, &ip);
+  IpPacket copy = ip;
+  if (is_replay) copy.bytes = context_.worker->CopyBytes(ip.bytes);
+  SendToHost(*entry, copy, /*gso_size=*/0, epoch);
+}
+
+void Edge::SendToOutside(const PacketHeader& header, const IpPacket& ip, lease::Lease lease) {
   packet::Writer writer(context_.worker->output.ReserveVm(
       header.tenant, {}, packet::kVmLinkHeaderSize + ip.bytes.size(), header.flow_hash, lease));
   writer.Write<uint64_t>(ToNumber(kExternalPort));

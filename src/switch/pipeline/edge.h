@@ -35,7 +35,11 @@ class Edge {
     const policy::Port* port = nullptr;
   };
 
-  void DetectPause();
+  bool MayBeOlderThan(Duration age, CoarseInstant min_arrival_time) const;
+  // Also bounds a packet whose arrival time is unknown.
+  CoarseInstant BoundArrivalTime(CoarseInstant min_arrival_time) const {
+    return std::min(min_arrival_time, std::chrono::floor<CoarseInstant::duration>(context_.now));
+  }
 
   // From the outside.
   void ProcessFrame(const Datagram& frame);
@@ -47,11 +51,14 @@ class Edge {
   bool AdmitSyn(PortId port);
 
   // To the outside.
-  void ProcessDatagram(const packet::TunnelDatagram& datagram);
-  void ProcessPacket(const PacketHeader& header, const IpPacket& ip, bool is_replay);
+  void ProcessDatagram(const packet::TunnelDatagram& datagram, CoarseInstant min_arrival_time);
+  void ProcessPacket(const PacketHeader& header, const IpPacket& ip, CoarseInstant min_arrival_time, bool is_replay);
   // On kForward, `epoch` is the newest at which the packet is known to be allowed.
   PacketDisposition RevalidatePacket(const PacketHeader& header, const IpPacket& ip, Epoch& epoch);
-  void SendToOutside(const PacketHeader& header, const IpPacket& ip, lease::Lease lease, bool is_replay);
+  void SendToOutside(const PacketHeader& header, const IpPacket& ip, lease::Lease lease);
+  // For a packet whose destination is a public address of the cluster.
+  void SendHairpin(const PacketHeader& header, const IpPacket& ip, Epoch epoch, CoarseInstant min_arrival_time,
+                   bool is_replay);
 
   // Returns false if `message` is malformed.
   bool HandleMessage(const PeerMessage& message);
@@ -73,8 +80,6 @@ class Edge {
   // Of the current second.
   absl::flat_hash_map<PortId, uint32_t> syn_counts_;
   Instant syn_period_end_{};
-  Instant last_run_time_ = Instant::min();
-  Instant backlog_end_ = Instant::min();  // Until then, a packet from a host may have waited through a quarantine.
 };
 
 }  // namespace epochwall::datapath

@@ -1,7 +1,6 @@
 #include "switch/pipeline/edge.h"
 
 #include <gmock/gmock.h>
-#include <gtest/gtest-spi.h>
 
 #include "protocol/policy/assignment_number.h"
 #include "tests/fixtures/pipeline/test_fleet.h"
@@ -69,7 +68,8 @@ class EdgeTest : public ::testing::TestWithParam<size_t>, private Output {
     gateway.ProcessVmFrames(GetTime(), std::array{Datagram{.bytes = frame, .min_arrival_time = min_arrival_time}},
                             GetParam() - 1);
   }
-  void SendFromVm(const Bytes& ip_packet, Epoch stamp, uint16_t orientation = PacketHeader::kSourceMayOpen) {
+  void SendFromVm(const Bytes& ip_packet, Epoch stamp, uint16_t orientation = PacketHeader::kSourceMayOpen,
+                  Duration queue_time = {}) {
     const PacketHeader header{.stamp = stamp,
                               .source_port = PortId{vm.port},
                               .destination_port = PortId{kFloatingIp},
@@ -77,7 +77,11 @@ class EdgeTest : public ::testing::TestWithParam<size_t>, private Output {
                               .flags = static_cast<uint16_t>(PacketHeader::kExternal | orientation)};
     Bytes datagram(packet::kPacketHeaderSize + ip_packet.size());
     codec_.SealPacket(header, GetTunnelAddress(kGateway), ip_packet, datagram.data());
-    gateway.ProcessTunnelDatagrams(GetTime(), std::array{Datagram{GetTunnelAddress(0), datagram}}, GetParam() - 1);
+    const auto arrival_time = std::chrono::floor<CoarseInstant::duration>(now - queue_time);
+    gateway.ProcessTunnelDatagrams(
+        GetTime(),
+        std::array{Datagram{.source = GetTunnelAddress(0), .bytes = datagram, .min_arrival_time = arrival_time}},
+        GetParam() - 1);
   }
   void SendMessage(const MessageWriter& message) {
     replica::Outbox outbox([&](Endpoint peer, packet::ByteSpan payload) {
@@ -214,7 +218,6 @@ TEST_P(EdgeTest, DiscardsAPacketThatWaitedWhileItsAddressChangedTenant) {
   EXPECT_THAT(TakeHostPackets(), SizeIs(1));
 }
 
-// Expected to fail: see docs/known-issues.md.
 TEST_P(EdgeTest, DiscardsAHairpinThatWaitedThroughTheQuarantineUnderALiveLease) {
   Commit(other.tenant, {DeleteAssignment(kOtherFloatingIp)});
   const Epoch stamp = store.applied_epoch();
@@ -225,9 +228,26 @@ TEST_P(EdgeTest, DiscardsAHairpinThatWaitedThroughTheQuarantineUnderALiveLease) 
   Commit(next.tenant,
          {next.PutPort(), PutAssignment(kFloatingIp + 2, next.network, next.address, kOtherPublicAddress)});
   RenewLease();
+  SendFromVm(BuildSegment(kPublicAddress, kOtherPublicAddress), stamp, PacketHeader::kSourceMayOpen,
+             /*queue_time=*/181s);
+  EXPECT_THAT(TakeHostPackets(), IsEmpty());
+  // A new packet may have the same stamp.
   SendFromVm(BuildSegment(kPublicAddress, kOtherPublicAddress), stamp);
-  const bool is_discarded = TakeHostPackets().empty();
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_discarded), "is_discarded");
+  EXPECT_THAT(TakeHostPackets(), SizeIs(1));
+}
+
+TEST_P(EdgeTest, DiscardsAHairpinThatWaitedForALeaseThroughTheQuarantine) {
+  now += 3s;
+  Commit(other.tenant, {DeleteAssignment(kOtherFloatingIp)});
+  SendFromVm(BuildSegment(kPublicAddress, kOtherPublicAddress), store.applied_epoch());
+  now += 181s;
+  const Vm next{.port = 30, .host_index = 1, .address = "10.0.0.3", .tenant = 9, .network = 10};
+  Commit(next.tenant,
+         {next.PutPort(), PutAssignment(kFloatingIp + 2, next.network, next.address, kOtherPublicAddress)});
+  RenewLease();
+  Run(10ms);
+  EXPECT_THAT(TakeHostPackets(), IsEmpty());
+  EXPECT_EQ(CountDrops(DropReason::kStalePacket, vm.tenant), 1);
 }
 
 TEST_P(EdgeTest, KeepsASynFloodOffItsHost) {
@@ -371,7 +391,7 @@ TEST_P(EdgeTest, DiscardsAHairpinThatWaitedWhileItsAddressChangedTenant) {
   Commit(next.tenant,
          {next.PutPort(), PutAssignment(kFloatingIp + 2, next.network, next.address, kOtherPublicAddress)});
   RenewLease();
-  SendFromVm(segment, stamp);
+  SendFromVm(segment, stamp, PacketHeader::kSourceMayOpen, /*queue_time=*/200s);
   EXPECT_THAT(TakeHostPackets(), IsEmpty());
   EXPECT_EQ(CountDrops(DropReason::kStalePacket, vm.tenant), 1);
   SendFromVm(segment, store.applied_epoch());

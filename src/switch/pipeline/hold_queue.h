@@ -27,6 +27,7 @@ struct HeldPacket {
   uint64_t flow_hash = 0;  // For kFrame, of the source address, or of the tuple of an ambiguous ICMP packet.
   // For kOutbound. The port that it selects may change while the packet waits.
   MacAddress next_hop{};
+  CoarseInstant min_arrival_time{};  // At a gateway.
 };
 
 class HoldQueue {

@@ -24,12 +24,14 @@ struct Inbox {
     datagrams.clear();
     frames.clear();
     local_packet_count = 0;
+    min_arrival_time = CoarseInstant::max();
   }
 
   std::vector<PeerMessage> messages;
   std::vector<const packet::TunnelDatagram*> datagrams;  // Of any kind but kMessage.
   std::vector<Datagram> frames;
-  size_t local_packet_count = 0;  // The last of `datagrams` are from ports in other shards.
+  size_t local_packet_count = 0;                          // The last of `datagrams` are from ports in other shards.
+  CoarseInstant min_arrival_time = CoarseInstant::max();  // Of `datagrams`, at a gateway.
 };
 
 // The number that starts a frame or a message's body. 0 if `bytes` are truncated, which the shard then finds too.

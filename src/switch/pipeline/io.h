@@ -50,7 +50,7 @@ struct Datagram {
   packet::Ecn outer_ecn = packet::Ecn::kNotEct;  // Of a tunnel datagram.
   bool is_counted = true;  // Its sender has counted the tunnel datagram for the path (path_monitor.h).
   uint16_t gso_size = 0;   // If nonzero, the frame has a plain burst (packet/tcp_burst.h).
-  CoarseInstant min_arrival_time = CoarseInstant::max();  // Of a frame from the external device.
+  CoarseInstant min_arrival_time = CoarseInstant::max();  // Only a gateway knows it.
 };
 
 // Of a port's TUN device, or of the socket at its UDP address.

@@ -31,6 +31,7 @@ void EncodeHeldPacket(const HeldPacket& held, packet::ByteSpan bytes, proto::Pen
   encoded.set_flow_hash(header.flow_hash);
   encoded.set_flags(header.flags);
   encoded.set_next_hop(static_cast<uint64_t>(held.next_hop));
+  encoded.set_min_arrival_time(held.min_arrival_time.time_since_epoch().count());
 }
 
 HeldPacket DecodeHeldPacket(const proto::PendingPackets::HeldPacket& encoded) {
@@ -52,6 +53,7 @@ HeldPacket DecodeHeldPacket(const proto::PendingPackets::HeldPacket& encoded) {
        .flow_hash = static_cast<uint8_t>(encoded.flow_hash()),
        .flags = static_cast<uint16_t>(encoded.flags())}};
   held.next_hop = MacAddress{encoded.next_hop()};
+  held.min_arrival_time = CoarseInstant(CoarseInstant::duration(encoded.min_arrival_time()));
   if (IpPacket ip; !encoded.has_flags() && held.stage != HeldPacket::Stage::kFrame &&
                    packet::ParseIpPacket(AsBytes(encoded.data()), ip))
     packet::DecodePreviousFields(ip, encoded.previous_flags(), encoded.previous_last_byte(), held.header);

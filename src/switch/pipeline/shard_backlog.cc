@@ -16,6 +16,7 @@ bool ShardBacklog::TryChargeBytes(PortId port, size_t byte_count) {
 
 void ShardBacklog::AddInbox(const Inbox& inbox, absl::FunctionRef<void(PortId, PortId)> on_overflow) {
   auto chunk = std::make_unique<Chunk>();
+  chunk->inbox.min_arrival_time = inbox.min_arrival_time;
   const auto copy_bytes = [&](packet::ByteSpan bytes) {
     return std::span(chunk->buffers.emplace_back(bytes.begin(), bytes.end()));
   };

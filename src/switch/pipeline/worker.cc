@@ -56,6 +56,10 @@ void Worker::DecryptDatagrams(std::span<const Datagram> datagrams) {
     codec.OpenDatagram(datagram.source, datagram.bytes, datagram.bytes.data(), *next);
     SortDatagram(*next++, datagram);
   }
+  if (!is_gateway_) [[likely]]
+    return;
+  CoarseInstant& min_arrival_time = inboxes[index].min_arrival_time;
+  for (const Datagram& datagram : datagrams) min_arrival_time = std::min(min_arrival_time, datagram.min_arrival_time);
 }
 
 [[gnu::always_inline]] inline void Worker::SortDatagram(TunnelDatagram& datagram, const Datagram& outer) {

@@ -15,6 +15,11 @@ constexpr RunTime kMaxPassCatchUp = kSecond / 5;
 constexpr uint16_t kPassBatchSize = 32;
 constexpr RunTime kNever = std::numeric_limits<RunTime>::max();
 constexpr RunTime kSetupRetryDelay = kSecond / 2;
+// A handshake is overdue after this and a tick for each of its packets.
+constexpr RunTime kMaxHandshakeDelay = kSecond / 4;
+constexpr int kHandshakePacketCount = 4;
+constexpr RunTime kCongestionWindow = 4 * kSecond;
+constexpr double kMaxOverdueShare = 0.1;
 // The run's first keepalive may follow the last refresh by 60 s more, and a UDP entry lives for 180 s.
 constexpr RunTime kUdpRefreshInterval = 60 * kSecond;
 constexpr int kProbeCountBeforeEdit = 2;
@@ -90,11 +95,27 @@ std::optional<RunTime> TrafficScheduler::AdvanceSetup(RunTime now) {
     const double duration = plan_.setup_duration_us() * std::min(1.0, 2 * missing_share);
     setup_pass_.emplace(ListLongLivedBundles(false), begin, begin + static_cast<RunTime>(duration));
   }
+  if (IsSetupCongested(now)) setup_pass_->Pause(now);
   setup_pass_->Advance(now, [&](BundleState& bundle, uint16_t connection) {
-    if (connection < bundle.is_established.size() && !bundle.is_established[connection])
-      stack_.OpenLongLived(bundle, connection);
+    if (connection >= bundle.is_established.size() || bundle.is_established[connection]) return;
+    stack_.OpenLongLived(bundle, connection);
+    if (connection % kPassBatchSize == 0) sampled_opens_.push_back({now, &bundle, connection});
   });
   return GetNextTick(now);
+}
+
+// The set-up is not measured, so unlike the load it yields to a machine that cannot keep up.
+bool TrafficScheduler::IsSetupCongested(RunTime now) {
+  while (!sampled_opens_.empty() &&
+         (sampled_opens_.front().IsEstablished() || sampled_opens_.front().time < now - kCongestionWindow))
+    sampled_opens_.pop_front();
+  const RunTime overdue_time = now - kMaxHandshakeDelay - kHandshakePacketCount * plan_.tick_us();
+  uint64_t overdue_count = 0;
+  for (const SampledOpen& open : sampled_opens_) {
+    if (open.time >= overdue_time) break;
+    overdue_count += open.IsEstablished() ? 0 : kPassBatchSize;
+  }
+  return static_cast<double>(overdue_count) > kMaxOverdueShare * setup_pass_->rate() * kCongestionWindow;
 }
 
 // A pass is as fast as the set-up, so that the hosts are quiet between passes.

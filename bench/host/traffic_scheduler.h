@@ -4,6 +4,7 @@
 // have their own wake-ups while they are closer together than the ticks.
 #pragma once
 
+#include <deque>
 #include <optional>
 #include <queue>
 
@@ -17,6 +18,9 @@ class PacedPass {
   PacedPass(std::vector<BundleState*> bundles, RunTime begin, RunTime end);
 
   void Advance(RunTime now, absl::FunctionRef<void(BundleState&, uint16_t)> visit);
+  // The pass is delayed by the time since the last call.
+  void Pause(RunTime now) { last_time_ = std::max(last_time_, now); }
+  double rate() const { return rate_; }
   bool IsFinished() const { return remaining_count_ == 0; }
   uint64_t remaining_count() const { return remaining_count_; }
 
@@ -63,10 +67,18 @@ class TrafficScheduler {
 
     bool operator>(const Probe& other) const { return time > other.time; }
   };
+  struct SampledOpen {
+    RunTime time;
+    const BundleState* bundle;
+    uint16_t connection;
+
+    bool IsEstablished() const { return bundle->is_established[connection]; }
+  };
   template <typename Element>
   using MinQueue = std::priority_queue<Element, std::vector<Element>, std::greater<>>;
 
   std::vector<BundleState*> ListLongLivedBundles(bool is_server);
+  bool IsSetupCongested(RunTime now);
   // Returns the time of the next call, if the host has UDP connections.
   std::optional<RunTime> RefreshUdpConnections(RunTime now);
   void SendStreams(RunTime now);
@@ -80,6 +92,7 @@ class TrafficScheduler {
   MinQueue<Probe> probes_;
   std::vector<PacedPass> sweeps_;
   std::optional<PacedPass> setup_pass_;
+  std::deque<SampledOpen> sampled_opens_;  // The first of each recent batch of `setup_pass_`.
   std::optional<PacedPass> refresh_pass_;
   RunTime next_refresh_ = 0;
   uint64_t long_lived_count_ = 0;

@@ -6,6 +6,7 @@
 #include <CLI/CLI.hpp>
 #include <boost/json/serialize.hpp>
 
+#include "absl/strings/numbers.h"
 #include "bench/runner/fault_injector.h"
 #include "bench/runner/interrupt.h"
 #include "bench/runner/machine_check.h"
@@ -23,12 +24,15 @@ constexpr char kDemoWorkload[] =
 #include "demo_workload.inc"
     ;
 
+constexpr double kMaxUnixTime = 8e9;
+
 struct BenchOptions {
   std::string workload_file;
   std::string report_file;
   std::string state_directory;
   std::string log_directory;
   std::optional<double> start_time;
+  std::string start_time_file;
   std::vector<std::string> heavy_load_names;
   bool keeps_policy = false;
 };
@@ -53,9 +57,20 @@ Instant GetFutureStartTime(const BenchOptions& options) {
   return start_time;
 }
 
+std::optional<Instant> ReadStartTime(const std::string& path) {
+  const std::string text = std::filesystem::exists(path) ? ReadFile(path) : "";
+  if (text.empty()) return std::nullopt;
+  double seconds = 0;
+  if (!absl::SimpleAtod(text, &seconds) || !(seconds > 0 && seconds < kMaxUnixTime))
+    throw CommandError(ExitCode::kUsage, fmt::format("--start-time-file {} has no time in seconds since 1970", path));
+  return ConvertUnixTime(seconds);
+}
+
 boost::json::object RunOnCluster(const workload::Scenario& scenario, const BenchOptions& options) {
   RunOptions run_options;
-  if (options.start_time) run_options.start_time = ConvertUnixTime(*options.start_time);
+  if (options.start_time) run_options.get_start_time = [time = ConvertUnixTime(*options.start_time)] { return time; };
+  if (!options.start_time_file.empty())
+    run_options.get_start_time = [&] { return ReadStartTime(options.start_time_file); };
   if (!options.state_directory.empty()) {
     run_options.deletes_policy = !options.keeps_policy;
     return RunScenario(scenario, cluster::ClusterDirectory::Open(options.state_directory), run_options);
@@ -130,7 +145,7 @@ CLI::Option* AddWorkloadOption(CLI::App& command, BenchOptions& options) {
 CLI::Option* AddStartTimeOption(CLI::App& command, BenchOptions& options) {
   return command.add_option("--start-time", options.start_time, "When the load starts, in seconds since 1970")
       ->type_name("SECONDS")
-      ->check(CLI::Range(0.0, 8e9));
+      ->check(CLI::Range(0.0, kMaxUnixTime));
 }
 
 void AddMachineCommand(CLI::App& bench, const std::shared_ptr<BenchOptions>& options) {
@@ -164,7 +179,10 @@ void RegisterCommands(CLI::App& app) {
   bench.add_option("--log-dir", options->log_directory, "Keep the temporary cluster's logs here")
       ->type_name("DIR")
       ->excludes(state_directory);
-  AddStartTimeOption(bench, *options);
+  CLI::Option* start_time = AddStartTimeOption(bench, *options);
+  bench.add_option("--start-time-file", options->start_time_file, "As --start-time, from a file that appears later")
+      ->type_name("FILE")
+      ->excludes(start_time);
   bench.add_option("--heavy-loads", options->heavy_load_names, "Run only these of the workload's heavy_loads")
       ->type_name("TYPE")
       ->delimiter(',');

@@ -1,4 +1,4 @@
-// A set-up that outlasts the idle timeout of UDP entries.
+// A set-up that outlasts the idle timeout of UDP entries, or that congests its machines.
 #include <gtest/gtest.h>
 
 #include <map>
@@ -53,6 +53,29 @@ TEST_F(LongSetupTest, EveryUdpConnectionIsRefreshedUntilTheRunStarts) {
     std::adjacent_difference(times.begin(), times.end(), times.begin());
     EXPECT_LE(std::ranges::max(times), 90 * kSecond);
   }
+}
+
+TEST_F(LongSetupTest, AHostSlowsDownWhileItsOpensAreNotAnswered) {
+  const proto::Workload workload = workload::ParseWorkload(R"({
+    "duration_s": 10, "host_count": 1, "vm_count": 8, "tenant_count": 1, "setup_connections_per_second": 200,
+    "traffic": [{"protocol": "tcp", "connection_count": 20000}]})");
+  const workload::Scenario scenario = workload::BuildScenario(workload);
+  std::vector<uint64_t> port_numbers(scenario.vms.size());
+  std::iota(port_numbers.begin(), port_numbers.end(), 0);
+  const proto::HostPlan plan = HostPlanner(scenario).MakePlan(0, 1, port_numbers);
+  host::GuestStack stack(plan, *this);
+  host::TrafficScheduler scheduler(plan, stack);
+  while (now < 20 * kSecond) now = scheduler.AdvanceSetup(now).value();
+  EXPECT_LT(opens.size(), 1000);
+  const size_t congested_count = opens.size();
+  for (size_t index = 0; now < 40 * kSecond; now = scheduler.AdvanceSetup(now).value()) {
+    for (; index < opens.size(); ++index) {
+      for (host::BundleState& bundle : stack.bundles()) {
+        if (bundle.id == opens[index].label->stream / 2) bundle.is_established[opens[index].label->connection] = true;
+      }
+    }
+  }
+  EXPECT_NEAR(static_cast<double>(opens.size() - congested_count), 4000, 100);
 }
 
 }  // namespace

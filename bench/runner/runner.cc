@@ -34,6 +34,7 @@ using workload::ToDuration;
 constexpr Duration kHostTimeout = 90s;
 constexpr Duration kLoadingTimeoutPerHost = 20ms;
 constexpr Duration kSetupStallTimeout = 20s;
+constexpr Duration kFinalSetupTimePerHost = 6ms;  // To read the counters and announce the origin.
 constexpr Duration kProgressInterval = 2s;
 // Time for every host to learn the origin.
 constexpr Duration kMinStartDelay = 1s;
@@ -127,7 +128,7 @@ class Runner {
     const bool is_all_local = directory_.GetLocalNodes().size() == directory_.GetNodes().size();
     const bool has_other_injector = std::ranges::any_of(
         workload_.faults(), [&](const proto::WorkloadFault& fault) { return fault.external() || !is_all_local; });
-    if (has_other_injector && !options_.start_time) {
+    if (has_other_injector && !options_.get_start_time) {
       throw CommandError(ExitCode::kUsage, "external faults and faults on other machines need --start-time");
     }
   }
@@ -182,19 +183,34 @@ class Runner {
             fmt::format("only {}, and none opened in {} s", text, ToSeconds(kSetupStallTimeout)));
         return PrintProgress(record_.failures.back());
       }
+      if (options_.get_start_time && options_.get_start_time() &&
+          *options_.get_start_time() < BootClock::now() + kFinalSetupTimePerHost * workload_.host_count()) {
+        record_.failures.push_back(fmt::format("only {} shortly before the start time", text));
+        return PrintProgress(record_.failures.back());
+      }
       if (IsProgressDue()) PrintProgress("  " + text);
     }
   }
 
-  Instant ChooseOrigin() const {
+  std::optional<Instant> WaitForStartTime() {
+    if (!options_.get_start_time) return std::nullopt;
+    if (!options_.get_start_time()) PrintProgress("Waiting for --start-time-file");
+    std::optional<Instant> start_time;
+    while (!(start_time = options_.get_start_time())) SleepFor(100ms);
+    PrintProgress(fmt::format("Waiting {:.0f} s for the start time", ToSeconds(*start_time - BootClock::now())));
+    SleepFor(*start_time - kPreparationTime - BootClock::now());
+    return start_time;
+  }
+
+  Instant ChooseOrigin(std::optional<Instant> start_time) const {
     const Instant now = BootClock::now();
-    if (!options_.start_time) return now + kMinStartDelay + kStartDelayPerHost * workload_.host_count();
+    if (!start_time) return now + kMinStartDelay + kStartDelayPerHost * workload_.host_count();
     const Instant earliest = now + kMinStartDelay;
-    if (*options_.start_time < earliest) {
+    if (*start_time < earliest) {
       throw CommandError(ExitCode::kFailure, fmt::format("the set-up ended {:.1f} s too late for --start-time",
-                                                         ToSeconds(earliest - *options_.start_time)));
+                                                         ToSeconds(earliest - *start_time)));
     }
-    return *options_.start_time;
+    return *start_time;
   }
 
   void OfferLoad() {
@@ -202,13 +218,9 @@ class Runner {
     if (record_.failures.empty()) WaitForQuietHosts();
     ReadPeerCounters(api_, deployment_, &HostRecord::first_peer_counters, record_.hosts);
     SwitchCounterSampler switch_counters(switches_);
-    if (options_.start_time) {
-      PrintProgress(
-          fmt::format("Waiting {:.0f} s for --start-time", ToSeconds(*options_.start_time - BootClock::now())));
-      SleepFor(*options_.start_time - kPreparationTime - BootClock::now());
-    }
+    const std::optional<Instant> start_time = WaitForStartTime();
     EditDriver edits(directory_, deployment_);
-    const Instant origin = ChooseOrigin();
+    const Instant origin = ChooseOrigin(start_time);
     const Instant load_end = origin + FromSeconds(workload_.duration_s());
     PrintProgress(fmt::format("Offering the load for {} s, starting in {:.1f} s", workload_.duration_s(),
                               ToSeconds(origin - BootClock::now())));

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <boost/json/object.hpp>
+#include <functional>
 #include <optional>
 
 #include "bench/runner/fault_injector.h"
@@ -12,7 +13,8 @@ namespace epochwall::bench {
 
 struct RunOptions {
   LocalControls controls;
-  std::optional<Instant> start_time;  // Absent: as soon as the connections are open.
+  // Returns nothing until the time has been chosen. If it is null, the load starts once the connections are open.
+  std::function<std::optional<Instant>()> get_start_time;
   bool deletes_policy = false;
 };
 

@@ -203,6 +203,20 @@ def test_fault_that_is_not_declared_violates_p2(tmp_path: Path, start_cluster: C
     assert report["violations"]["P2"] > 0
 
 
+def test_load_waits_for_its_start_time_file(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(4)
+    command: list[Path | str] = [BUILD_DIRECTORY / "bin" / "epochwall", "bench", "--workload",
+                                 write_workload(tmp_path, {}), "--state-dir", cluster.directory,
+                                 "--start-time-file", tmp_path / "start-time"]
+    with subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True) as process:
+        assert process.stdout and any("Waiting for --start-time-file" in line for line in process.stdout)
+        start_time = time.time() + 5
+        (tmp_path / "start-time").write_text(f"{start_time}\n")
+        assert any("edits acknowledged" in line for line in process.stdout)
+        assert time.time() >= start_time
+        assert "PASSED" in process.communicate()[0]
+
+
 def test_stored_policy_that_differs_from_the_edits_violates_p1(tmp_path: Path,
                                                                start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(4)

@@ -5,6 +5,8 @@
 #include "control/api/resources/cluster.h"
 #include "control/api/resources/compiled_port.h"
 #include "control/api/resources/link_settings.h"
+#include "control/api/resources/qos_bindings.h"
+#include "control/api/resources/qos_rules.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/store/cluster_version_row.h"
 #include "control/api/store/member_page.h"
@@ -50,7 +52,7 @@ bool AreEqual(const Message& left, const Message& right) {
 }  // namespace
 
 DeltaBuilder::PendingScope& DeltaBuilder::GetScope(const Resource& resource) {
-  if (resource.has_host()) return scopes_[{ScopeOrder::kCluster, 0}];
+  if (resource.has_host() || resource.has_qos_policy()) return scopes_[{ScopeOrder::kCluster, 0}];
   if (resource.address_group().shared()) return scopes_[{ScopeOrder::kSharedGroup, resource.number()}];
   return scopes_[{ScopeOrder::kTenant, resource.project().number()}];
 }
@@ -95,6 +97,20 @@ void DeltaBuilder::Add(const proto::ResourceChange& change) {
     case Resource::kRule:
       if (!change.has_after()) AddChange(subject, kDeletions).set_delete_rule(subject.number());
       if (is_new) *AddChange(subject, kPuts).mutable_put_rule() = subject.rule().rule();
+      break;
+    case Resource::kNetwork:
+      if (!HaveSameQosPolicy(change.before(), change.after())) {
+        proto::NetworkQos& qos = *AddChange(subject, kPuts).mutable_put_network_qos();
+        qos.set_network(subject.number());
+        if (change.after().network().has_qos()) *qos.mutable_binding() = CompileQosBinding(subject);
+      }
+      break;
+    case Resource::kQosPolicy:
+      if (!change.has_after()) {
+        AddChange(subject, kDeletions).set_delete_qos_policy(subject.number());
+      } else if (auto policy = CompileQosPolicy(subject); !AreEqual(policy, CompileQosPolicy(change.before()))) {
+        *AddChange(subject, kPuts).mutable_put_qos_policy() = std::move(policy);
+      }
       break;
     case Resource::kHost:
       if (!change.has_after()) {

@@ -140,7 +140,7 @@ json::object SummarizeChange(const proto::ResourceChange& change) {
   const Resource& subject = GetSubject(change);
   const char* action = !change.has_before() ? "create" : change.has_after() ? "update" : "delete";
   return {{"action", action},
-          {"type", GetNames(subject.kind_case()).singular},
+          {"type", subject.has_qos_policy() ? "qos_policy" : GetNames(subject.kind_case()).singular},
           {"id", subject.id()},
           {"name", subject.name()}};
 }

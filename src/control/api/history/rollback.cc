@@ -4,6 +4,7 @@
 
 #include "control/api/history/changes.h"
 #include "control/api/history/history.h"
+#include "control/api/history/qos_rollback.h"
 #include "control/api/history/rollback_quotas.h"
 #include "control/api/history/router_rollback.h"
 #include "control/api/request/api_error.h"
@@ -56,12 +57,15 @@ void RestoreResource(Edit& edit, const NetChange& net) {
 // Returns false if the change is of a kind that a rollback leaves alone.
 bool RevertChange(Edit& edit, const NetChange& net) {
   const proto::ResourceChange& change = net.change;
-  if (IsRestorable(GetSubject(change).kind_case())) {
+  if (IsRestorable(GetSubject(change).kind_case()) ||
+      (GetSubject(change).has_qos_policy() && edit.GetCaller().IsOperator())) {
     RestoreResource(edit, net);
     return true;
   }
-  if (!change.before().has_port() || !change.after().has_port()) return false;
-  if (HaveSameMemberships(change.before().port(), change.after().port())) return false;
+  const bool has_reverted_qos = RevertQosBinding(edit, change);
+  if (!change.before().has_port() || !change.after().has_port() ||
+      HaveSameMemberships(change.before().port(), change.after().port()))
+    return has_reverted_qos;
   RestoreMemberships(edit, change.before().port(), edit.GetStore().GetResource(change.after().number()));
   return true;
 }
@@ -135,6 +139,7 @@ proto::OperationResult ExecuteRollback(Edit& edit, const Call& call) {
   }
   json::array summaries;
   for (const proto::ResourceChange* change : reverted) {
+    CheckQosConsistency(edit, *change);
     CheckConsistency(edit, *change);
     if (GetSubject(*change).has_rule()) edit.MarkModified(GetSubject(*change).rule().rule().security_group());
     summaries.push_back(SummarizeChange(InvertSummary(*change)));

@@ -1,6 +1,7 @@
 #include "control/api/resources/compiled_port.h"
 
 #include "control/api/resources/link_settings.h"
+#include "control/api/resources/qos_bindings.h"
 #include "control/api/store/resource_ids.h"
 #include "control/api/store/resource_index.h"
 
@@ -25,6 +26,7 @@ proto::Port CompilePort(const Resource& resource) {
   port.set_disabled(source.admin_state_down() || source.network_admin_state_down());
   port.set_port_security_disabled(source.port_security_disabled());
   CompilePortLink(resource, port);
+  if (source.has_qos()) *port.mutable_qos() = CompileQosBinding(resource);
   return port;
 }
 

@@ -96,7 +96,7 @@ std::string NormalizeValue(const std::string& name, const std::string& value, co
   if (name == "changed_since" && fields.contains("updated_at")) return FormatTime(ReadTime(name, json::value(value)));
   const json::value* example = fields.if_contains(name);
   if (example == nullptr || example->is_object() ||
-      IsOneOf(name, {"address_claims", "allocation_pools", "allowed_address_pairs", "host_routes",
+      IsOneOf(name, {"address_claims", "allocation_pools", "allowed_address_pairs", "host_routes", "rules",
                      "security_group_rules", "tokens"})) {
     ThrowBadRequest(fmt::format("{} (with value {}) is invalid attribute for filtering.", Quote(name), Quote(value)));
   }

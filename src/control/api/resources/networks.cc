@@ -4,6 +4,7 @@
 #include "control/api/parsed_request.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/external_networks.h"
+#include "control/api/resources/qos_bindings.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/subnets.h"
 #include "control/api/store/cluster_version_row.h"
@@ -124,6 +125,7 @@ void UpdateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
   ReadExternalFlag(edit, fields, resource);
   fields.TakeConstant("is_default", false);
   UpdateMtu(edit, fields, resource);
+  ReadQosPolicyId(edit, fields, resource);
 }
 
 void CreateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
@@ -154,6 +156,7 @@ void RenderNetwork(const Resource& resource, FieldWriter& fields) {
   fields.Set("shared", false);
   fields.Set("router:external", resource.network().is_external());
   fields.Set("mtu", DecodeMtu(resource.network().mtu()));
+  RenderQosPolicyId(resource, fields);
   if (const RowStore* store = fields.GetStoreFor("subnets")) {
     json::array ids;
     for (const uint64_t subnet : store->GetIndex().List(Index::kReference, resource.number(), Resource::kSubnet)) {

@@ -14,6 +14,7 @@
 #include "control/api/resources/link_settings.h"
 #include "control/api/resources/port_bindings.h"
 #include "control/api/resources/public_addresses.h"
+#include "control/api/resources/qos_bindings.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/router_interfaces.h"
 #include "control/api/resources/security_groups.h"
@@ -122,6 +123,7 @@ void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
   if (fields.Peek("mac_address") != nullptr) RenewSlaacAddresses(edit, resource);
   ReadDhcpOptions(edit, fields, port);
   ReadSnatPortCount(fields, port);
+  ReadQosPolicyId(edit, fields, resource);
   PublishPortLink(edit, port);
   RemoveOrphanedClaims(port);
   CheckPortSecurity(port, fields.Peek("security_groups") != nullptr);
@@ -216,6 +218,7 @@ void RenderPort(const Resource& resource, FieldWriter& fields) {
   fields.Set("port_security_enabled", !port.port_security_disabled());
   RenderPortLists(port, fields);
   RenderSnatBlocks(port, fields);
+  RenderQosPolicyId(resource, fields);
   RenderBindingFields(resource, fields);
 }
 

@@ -203,7 +203,7 @@ void DeleteProject(Edit& edit, const Resource& project) {
   edit.RequireOperator("delete projects");
   const IndexReader index = edit.GetIndex();
   for (const ResourceKind kind :
-       {Resource::kNetwork, Resource::kRouter, Resource::kFloatingIp, Resource::kAddressGroup}) {
+       {Resource::kNetwork, Resource::kRouter, Resource::kFloatingIp, Resource::kAddressGroup, Resource::kQosPolicy}) {
     RefuseIfUsed(edit, project, index.FindFirst(Index::kProject, kind, project.number()));
   }
   std::optional<Resource> default_group;

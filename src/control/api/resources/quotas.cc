@@ -19,7 +19,7 @@ struct QuotaDefinition {
   int64_t default_limit;
 };
 
-constexpr std::array<QuotaDefinition, 16> kQuotas = {{
+constexpr std::array<QuotaDefinition, 17> kQuotas = {{
     {"network", 1'000},
     {"subnet", 4'000},
     {"router", 100},
@@ -35,6 +35,7 @@ constexpr std::array<QuotaDefinition, 16> kQuotas = {{
     {"floatingip", 50},
     {kPublicAddressQuota, 50},
     {"subnetpool", 16},  // Only the operator creates them.
+    {"policy", 1'000},   // QoS policies. Likewise.
     {"rbac_policy", 0},  // Terraform always sets it. No such resource can be created, so every limit holds.
 }};
 

@@ -12,6 +12,7 @@
 #include "control/api/resources/keystone_projects.h"
 #include "control/api/resources/networks.h"
 #include "control/api/resources/port_bindings.h"
+#include "control/api/resources/qos_rules.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/resources/routers.h"
 #include "control/api/resources/tags.h"
@@ -80,6 +81,7 @@ Resource GetForWrite(Edit& edit, const ResourceType& type, const Call& call) {
   if (resource.address_group().shared()) edit.RequireOperator("change a shared address group");
   if (resource.network().is_external()) edit.RequireOperator("change an external network");
   if (resource.has_subnet_pool()) edit.RequireOperator("change a subnet pool");
+  if (resource.has_qos_policy()) edit.RequireOperator("change a QoS policy");
   if (call.method != "DELETE" || call.segments.size() != 3) RefuseIfPartlyDeleted(resource);
   CheckRevision(edit.GetStore(), call, resource);
   return resource;
@@ -177,6 +179,7 @@ proto::OperationResult WriteResources(Edit& edit, const ResourceType& type, cons
   if (segments.size() == 3 && call.method == "DELETE") return DeleteResource(edit, type, call);
   if (segments.size() <= 3) call.ThrowUnsupportedMethod();
   if (IsBindingPath(call)) return WriteBindings(edit, call, GetForWrite(edit, type, call));
+  if (IsQosRulePath(call)) return WriteQosRules(edit, call, GetForWrite(edit, type, call));
   if (segments[3] == "tags" && segments.size() <= 5) return WriteTags(edit, call, GetForWrite(edit, type, call));
   if (type.names.kind == Resource::kPort && call.HasPath({"v2.0", "*", "*", "claim_addresses"})) {
     return WriteClaims(edit, type, call);

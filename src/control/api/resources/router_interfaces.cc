@@ -9,6 +9,7 @@
 #include "control/api/resources/floating_ips.h"
 #include "control/api/resources/ports.h"
 #include "control/api/resources/public_addresses.h"
+#include "control/api/resources/qos_bindings.h"
 #include "control/api/resources/resource_writes.h"
 #include "control/api/resources/snat.h"
 #include "control/api/resources/subnets.h"
@@ -186,6 +187,7 @@ proto::OperationResult AddRouterInterface(Edit& edit, const json::value& body, R
   *port.mutable_port()->mutable_router() = MakeReference(router);
   port.mutable_port()->set_device_id(router.id());
   port.mutable_port()->set_device_owner(kInterfaceOwner);
+  RefuseQosPolicy(port);
   CheckFloatingIpsOfPort(edit, port);
   ReleaseSnatBlocks(edit, port);
   port.mutable_port()->clear_snat_blocks();

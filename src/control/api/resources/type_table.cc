@@ -6,6 +6,7 @@
 #include "control/api/resources/networks.h"
 #include "control/api/resources/ports.h"
 #include "control/api/resources/projects.h"
+#include "control/api/resources/qos_policies.h"
 #include "control/api/resources/routers.h"
 #include "control/api/resources/rules.h"
 #include "control/api/resources/security_groups.h"
@@ -17,8 +18,8 @@ namespace {
 
 // In the order of kResourceNames.
 constexpr std::array<const ResourceType*, kResourceNames.size()> kTypes = {
-    &kProjectType, &kHostType,         &kNetworkType, &kSubnetType,     &kPortType,      &kSecurityGroupType,
-    &kRuleType,    &kAddressGroupType, &kRouterType,  &kFloatingIpType, &kSubnetPoolType};
+    &kProjectType, &kHostType,         &kNetworkType, &kSubnetType,     &kPortType,       &kSecurityGroupType,
+    &kRuleType,    &kAddressGroupType, &kRouterType,  &kFloatingIpType, &kSubnetPoolType, &kQosPolicyType};
 
 }  // namespace
 

@@ -43,6 +43,10 @@ ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
   add(Index::kId, kind, HashText(resource->id()));
   add(Index::kProject, kind, resource->project().number());
   if (!resource->name().empty()) add(Index::kName, HashText(resource->name(), kind), resource->project().number());
+  if (const auto& qos = resource->has_port() ? resource->port().qos() : resource->network().qos(); qos.has_policy()) {
+    add(Index::kReference, qos.policy().number(), kind);
+    if (!qos.is_imposed()) add(Index::kRemote, qos.policy().number(), 0);
+  }
   switch (kind) {
     case Resource::kProjectSettings:
       for (const auto& token : resource->project_settings().tokens()) {
@@ -92,6 +96,10 @@ ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
       if (const uint64_t remote = GetRemoteNumber(rule)) add(Index::kRemote, remote, 0);
       break;
     }
+    case Resource::kQosPolicy:
+      if (resource->qos_policy().shared()) add(Index::kReference, kSharedQosPoliciesOwner, kind);
+      if (resource->qos_policy().is_default()) add(Index::kReference, resource->project().number(), kind);
+      break;
     case Resource::kHost:
       add(Index::kUniqueKey, 0, HashText(resource->host().tunnel_address()));
       break;

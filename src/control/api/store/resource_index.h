@@ -33,13 +33,15 @@ enum class Index : uint8_t {
   kProject,    // (kind, project)
   kName,       // (hash of the kind and name, project)
   kReference,  // (network, subnet, host or security group; kind of the subnet, port or rule that belongs to it)
-  kRemote,     // (security group or address group, 0): rules that match it
+  kRemote,     // (security group or address group, 0): rules that match it. (QoS policy, 0): what has chosen it
   kPrefix,     // (network, hash of an encoded prefix): the ports that have it
   kCount,
 };
 
 // The owner under which Index::kReference has the external networks.
 inline constexpr uint64_t kExternalNetworksOwner = UINT64_MAX;
+// The same for the shared QoS policies. A default one is under its project.
+inline constexpr uint64_t kSharedQosPoliciesOwner = UINT64_MAX - 1;
 
 uint64_t HashText(std::string_view text, int salt = 0);
 // Equal for duplicates: rules of one group that match the same packets, with the same action and priority.

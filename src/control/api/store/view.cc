@@ -17,6 +17,12 @@ namespace {
                  fmt::format("{} {}{} could not be found.", name, Quote(id), origin));
 }
 
+// The external networks or the shared QoS policies, which may belong to any project.
+std::vector<uint64_t> ListPublicResources(const View& view, ResourceKind kind) {
+  if (kind == Resource::kQosPolicy) return view.GetIndex().List(Index::kReference, kSharedQosPoliciesOwner, kind);
+  return kind == Resource::kNetwork ? view.ListExternalNetworks() : std::vector<uint64_t>();
+}
+
 }  // namespace
 
 proto::Reference MakeReference(const Resource& resource) {
@@ -35,7 +41,8 @@ void RefuseIfPartlyDeleted(const Resource& resource) {
 
 bool View::IsVisible(const Resource& resource) const {
   return caller_.IsOperator() || resource.project().number() == ToNumber(caller_.tenant) ||
-         resource.address_group().shared() || resource.network().is_external() || resource.has_subnet_pool();
+         resource.address_group().shared() || resource.network().is_external() || resource.has_subnet_pool() ||
+         resource.qos_policy().shared();
 }
 
 std::optional<Resource> View::Find(ResourceKind kind, std::string_view id) const {
@@ -72,10 +79,9 @@ std::vector<uint64_t> View::List(ResourceKind kind) const {
   if (caller_.IsOperator() || kind == Resource::kSubnetPool)
     return GetIndex().List(Index::kProject, kind, std::nullopt);
   std::vector<uint64_t> numbers = GetIndex().List(Index::kProject, kind, ToNumber(caller_.tenant));
-  if (kind == Resource::kNetwork) {
-    for (const uint64_t number : ListExternalNetworks()) {
-      if (std::ranges::find(numbers, number) == numbers.end()) numbers.push_back(number);
-    }
+  const auto own_count = std::ssize(numbers);
+  for (const uint64_t number : ListPublicResources(*this, kind)) {
+    if (!std::binary_search(numbers.begin(), numbers.begin() + own_count, number)) numbers.push_back(number);
   }
   if (kind == Resource::kAddressGroup) {
     for (const uint64_t number : GetIndex().List(Index::kProject, kind, ToNumber(kOperatorTenant))) {
@@ -101,7 +107,7 @@ std::vector<uint64_t> View::ListByName(ResourceKind kind, std::string_view name,
     add_matches(ToNumber(caller_.tenant));
     if (kind == Resource::kAddressGroup || kind == Resource::kSubnetPool) add_matches(ToNumber(kOperatorTenant));
     std::set<uint64_t> owners;
-    for (const uint64_t number : kind == Resource::kNetwork ? ListExternalNetworks() : std::vector<uint64_t>())
+    for (const uint64_t number : ListPublicResources(*this, kind))
       owners.insert(store_.GetResource(number).project().number());
     owners.erase(ToNumber(caller_.tenant));
     for (const uint64_t owner : owners) add_matches(owner);

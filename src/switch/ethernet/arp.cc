@@ -41,7 +41,8 @@ Response RespondToArp(const Link& link, MacAddress client, ByteSpan message) {
   // A probe for an address that the guest may use must find no conflict, although another port owns it too.
   if (IsUnspecified(sender.address) && link.port.OwnsAddress(target.address)) return {};
   const std::optional<Neighbor> neighbor = link.FindNeighbor(target.address);
-  if (!neighbor) return {.is_neighbor_unknown = true};
+  if (!neighbor)
+    return {.announcement = {.addresses = {target.address}, .is_denial = true}, .is_neighbor_unknown = true};
   return {.reply = BuildArp(ARPOP_REPLY, client, {neighbor->mac_address, target.address}, sender)};
 }
 

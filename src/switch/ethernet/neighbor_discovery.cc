@@ -97,7 +97,8 @@ Response RespondToNeighborSolicitation(const Link& link, MacAddress client, cons
   // Duplicate address detection must find no conflict for an address that the guest may use.
   if (is_probe && link.port.OwnsAddress(target)) return {};
   const std::optional<Neighbor> neighbor = link.FindNeighbor(target);
-  if (!neighbor) return {.is_neighbor_unknown = !IsLinkLocal(target)};
+  if (!neighbor)
+    return {.announcement = {.addresses = {target}, .is_denial = true}, .is_neighbor_unknown = !IsLinkLocal(target)};
   return {.reply = is_probe ? BuildUnsolicitedAdvertisement(target, *neighbor)
                             : BuildNeighborAdvertisement(client, ip.tuple.source, target, *neighbor)};
 }

@@ -1,5 +1,9 @@
 #include "switch/packet/announcement.h"
 
+#include <array>
+
+#include "switch/packet/builder.h"
+
 namespace epochwall::packet {
 namespace {
 
@@ -12,6 +16,7 @@ constexpr uint8_t kVrrp2Advertisement = 0x21;
 constexpr uint8_t kVrrp3Advertisement = 0x31;
 constexpr uint8_t kSolicitedFlag = 0x40;
 constexpr uint8_t kOverrideFlag = 0x20;
+constexpr uint16_t kEchoProbeIdentifier = kProbeSourcePrefix >> 32;
 
 // Returns none unless all are present.
 std::vector<IpAddress> ReadAddresses(Reader& reader, IpFamily family, size_t address_count) {
@@ -63,6 +68,23 @@ AddressAnnouncement ParseAddressAnnouncement(const IpPacket& packet) {
   if (family != IpFamily::kV6) return {};
   return ParseNeighborAdvertisement(Reader(packet.bytes.subspan(packet.payload_offset - kIcmpHeaderSize)),
                                     tuple.destination);
+}
+
+Bytes BuildEchoProbe(const IpAddress& address, const IpAddress& destination, uint32_t nonce) {
+  std::array<uint8_t, sizeof(uint64_t)> payload{};
+  Store<uint64_t>(payload.data(), kProbeSourcePrefix | nonce);
+  return PacketBuilder(address, destination).BuildEchoRequest(kEchoProbeIdentifier, 0, payload);
+}
+
+AddressAnnouncement ParseEchoProbeReply(const IpPacket& packet) {
+  if (!packet.tuple.ports.is_icmp_reply || packet.is_icmp_error || packet.fragment != FragmentKind::kNone ||
+      packet.icmp_identifier != kEchoProbeIdentifier || packet.GetPayloadSize() != sizeof(uint64_t)) {
+    return {};
+  }
+  const auto payload = Load<uint64_t>(&packet.bytes[packet.payload_offset]);
+  const auto nonce = static_cast<uint32_t>(payload);
+  if (payload != (kProbeSourcePrefix | nonce)) return {};
+  return {.addresses = {packet.tuple.destination}, .probe_nonce = nonce, .is_denial = true};
 }
 
 }  // namespace epochwall::packet

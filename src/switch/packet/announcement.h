@@ -16,6 +16,7 @@ struct AddressAnnouncement {
   bool is_withdrawal = false;  // A VRRP master resigns.
   std::optional<Duration> vrrp_interval;
   std::optional<uint32_t> probe_nonce;  // Set if the packet answers the switch's probe.
+  bool is_denial = false;  // The VM tries to reach the address through the network, so it does not have it.
 };
 
 // A probe asks a VM whether it has an address. Its source ends in a nonce, so the answer's destination does too.
@@ -33,5 +34,10 @@ inline bool MayAnnounceAddresses(const Tuple& tuple) {
 // Reads a VRRP advertisement (RFC 3768, RFC 9568), or a neighbor advertisement (RFC 4861) that is unsolicited and
 // overriding or answers a probe. Any other packet has no addresses.
 AddressAnnouncement ParseAddressAnnouncement(const IpPacket& packet);
+
+// An echo request from `address`, whose reply leaves the VM at `destination` only if that does not have `address`.
+Bytes BuildEchoProbe(const IpAddress& address, const IpAddress& destination, uint32_t nonce);
+// Reads that reply. Any other packet has no addresses.
+AddressAnnouncement ParseEchoProbeReply(const IpPacket& packet);
 
 }  // namespace epochwall::packet

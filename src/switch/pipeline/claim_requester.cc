@@ -21,10 +21,6 @@ constexpr Duration kMaxStartDuration = 30s;
 constexpr Duration kCleanupInterval = 10s;
 constexpr size_t kMaxPortRequestsPerMessage = 64;
 
-bool CanClaim(const policy::Scope& tenant, const policy::Port& port, const IpAddress& address) {
-  return policy::IsActive(port) && tenant.HasLongestPrefix(port, address) && !tenant.IsSoleOwner(port, address);
-}
-
 bool HasClaimAfter(const policy::Port& port, const IpAddress& address, Epoch epoch) {
   return std::ranges::any_of(
       port.claims, [&](const policy::AddressClaim& claim) { return claim.address == address && claim.epoch > epoch; });
@@ -34,8 +30,13 @@ uint32_t GetProbeNonce(Epoch claim_epoch) { return static_cast<uint32_t>(claim_e
 
 }  // namespace
 
+bool CanClaim(const policy::Scope& tenant, const policy::Port& port, const IpAddress& address) {
+  return policy::IsActive(port) && tenant.HasLongestPrefix(port, address) && !tenant.IsSoleOwner(port, address);
+}
+
 void ClaimRequester::HandleAnnouncement(Instant now, const policy::Scope& tenant, const policy::Port& port,
                                         const packet::AddressAnnouncement& announcement) {
+  if (announcement.is_denial) return;
   for (const IpAddress& address : announcement.addresses) {
     if (!CanClaim(tenant, port, address)) continue;
     const auto latest = tenant.FindLatestClaim(port.network, address);

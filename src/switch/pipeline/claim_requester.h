@@ -25,6 +25,9 @@ class Store;
 
 namespace epochwall::datapath {
 
+// Whether a claim by `port` can move `address`.
+bool CanClaim(const policy::Scope& tenant, const policy::Port& port, const IpAddress& address);
+
 class ClaimRequester {
  public:
   struct Probe {

@@ -21,13 +21,16 @@ struct Core {
         gateways(shared.gateways),
         replicator(shared.replicator),
         claims(shared.claims),
+        announcement_recovery(shared.announcement_recovery),
         tracker(context, ports, max_entries),
         drops(context, ports, shared.former_ports) {}
 
   // The VM's announcement counts even if its packet is dropped.
   void HandleAnnouncement(const LocalPort& port, const packet::AddressAnnouncement& announcement) const {
     claims.HandleAnnouncement(context.now, *port.scope, *port.policy, announcement);
-    context.worker->deadline = std::min(context.worker->deadline, claims.GetNextDeadline());
+    announcement_recovery.HandleAnnouncement(context.now, port.id, announcement);
+    context.worker->deadline =
+        std::min({context.worker->deadline, claims.GetNextDeadline(), announcement_recovery.GetNextDeadline()});
   }
 
   Context& context;
@@ -38,6 +41,7 @@ struct Core {
   const GatewaySelector& gateways;
   replica::Replicator& replicator;
   ClaimRequester& claims;
+  AnnouncementRecovery& announcement_recovery;
   Tracker tracker;
   PinTracker pins{context, tracker};
   PinRecovery pin_recovery;

@@ -33,6 +33,7 @@ void Dispatcher::HandleBinding(PortId id, replica::ReplicatedPort& port) {
   LocalPort& added = shared.ports.Add(id, port);
   shared.port_states.AttachState(added);
   shared.locations.StartAnnouncement(added);
+  shared.announcement_recovery.HandleBinding(*added.policy);
 }
 
 void Dispatcher::HandleUnbinding(PortId id) {

@@ -25,6 +25,8 @@ DropReason GetDropReason(Status status) {
   return status == Status::kForged ? DropReason::kForgedFrame : DropReason::kUnsupportedFrame;
 }
 
+bool HasEthernetLink(const LocalPort& port) { return port.udp_address == Endpoint{} && port.has_ethernet_device; }
+
 // The frame holds nothing from another VM, so it needs no verdict and no lease.
 void WriteLinkFrame(Output& output, const LocalPort& port, const ethernet::Frame& frame, bool is_ethernet) {
   const size_t size = packet::kVmLinkHeaderSize + (is_ethernet ? kEthernetHeaderSize : 0) + frame.payload.size();
@@ -99,12 +101,27 @@ EthernetHeader MakeEthernetHeader(const Core& core, const LocalPort& port, packe
 }
 
 void SendProbe(Output& output, const LocalPort& port, const ClaimRequester::Probe& probe) {
-  const bool is_ethernet = port.udp_address == Endpoint{} && port.has_ethernet_device;
+  const bool is_ethernet = HasEthernetLink(port);
   if (probe.address.family == IpFamily::kV6) {
     WriteLinkFrame(output, port, ethernet::BuildNeighborProbe(probe.address, probe.nonce, is_ethernet), is_ethernet);
   } else if (is_ethernet) {
     WriteLinkFrame(output, port, ethernet::BuildArpProbe(probe.address, probe.nonce), is_ethernet);
   }
+}
+
+void SendEchoProbe(Output& output, const LocalPort& port, const ClaimRequester::Probe& probe) {
+  const auto& prefixes = port.policy->addresses;
+  // The fixed IPs come first.
+  const auto own_prefix = std::ranges::find_if(prefixes, [&](const IpPrefix& prefix) {
+    return prefix.address.family == probe.address.family && prefix.address != probe.address &&
+           prefix.length == GetBitCount(probe.address.family);
+  });
+  if (own_prefix == prefixes.end()) return;
+  const IpAddress& destination = own_prefix->address;
+  const EthernetHeader header(ethernet::GetMacAddress(*port.policy, destination), kSwitchMacAddress,
+                              packet::GetEtherType(destination.family));
+  WriteLinkFrame(output, port, {header, packet::BuildEchoProbe(probe.address, destination, probe.nonce)},
+                 HasEthernetLink(port));
 }
 
 std::vector<packet::Bytes> ReplicateVrrp(Core& core, LocalPort& port, const IpPacket& advertisement) {

@@ -24,6 +24,8 @@ packet::EthernetHeader MakeEthernetHeader(const Core& core, const LocalPort& por
                                           PortId sender);
 // Asks the VM of any kind of port whether it has an address. For the control thread.
 void SendProbe(Output& output, const LocalPort& port, const ClaimRequester::Probe& probe);
+// Likewise, whether it does not have the address.
+void SendEchoProbe(Output& output, const LocalPort& port, const ClaimRequester::Probe& probe);
 // The unicast packets that stand for a multicast VRRP advertisement, from any kind of port. Counts it if there are
 // none.
 std::vector<packet::Bytes> ReplicateVrrp(Core& core, LocalPort& port, const IpPacket& advertisement);

@@ -1,5 +1,6 @@
 #include "switch/pipeline/host_services.h"
 
+#include "switch/pipeline/claim_messages.h"
 #include "switch/pipeline/io_drops.h"
 #include "switch/replica/holder_ranking.h"
 
@@ -53,6 +54,9 @@ bool HostServices::HandleMessage(OwnedMessage& message) {
     case MessageType::kCountRequest:
     case MessageType::kCountAnswer:
       return paths.HandleMessage(peer, type, body);
+    case MessageType::kDenialQuery:
+    case MessageType::kDenialReport:
+      return HandleDenialMessage(shared_, peer, type, body);
     case MessageType::kGatewayPing:
       return gateway && gateway->HandlePing(peer, body);
     case MessageType::kGatewayPong:

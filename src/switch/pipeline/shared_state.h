@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "switch/pipeline/announcement_recovery.h"
 #include "switch/pipeline/claim_requester.h"
 #include "switch/pipeline/edge_state.h"
 #include "switch/pipeline/former_ports.h"
@@ -52,6 +53,7 @@ struct SharedState {
   GatewaySelector gateways{contexts.back(), ports};
   replica::Replicator replicator;
   ClaimRequester claims{pages};
+  AnnouncementRecovery announcement_recovery;
   const std::unique_ptr<EdgeState> edge;  // Null except on a gateway.
 
  private:

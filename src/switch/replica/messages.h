@@ -21,6 +21,9 @@ enum class MessageType : uint8_t {
   kAnnouncementAck = 7,
   kPing = 8,
   kPong = 9,
+  // See pipeline/announcement_recovery.h.
+  kDenialQuery = 10,
+  kDenialReport = 11,
   kCountRequest = 12,
   kCountAnswer = 13,
   kGatewayPing = 14,

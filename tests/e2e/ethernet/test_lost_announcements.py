@@ -1,45 +1,124 @@
-"""A failover without VRRP, as by Pacemaker or kube-vip, whose only gratuitous ARP meets a fault."""
+"""A failover without VRRP, as by Pacemaker or kube-vip, whose only announcement meets a fault."""
 
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
 from support.attachment import wait_for_ping
 from support.cluster import Cluster
-from support.ethernet import AttachGuest
+from support.ethernet import AttachGuest, EthernetGuest
 from support.known_issues import check_promise, known_issue
+from support.packets import is_ipv6
 from support.vm import Tenant
 
 pytestmark = pytest.mark.usefixtures("module_network")
 
-ADDRESS = "10.0.200.1"
+ADDRESS, ADDRESS6 = "10.0.200.1", "fd00::200"
+# An inquiry that can move an address does so in about 3 s.
+INQUIRY_DURATION = 6
 
 
-@pytest.mark.parametrize("fault", ["restart_before_the_claim", "handover_before_the_claim",
-                                   pytest.param("switch_down_for_12_s", marks=known_issue)])
-def test_a_virtual_ip_follows_its_new_owner(start_cluster: Callable[..., Cluster], attach_guest: AttachGuest,
-                                            fault: str) -> None:
-    tenant = Tenant(cluster := start_cluster(3))
+def attach_client_and_owners(tenant: Tenant, attach_guest: AttachGuest, address: str,
+                             pair: str | None = None) -> list[EthernetGuest]:
     group_id = tenant.create_open_security_group()
-    client = attach_guest(tenant, 0, [group_id])
-    first, second = (attach_guest(tenant, index, [group_id], allowed_address_pairs=[{"ip_address": ADDRESS}])
-                     for index in (1, 2))
-    first.run("ip", "address", "add", ADDRESS, "dev", first.device)
-    wait_for_ping(client, ADDRESS)
+    pairs = [{"ip_address": pair or address}]
+    guests = [attach_guest(tenant, index, [group_id], allowed_address_pairs=pairs if index else [])
+              for index in range(3)]
+    add_address(guests[1], address)
+    wait_for_ping(guests[0], address)
+    return guests
 
+
+def add_address(guest: EthernetGuest, address: str) -> None:
+    guest.run("ip", "address", "add", address, "dev", guest.device)
+
+
+def remove_address(guest: EthernetGuest, address: str) -> None:
+    guest.run("ip", "address", "flush", "dev", guest.device, "to", address)
+
+
+def add_and_announce_address(guest: EthernetGuest, address: str) -> None:
+    guest.run("sysctl", "-q", f"net.ipv6.conf.{guest.device}.ndisc_notify=1")
+    add_address(guest, address)
+    if not is_ipv6(address):
+        guest.run("busybox", "arping", "-U", "-c", 1, "-w", 1, "-I", guest.device, address, check=False)
+
+
+def check_address_moves(client: EthernetGuest, address: str, timeout: float = 30) -> None:
+    deadline = time.monotonic() + timeout
+    while not client.can_ping(address):
+        check_promise(time.monotonic() < deadline, "the former owner has the address")
+
+
+@pytest.mark.parametrize("fault, address", [
+    ("restart_before_the_claim", ADDRESS), ("handover_before_the_claim", ADDRESS), ("wipe_before_the_claim", ADDRESS),
+    ("wipe_before_the_claim", ADDRESS6), ("switch_down_for_12_s", ADDRESS)])
+def test_a_virtual_ip_follows_its_new_owner(start_cluster: Callable[..., Cluster], attach_guest: AttachGuest,
+                                            fault: str, address: str) -> None:
+    tenant = Tenant(cluster := start_cluster(3))
+    client, first, second = attach_client_and_owners(tenant, attach_guest, address)
     failed_nodes = ["switch-2"] if fault == "switch_down_for_12_s" else cluster.get_node_names("controller")
     cluster.kill_nodes(*failed_nodes)
-    first.run("ip", "address", "flush", "dev", first.device, "to", ADDRESS)
-    second.run("ip", "address", "add", ADDRESS, "dev", second.device)
-    second.run("busybox", "arping", "-U", "-c", 1, "-w", 1, "-I", second.device, ADDRESS, check=False)
+    remove_address(first, address)
+    add_and_announce_address(second, address)
     time.sleep(12 if fault == "switch_down_for_12_s" else 1)
-    if fault == "restart_before_the_claim":
-        cluster.restart_nodes("switch-2")
+    if fault in ("restart_before_the_claim", "wipe_before_the_claim"):
+        cluster.restart_nodes("switch-2", wipe=fault == "wipe_before_the_claim")
     if fault == "handover_before_the_claim":
         cluster.run_command("node", "restart", "switch-2")
     cluster.start_nodes(*failed_nodes)
     cluster.wait_until_switches_recovered()
-    deadline = time.monotonic() + 20
-    while not client.can_ping(ADDRESS):
-        check_promise(time.monotonic() < deadline, "the former owner has the address")
+    check_address_moves(client, address)
+
+
+def test_an_address_of_a_prefix_follows_its_new_owner_to_the_former_owners_host(tenant: Tenant, tmp_path: Path,
+                                                                               attach_guest: AttachGuest) -> None:
+    client, first, second = attach_client_and_owners(tenant, attach_guest, ADDRESS, "10.0.200.0/24")
+    tenant.cluster.run_command("port", "claim", first.id, ADDRESS, "--wait")
+    remove_address(first, ADDRESS)
+    port = tenant.cluster.admin.update_resource("port", second.id, **{"binding:host_id": "host-1"})
+    second.close()
+    migrated = EthernetGuest(port, tmp_path)
+    try:
+        add_address(migrated, ADDRESS)  # It announced the address on its previous host.
+        tenant.cluster.run_command("port", "attach", migrated.id, "--device", migrated.host_device)
+        migrated.configure_ipv4()
+        check_address_moves(client, ADDRESS)
+    finally:
+        migrated.close()
+
+
+@pytest.mark.parametrize("address", [ADDRESS, ADDRESS6])
+def test_a_wipe_takes_no_address_from_an_owner_that_has_it(start_cluster: Callable[..., Cluster],
+                                                           attach_guest: AttachGuest, address: str) -> None:
+    tenant = Tenant(cluster := start_cluster(3))
+    client, first, second = attach_client_and_owners(tenant, attach_guest, address)
+    add_address(second, address)
+    # Neither an answer nor silence is a denial. The owner then gets echo requests from its own address.
+    first.run("sysctl", "-q", f"net.ipv4.conf.{first.device}.arp_ignore=8")
+    cluster.restart_nodes("switch-2", wipe=True)
+    cluster.wait_until_switches_recovered()
+    time.sleep(INQUIRY_DURATION)
+    assert not tenant.api.get_resource("port", second.id)["address_claims"]
+
+    # The standby may have announced the address before the owner gave it up.
+    first.run("sysctl", "-q", f"net.ipv4.conf.{first.device}.arp_ignore=0")
+    remove_address(first, address)
+    check_address_moves(client, address)
+
+
+@known_issue
+def test_a_virtual_ip_leaves_a_silent_owner_after_a_wipe(start_cluster: Callable[..., Cluster],
+                                                         attach_guest: AttachGuest) -> None:
+    tenant = Tenant(cluster := start_cluster(3))
+    client, first, second = attach_client_and_owners(tenant, attach_guest, ADDRESS)
+    controllers = cluster.get_node_names("controller")
+    cluster.kill_nodes(*controllers)
+    first.run("ip", "link", "set", first.device, "down")
+    add_and_announce_address(second, ADDRESS)
+    cluster.restart_nodes("switch-2", wipe=True)
+    cluster.start_nodes(*controllers)
+    cluster.wait_until_switches_recovered()
+    check_address_moves(client, ADDRESS, INQUIRY_DURATION)

@@ -9,6 +9,9 @@ from .plan import CLIENT, ICMP, SEGMENT_BYTES, TCP, UDP, Flow, Variant
 MARKER_FORMAT = struct.Struct("!IBBHQ")
 FIN, SYN, RST, ACK = 0x01, 0x02, 0x04, 0x10
 ICMPV6, IPV6_FRAGMENT = 58, 44
+NEIGHBOR_SOLICITATION = 135
+# The next header, the hop limit, and the source address up to its nonce.
+ADDRESS_PROBE_PREFIX = bytes((ICMPV6, 255)) + bytes.fromhex("fe80 0000 0000 0000 0000 0e46")
 DONT_FRAGMENT, MORE_FRAGMENTS = 0x4000, 0x2000
 FRAGMENT_BYTES = 8 + MARKER_FORMAT.size
 EXPERIMENTAL_TCP_OPTION = 253
@@ -117,6 +120,11 @@ def decrement_hop_limit(packet: bytes) -> bytes:
         return packet[:7] + bytes([packet[7] - 1]) + packet[8:]
     header = packet[:8] + bytes([packet[8] - 1, packet[9]])
     return header + compute_checksum(header + packet[12:20]) + packet[12:]
+
+
+def is_address_probe(packet: bytes) -> bool:
+    """The switch's own neighbor solicitation, which has no room for another VM's data."""
+    return len(packet) == 72 and packet[6:20] == ADDRESS_PROBE_PREFIX and packet[40] == NEIGHBOR_SOLICITATION
 
 
 def parse_packet(packet: bytes) -> ParsedPacket:

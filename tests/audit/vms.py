@@ -13,7 +13,7 @@ from functools import partial
 from pathlib import Path
 
 from .ethernet import build_frame, extract_packet, list_ethernet_vms, open_packet_socket
-from .packets import Kind, Marker, ParsedPacket, build_packet, decrement_hop_limit, parse_packet
+from .packets import Kind, Marker, ParsedPacket, build_packet, decrement_hop_limit, is_address_probe, parse_packet
 from .plan import (CLIENT, ICMP, SEGMENT_BYTES, SEQUENCE_MASK, SERVER, TCP, Ending, Flow, Plan, Variant, Vm,
                    get_link_address)
 from .record import NO_MARKER, EntryType, pack_entry
@@ -243,6 +243,8 @@ class Recorder:
                 self._handle_packet(host, self._port_numbers[ethernet_vm.port_id], content, receive_time)
 
     def _handle_packet(self, host: int, port_number: int, content: bytes, receive_time: float) -> None:
+        if is_address_probe(content):
+            return
         try:
             packet = parse_packet(content)
         except struct.error:

@@ -1,5 +1,7 @@
 #include "guest_link.h"
 
+#include "switch/ethernet/arp.h"
+#include "switch/ethernet/neighbor_discovery.h"
 #include "switch/packet/builder.h"
 
 namespace epochwall::simulator {
@@ -30,6 +32,20 @@ DeliveredFrame DeliveredFrame::Parse(packet::ByteSpan frame) {
 bool DeliveredFrame::HasExpectedAddresses(size_t sender_slot, size_t receiver_slot) const {
   return !header || (header->GetDestination() == GetMacAddress(receiver_slot) &&
                      (header->GetSource() == GetMacAddress(sender_slot) || header->GetSource() == kSwitchMacAddress));
+}
+
+bool IsAddressProbe(packet::ByteSpan frame) {
+  constexpr size_t kArpNonceOffset = 10;
+  constexpr size_t kSolicitationNonceOffset = 20;
+  const DeliveredFrame delivered = DeliveredFrame::Parse(frame);
+  const bool is_arp = delivered.header && delivered.header->GetType() == packet::EtherType::kArp;
+  const auto nonce = packet::Load<uint32_t>(&delivered.ip_packet[is_arp ? kArpNonceOffset : kSolicitationNonceOffset]);
+  packet::Reader target(delivered.ip_packet.subspan(std::min<size_t>(is_arp ? 24 : 48, delivered.ip_packet.size())));
+  const IpAddress address = ethernet::ReadAddress(target, is_arp ? IpFamily::kV4 : IpFamily::kV6);
+  if (!target.is_valid()) return false;
+  const ethernet::Frame probe = is_arp ? ethernet::BuildArpProbe(address, nonce)
+                                       : ethernet::BuildNeighborProbe(address, nonce, delivered.header.has_value());
+  return std::ranges::equal(probe.payload, delivered.ip_packet);
 }
 
 }  // namespace epochwall::simulator

@@ -21,4 +21,7 @@ struct DeliveredFrame {
   packet::ByteSpan ip_packet;
 };
 
+// Whether `frame` is, byte for byte, the switch's own question whether a VM has an address. Simulated VMs ignore it.
+bool IsAddressProbe(packet::ByteSpan frame);
+
 }  // namespace epochwall::simulator

@@ -1,5 +1,6 @@
 #include "switch_node.h"
 
+#include "guest_link.h"
 #include "history.h"
 
 namespace epochwall::simulator {
@@ -141,6 +142,7 @@ void SwitchNode::PauseWorker() {
 
 Instant SwitchNode::Poll() {
   const Instant deadline = core_->Poll(ReadClock());
+  std::erase_if(deliveries_, [](const Delivery& delivery) { return IsAddressProbe(delivery.frame); });
   EndStep();
   has_tunnel_input_ = false;
   if (world().is_tracing()) TraceDrops();

@@ -73,8 +73,8 @@ def test_a_virtual_ip_follows_its_new_owner(start_cluster: Callable[..., Cluster
     check_address_moves(client, address)
 
 
-def test_an_address_of_a_prefix_follows_its_new_owner_to_the_former_owners_host(tenant: Tenant, tmp_path: Path,
-                                                                               attach_guest: AttachGuest) -> None:
+def test_an_address_of_a_prefix_follows_a_migrated_owner(tenant: Tenant, tmp_path: Path,
+                                                         attach_guest: AttachGuest) -> None:
     client, first, second = attach_client_and_owners(tenant, attach_guest, ADDRESS, "10.0.200.0/24")
     tenant.cluster.run_command("port", "claim", first.id, ADDRESS, "--wait")
     remove_address(first, ADDRESS)

@@ -1,9 +1,13 @@
 #include "bench/workload/verdict_timeline.h"
 
+#include <thread>
+
 #include "absl/container/btree_map.h"
 
 namespace epochwall::workload {
 namespace {
+
+constexpr uint32_t kShardCount = 8;  // A region takes 100 s of CPU time.
 
 // Finds the bundles whose verdict a change could alter. Evaluating all of a tenant's bundles after each of its edits
 // would take hours at full scale.
@@ -54,15 +58,11 @@ class BundleIndex {
   std::vector<std::vector<uint32_t>> by_vm_;
 };
 
-}  // namespace
-
-std::vector<VerdictTimeline> ComputeTimelines(const Scenario& scenario, const std::vector<uint32_t>& edits_by_epoch,
-                                              ReferencePolicy& policy) {
-  std::vector<VerdictTimeline> timelines;
-  timelines.reserve(scenario.bundles.size());
-  for (const Bundle& bundle : scenario.bundles) timelines.push_back({policy.IsAllowed(bundle)});
-
-  const BundleIndex index(scenario);
+// Fills the timelines of every kShardCount-th bundle, from `shard_index`.
+void ComputeShard(const Scenario& scenario, const std::vector<uint32_t>& edits_by_epoch, const BundleIndex& index,
+                  uint32_t shard_index, ReferencePolicy& policy, std::vector<VerdictTimeline>& timelines) {
+  for (uint32_t bundle = shard_index; bundle < timelines.size(); bundle += kShardCount)
+    timelines[bundle].is_initially_allowed = policy.IsAllowed(scenario.bundles[bundle]);
   std::vector<uint32_t> last_evaluated_edit(scenario.bundles.size(), kNoIndex);
   std::vector<uint32_t> candidates;
   for (const uint32_t edit : edits_by_epoch) {
@@ -72,11 +72,28 @@ std::vector<VerdictTimeline> ComputeTimelines(const Scenario& scenario, const st
       index.AppendCandidates(change, candidates);
     }
     for (const uint32_t bundle : candidates) {
-      if (std::exchange(last_evaluated_edit[bundle], edit) == edit) continue;
+      if (bundle % kShardCount != shard_index || std::exchange(last_evaluated_edit[bundle], edit) == edit) continue;
       VerdictTimeline& timeline = timelines[bundle];
       const bool was_allowed = timeline.is_initially_allowed == (timeline.edits.size() % 2 == 0);
       if (policy.IsAllowed(scenario.bundles[bundle]) != was_allowed) timeline.edits.push_back(edit);
     }
+  }
+}
+
+}  // namespace
+
+std::vector<VerdictTimeline> ComputeTimelines(const Scenario& scenario, const std::vector<uint32_t>& edits_by_epoch,
+                                              ReferencePolicy& policy) {
+  std::vector<VerdictTimeline> timelines(scenario.bundles.size());
+  const BundleIndex index(scenario);
+  {
+    std::vector<std::jthread> threads;
+    for (uint32_t shard_index = 1; shard_index < kShardCount; ++shard_index) {
+      threads.emplace_back([&, shard_index, copy = policy]() mutable {
+        ComputeShard(scenario, edits_by_epoch, index, shard_index, copy, timelines);
+      });
+    }
+    ComputeShard(scenario, edits_by_epoch, index, 0, policy, timelines);
   }
   return timelines;
 }

@@ -64,6 +64,8 @@ def parse_arguments() -> argparse.Namespace:
     local.add_argument("--hosts", type=int, default=6)
     local.add_argument("--ethernet-share", type=float, default=0,
                        help="of the VMs that use Ethernet ports, from 0 to 1; needs root")
+    local.add_argument("--gateways", type=int, default=0,
+                       help="their number; adds external connections, and faults of gateways; needs root and BIRD")
     local.add_argument("--faults", choices=PROFILES, default="failures", help="the profile of the rounds of faults")
     local.add_argument("--up-options", type=shlex.split, default=[], metavar="OPTIONS",
                        help="of `epochwall up`, as in --up-options='--leaves 2'")
@@ -112,7 +114,7 @@ def main() -> int:
     if arguments.command == "local":
         enter_network_namespace()
         parameters = dataclasses.replace(make_parameters(arguments, arguments.hosts),
-                                         ethernet_share=arguments.ethernet_share)
+                                         ethernet_share=arguments.ethernet_share, gateway_count=arguments.gateways)
         record_local_run(arguments.program.resolve(), arguments.directory.resolve(), parameters,
                          arguments.clock_library, arguments.upgrade_from, arguments.faults, arguments.up_options)
     allowances = Allowances(arguments.clock_error, arguments.recovery_limit, arguments.failover_limit)

@@ -3,7 +3,7 @@ import bisect
 from collections.abc import Callable
 
 from .failure_table import ENFORCEMENT_DEADLINE, FailureTable
-from .record import Json, Record
+from .record import Json, Record, parse_host_id
 from .report import Allowances, Report
 
 MIN_HOLDER_COUNT = 2
@@ -111,10 +111,12 @@ class ApiChecker:
                 self._report.add_violation("wait_returned_early", wait["end"], str(status))
             for host_id in status["fenced_hosts"]:
                 self._report.counts["fenced hosts"] += 1
-                host = int(host_id.removeprefix("host-"))
-                if not (self._table.is_unreachable(host, wait["start"], wait["end"])
-                        or any(self._table.covers(outage, wait["start"], wait["end"])
-                               for outage in self._table.edit_outages)):
+                period = wait["start"], wait["end"]
+                is_unreachable = (self._table.is_gateway_unreachable(host_id, *period)
+                                  if host_id in self._table.gateway_faults
+                                  else self._table.is_unreachable(parse_host_id(host_id), *period))
+                if not (is_unreachable
+                        or any(self._table.covers(outage, *period) for outage in self._table.edit_outages)):
                     self._report.add_violation("reachable_host_fenced", wait["end"], str(status))
             if not any(self._table.covers(fault, wait["start"], wait["end"]) for fault in self._table.control_faults):
                 seconds = wait["end"] - wait["start"]

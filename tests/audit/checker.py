@@ -1,5 +1,6 @@
 """Judges a whole record."""
 from .api_checks import ApiChecker
+from .external_checks import EXTERNAL_MUST_ARRIVE, EXTERNAL_MUST_DROP, ExternalChecker
 from .failure_table import FailureTable
 from .record import Record
 from .report import Allowances, Report
@@ -12,7 +13,8 @@ def check_completeness(record: Record, report: Report) -> None:
     recorded_hosts = {host for log in record.packet_logs for host in log.hosts}
     if missing_hosts := set(range(record.plan.parameters.host_count)) - recorded_hosts:
         report.add_violation("record_incomplete", end_time, f"hosts {sorted(missing_hosts)} have no packet log")
-    for name in (MUST_ARRIVE, MUST_DROP, "API calls, edit", "API calls, read", "API calls, hosts"):
+    external_classes = (EXTERNAL_MUST_ARRIVE, EXTERNAL_MUST_DROP) if record.external_history else ()
+    for name in (MUST_ARRIVE, MUST_DROP, *external_classes, "API calls, edit", "API calls, read", "API calls, hosts"):
         if not report.counts[name] + report.packet_classes[name]:
             report.add_violation("record_incomplete", end_time, f"the count of {name!r} is 0")
     for log in record.packet_logs:
@@ -33,5 +35,7 @@ def check_record(record: Record, allowances: Allowances) -> Report:
     table = FailureTable(record, allowances)
     ApiChecker(record, table, allowances, report).check()
     check_traffic(record, table, report)
+    if record.external_history:
+        ExternalChecker(record, record.external_history, table, report).check()
     check_completeness(record, report)
     return report

@@ -5,7 +5,7 @@ from typing import NamedTuple
 from .failure_table import INFINITY, QUEUE_SECONDS, FailureTable, Outage, Window
 from .packets import Kind
 from .phases import Phase
-from .plan import CLIENT, SERVER, TCP, Flow, Pair
+from .plan import CLIENT, SERVER, TCP, Flow
 from .record import Packet, Record, parse_host_id
 
 HOLDER_COUNT = 3
@@ -50,8 +50,9 @@ def list_holder_shortages(table: FailureTable, host: int) -> list[Window]:
 
 
 class PortHistory:
-    def __init__(self, pair: Pair, side: int, phases: list[Phase], table: FailureTable, holders: HolderLog) -> None:
-        self._hosts = pair.vms[side].hosts
+    def __init__(self, hosts: tuple[int, ...], side: int, phases: list[Phase], table: FailureTable,
+                 holders: HolderLog) -> None:
+        self._hosts = hosts
         self._table = table
         self._holders = holders
         self.restores: list[Restore] = []

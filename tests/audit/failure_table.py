@@ -1,5 +1,6 @@
 """The failure table of docs/guarantees.md: what the recorded faults excuse, and what they require."""
-from collections.abc import Callable, Iterable
+import itertools
+from collections.abc import Callable, Collection, Iterable
 from typing import NamedTuple
 
 from .record import Fault, Record, parse_host_id
@@ -69,6 +70,14 @@ class FailureTable:
         self.outages = {host: sorted(
             Outage(fault.start, self.get_contact_time(host, fault.end) if fault.kind in STATE_LOSS_KINDS else fault.end,
                    fault.slack, host, fault.kind) for fault in faults) for host, faults in self._host_faults.items()}
+        self.gateway_faults = {
+            name: [fault for fault in self._faults if name in fault.nodes and fault.kind != "restart"]
+            for name, node in self._nodes.items() if node["role"] == "gateway"}
+        # The periods in which no gateway that runs reaches a relay.
+        self.gateway_cut_offs = self._find_gateway_windows(KINDS, "no gateway reaches a relay")
+        self.gateway_outages = self._find_gateway_windows(set(KINDS) - {"cut_off"}, "every gateway is down") + [
+            Window(fault.start, fault.start + fault.slack, f"failover after a gateway's {fault.kind}")
+            for faults in self.gateway_faults.values() for fault in faults if fault.kind != "cut_off"]
 
     def covers(self, window: Window | Fault | Outage, start: float, end: float) -> bool:
         """Returns whether `window`, with the allowances around it, overlaps the period from `start` to `end`."""
@@ -117,6 +126,10 @@ class FailureTable:
                    and fault.start + fault.slack + ENFORCEMENT_DEADLINE + error < first_send_time
                    for fault in self._host_faults[host])
 
+    def is_gateway_unreachable(self, name: str, start: float, end: float) -> bool:
+        windows: list[Window | Fault] = [*self._lease_outages, *self.gateway_faults[name]]
+        return any(self.covers(window, start, end) for window in windows)
+
     def is_unreachable(self, host: int, start: float, end: float) -> bool:
         windows: list[Window | Outage] = [*self._lease_outages, *self.outages[host]]
         return any(self.covers(window, start, end) for window in windows)
@@ -128,6 +141,14 @@ class FailureTable:
     def get_commit_time(self, time: float) -> float:
         """Returns the first time from `time` on at which an edit can commit."""
         return self._skip_windows(self.edit_outages, time)
+
+    def _find_gateway_windows(self, kinds: Collection[str], cause: str) -> list[Window]:
+        """Returns the periods in which every gateway has a fault of one of `kinds`, or is recovering from it."""
+        combinations = itertools.product(*([fault for fault in faults if fault.kind in kinds]
+                                           for faults in self.gateway_faults.values()))
+        windows = [Window(max(fault.start for fault in faults), min(fault.end for fault in faults), cause)
+                   for faults in combinations if faults]
+        return [window for window in windows if window.start < window.end + self._allowances.recovery_limit]
 
     def _skip_windows(self, windows: Iterable[Window | Fault], time: float) -> float:
         for window in sorted(windows, key=lambda window: window.start):

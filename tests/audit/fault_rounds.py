@@ -79,5 +79,21 @@ def draw_restarts(nodes: list[Json], plan: Plan, generator: random.Random) -> Ro
     return [(kind, names) for kind, names in faults if names]
 
 
+def draw_host_failures(nodes: list[Json], plan: Plan, generator: random.Random) -> Round:
+    """Spares the controllers and their quorums, because a failover restarts a public address's quarantine."""
+    kinds = ("kill", "pause", "isolate", "cut_off", "cut_off", "wipe", "wipe", "old_files", "restart")
+    return [(generator.choice(kinds), [name])
+            for name in generator.sample(list_node_names(nodes, "switch"), generator.randint(0, 2))]
+
+
+def draw_gateway_failures(nodes: list[Json], generator: random.Random) -> Round:
+    """These join each round of any profile."""
+    names = list_node_names(nodes, "gateway")
+    kinds = ("kill", "kill", "pause", "pause", "isolate", "cut_off", "wipe", "old_files", "restart")
+    count = min(len(names), generator.choice((0, 1, 1, 1, len(names))))
+    return [(generator.choice(kinds), [name]) for name in generator.sample(names, count)]
+
+
 # Each profile's rounds, and the durations of its faults in seconds.
-PROFILES = {"failures": (draw_failures, (0.1, 1, 2.5, 4, 7)), "restarts": (draw_restarts, (0.1, 0.5, 1, 1.5, 4))}
+PROFILES = {"failures": (draw_failures, (0.1, 1, 2.5, 4, 7)), "restarts": (draw_restarts, (0.1, 0.5, 1, 1.5, 4)),
+            "hosts": (draw_host_failures, (0.1, 1, 2.5, 4, 7))}

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from .failure_table import CLOCK_STEP, STATE_LOSS_KINDS
-from .fault_rounds import PROFILES, list_node_names
+from .fault_rounds import PROFILES, draw_gateway_failures, list_node_names
 from .plan import BURST_SECONDS, Plan
 from .record import Fault, Json
 
@@ -64,6 +64,7 @@ class FaultInjector:
     def run(self, plan: Plan, profile: str) -> list[Fault]:
         draw_round, durations = PROFILES[profile]
         generator = random.Random(f"{plan.parameters.seed}/faults")
+        gateway_generator = random.Random(f"{plan.parameters.seed}/gateway faults")
         faults: list[Fault] = []
         round_times = [start for start in plan.burst_times
                        if start + MAX_START_SPREAD + max(durations) + MIN_QUIET_SECONDS < plan.end_time]
@@ -78,10 +79,13 @@ class FaultInjector:
             spread = generator.choice((BURST_SECONDS, BURST_SECONDS, MAX_START_SPREAD))
             schedule = [(kind, names, round_time + generator.uniform(BURST_SECONDS / 4, spread),
                          generator.choice(durations)) for kind, names in drawn]
+            schedule += [(kind, names, round_time + gateway_generator.uniform(0, spread),
+                          gateway_generator.choice(durations))
+                         for kind, names in draw_gateway_failures(list(self._nodes.values()), gateway_generator)]
             step_time = round_time + generator.uniform(-MIN_QUIET_SECONDS, MAX_START_SPREAD)
             if time.time() + MIN_QUIET_SECONDS > round_time:
                 continue
-            with ThreadPoolExecutor(len(drawn)) as executor:
+            with ThreadPoolExecutor(max(1, len(schedule))) as executor:
                 futures = [executor.submit(self._inject, *fault) for fault in schedule]
                 sleep_until(step_time)
                 if self._clock_library:

@@ -91,6 +91,7 @@ class Parameters:
     packet_interval: float = 0.2
     has_routers: bool = True  # The previous release has none.
     ethernet_share: float = 0  # Of the VMs that do not migrate. The others use the VM link.
+    gateway_count: int = 0
 
 
 @dataclass(frozen=True)

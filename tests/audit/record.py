@@ -1,4 +1,4 @@
-"""The files of a run: run.json, api.jsonl, faults.json, and a packets-*.bin (or .bin.gz) for each recorder."""
+"""The files of a run: run.json, api.jsonl, faults.json, external.json, and each recorder's packets-*.bin[.gz]."""
 import bisect
 import enum
 import gzip
@@ -8,11 +8,14 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, NamedTuple
 
+from tests.e2e.support.external_history import ExternalHistory
+
 from .packets import Marker
 from .plan import Parameters, Plan
 
 Json = dict[str, Any]
 FORMAT_VERSION = 4
+EXTERNAL_FILE_NAME = "external.json"
 ENTRY_FORMAT = struct.Struct("!BdHQI" + "IBBHQ")
 NO_MARKER = Marker(0, 0, 0, 0, 0)
 
@@ -63,6 +66,7 @@ class Record:
     calls: list[Json]
     faults: list[Fault]
     packet_logs: list[PacketLog]
+    external_history: ExternalHistory | None = None
 
 
 def parse_host_id(host_id: str) -> int:
@@ -114,4 +118,5 @@ def read_record(directory: Path) -> Record:
     calls = [json.loads(line) for line in run_path.with_name("api.jsonl").read_text().splitlines()]
     logs = [read_packet_log(path) for path in sorted(directory.rglob(f"packets-{plan.name}-*"))]
     return Record(plan, run["nodes"], run["port_numbers"], calls, read_faults(directory / "faults.json", run["nodes"]),
-                  [log for log in logs if log.ticks])
+                  [log for log in logs if log.ticks],
+                  ExternalHistory.read_file(directory / EXTERNAL_FILE_NAME) if plan.parameters.gateway_count else None)

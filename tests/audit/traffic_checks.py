@@ -297,7 +297,7 @@ def check_traffic(record: Record, table: FailureTable, report: Report) -> None:
     phases = list_phases(record.calls)
     holders = HolderLog(record)
     deletions = DeletionLog(record, table)
-    ports = [[PortHistory(pair, side, phases[pair.gate], table, holders) for side in (CLIENT, SERVER)]
+    ports = [[PortHistory(vm.hosts, side, phases[pair.gate], table, holders) for side, vm in enumerate(pair.vms)]
              for pair in record.plan.pairs]
     accept_times = [min((packet.time for packet, _ in sent[flow.index] if packet.marker.kind == Kind.ACCEPT),
                         default=INFINITY) for flow in record.plan.flows]

@@ -1,5 +1,6 @@
 """A short seeded run of tests/audit, which starts its own cluster in a private network namespace."""
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -21,7 +22,8 @@ def run_audit(output_directory: Path, *options: str | Path) -> None:
 
 
 def test_promises_hold_under_seeded_faults(tmp_path: Path) -> None:
-    run_audit(tmp_path, "--duration", "40", "--ethernet-share", "0" if os.geteuid() else "0.4")
+    gateway_options = ["--gateways", "2"] if shutil.which("bird") else []
+    run_audit(tmp_path, "--duration", "40", *([] if os.geteuid() else ["--ethernet-share", "0.4", *gateway_options]))
 
 
 def test_promises_hold_during_a_rolling_upgrade(tmp_path: Path, previous_build_directory: Path) -> None:

@@ -88,3 +88,23 @@ def test_a_dropped_multicast_advertisement_claims_the_address(tenant: Tenant, at
     client, _, standby = attach_client_and_owners(tenant, attach_vm, "10.0.200.1")
     start_keepalived(standby, "10.0.200.1", 3, 100, None)
     wait_for_ping(client, "10.0.200.1")
+
+
+def test_traffic_returns_to_a_master_that_never_noticed_the_takeover(tenant: Tenant, attach_vm: AttachVm,
+                                                                     start_keepalived: StartKeepalived) -> None:
+    def is_active(vm: NamespaceVm) -> bool:
+        return bool(tenant.api.call("GET", f"/v2.0/ports/{vm.id}/shared_addresses")["shared_addresses"][0]["active"])
+
+    address = "10.0.200.1"
+    client, master, backup = attach_client_and_owners(tenant, attach_vm, address)
+    start_keepalived(master, address, 3, 150, backup)
+    wait_for_ping(client, address)
+    for vm in (master, backup):
+        vm.run("nft", "add table ip loss; add chain ip loss input { type filter hook input priority 0; }; "
+               "add rule ip loss input ip protocol 112 drop")
+    start_keepalived(backup, address, 3, 100, master)
+    wait_until(lambda: is_active(backup), "the backup has claimed the address")
+    backup.run("nft", "delete table ip loss")
+    wait_until(lambda: not has_address(backup, address), "the backup has stepped down")
+    wait_for_ping(client, address)
+    assert is_active(master) and has_address(master, address)

@@ -116,4 +116,5 @@ class Outside(Namespace):
     def _start_bird(self, namespace: Namespace, config: str) -> None:
         path = self._directory / f"{namespace.name[-12:]}.conf"
         path.write_text(config)
-        namespace.start("bird", "-f", "-c", path, "-s", path.with_suffix(".ctl"))
+        # On a loaded machine, BFD would otherwise end sessions whose gateway works.
+        namespace.start("chrt", "--fifo", 1, "bird", "-f", "-c", path, "-s", path.with_suffix(".ctl"))

@@ -5,6 +5,7 @@
 #include "absl/container/flat_hash_map.h"
 #include "switch/conntrack/prepared_index.h"
 #include "switch/conntrack/previous_format.h"
+#include "switch/conntrack/upgrade_window.h"
 
 namespace epochwall::conntrack {
 namespace {
@@ -38,7 +39,10 @@ Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared, size_t sh
     if (owner->IsTable()) table_slot_counts[owner->shard_index] += kCapacities[tag & 1];
   }
   AttachCounterPages();
-  pages.UpgradeFormat([this] { ConvertPreviousFormat(); });
+  pages.UpgradeFormat([&] {
+    ConvertPreviousFormat();
+    RenewUpgradeWindow(pages.progress());
+  });
   // A predecessor that was killed in MoveEntry may have left the entry in both slots.
   const auto [source, destination] = pages.progress().moving_slots;
   const Partition* owner = source < GetSlotLimit() ? FindPageOwner(source) : nullptr;

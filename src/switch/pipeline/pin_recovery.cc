@@ -4,6 +4,7 @@
 #include "switch/conntrack/lifetime.h"
 #include "switch/conntrack/pins.h"
 #include "switch/conntrack/record.h"
+#include "switch/conntrack/upgrade_window.h"
 #include "switch/pipeline/address_owners.h"
 #include "switch/pipeline/egress.h"
 #include "switch/pipeline/ethernet_ports.h"
@@ -14,7 +15,6 @@ namespace {
 using google::protobuf::io::CodedInputStream;
 using google::protobuf::io::CodedOutputStream;
 
-constexpr uint32_t kLossLifetimeSeconds = 2 * conntrack::kRepliedTimeoutSeconds;  // As in release 0.3.0.
 constexpr size_t kMaxQueryCountPerPort = 4096;
 constexpr size_t kMaxOwnersPerMessage = 64;  // The bits of a mask.
 
@@ -113,6 +113,7 @@ bool MayLackPin(const Context& context, const OutboundPacket& packet, const conn
   const uint64_t expiry = progress.entry_loss_expiry;
   const IpPacket& ip = packet.ip;
   const bool is_tcp = packet.key.key.IsTcp();
+  if (!conntrack::IsInUpgradeWindow(progress, is_tcp)) return false;
   if (expiry == 0 || progress.clock >= expiry + (is_tcp ? conntrack::kTcpEstablishedTimeoutSeconds : 0)) return false;
   if ((ip.tcp_flags & packet::kTcpSyn) != 0 || ip.is_icmp_error || SelectOwner(*packet.port, ip) != PortId{})
     return false;
@@ -128,9 +129,8 @@ bool MayLackPin(const Context& context, const OutboundPacket& packet, const conn
 }  // namespace
 
 void PinRecovery::RecordRestore(const Context& context) {
-  if (context.store.GetClusterVersion() >= policy::kClusterVersion) return;
   conntrack::PageStore::Progress& progress = context.pages.progress();
-  progress.entry_loss_expiry = progress.clock + kLossLifetimeSeconds;
+  progress.entry_loss_expiry = progress.clock + conntrack::kLossLifetimeSeconds;
 }
 
 PacketDisposition PinRecovery::RecoverPin(Core& core, const OutboundPacket& packet, conntrack::SlotList& slots) {

@@ -19,7 +19,8 @@ struct OutboundPacket;
 
 class PinRecovery {
  public:
-  // For a port that is being restored. Until the upgrade is over, holders serve no pin without a connection.
+  // For a port that is being restored: its previous table may have lacked a pin, and until the upgrade is over, holders
+  // serve none without a connection. It has no effect outside the window of conntrack/upgrade_window.h.
   static void RecordRestore(const Context& context);
 
   // `slots` are the tuple's entries, and gain the recovered pin.

@@ -1,6 +1,8 @@
 // The clock by which entries age. It runs only while this switch runs and can deliver, so an outage expires nothing.
 #pragma once
 
+#include "protocol/policy/cluster_version.h"
+#include "switch/conntrack/upgrade_window.h"
 #include "switch/pipeline/context.h"
 
 namespace epochwall::datapath {
@@ -15,6 +17,9 @@ class TableClock {
     if (context.HasLease(context.GetAppliedEpoch())) fraction_ += std::min(elapsed, kMaxStep);
     if (fraction_ >= 1s) context.pages.progress().clock += fraction_ / 1s;
     fraction_ %= 1s;
+    // A store that lacks this host may lack the cluster version too.
+    if (context.host != HostNumber{} && context.store.GetClusterVersion() < policy::kClusterVersion)
+      conntrack::RenewUpgradeWindow(context.pages.progress());
     due_time_ = context.now + std::min(kMaxUpdateInterval, 1s - fraction_);
   }
 

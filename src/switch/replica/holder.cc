@@ -1,5 +1,7 @@
 #include "switch/replica/holder.h"
 
+#include "switch/conntrack/upgrade_window.h"
+
 namespace epochwall::replica {
 namespace {
 
@@ -234,7 +236,8 @@ bool Holder::HandleCopyRequest(Endpoint peer, MessageType type, Replica& replica
     if (replica.copy_token == 0) replica.copy_token = context_.GenerateNonzero();
     context_.outbox.Add(
         peer, MessageWriter(MessageType::kOpened, {ToNumber(header.port), token, replica.copy_token, 0,
-                                                   header.is_complete, partition.usage.CountRows(), known_listing}));
+                                                   header.is_complete, partition.usage.CountRows(), known_listing,
+                                                   conntrack::GetUpgradeWindowSeconds(context_.pages.progress())}));
     return true;
   }
   if (type != MessageType::kRead) return true;
@@ -251,6 +254,7 @@ bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t n
   const auto [binding, listing, writer, reader_listing] = ReadFields<4>(body);
   if (!body.is_valid() || nonce == 0) return false;
   if (reader_listing != 0) return true;
+  if (!body.rest().empty()) conntrack::MergeUpgradeWindow(context_.pages.progress(), body.Read<uint64_t>());
   // The host has yet to learn that this switch is listed anew.
   if (binding == replica.binding && listing < replica.listing && replica.partition->usage.CountRows() == 0) {
     refills_.erase(port);
@@ -269,8 +273,10 @@ bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t n
   }
   const conntrack::PartitionHeader& header = *partition.header;
   const uint64_t version = header.source_writer == writer ? header.source_version : 0;
-  context_.outbox.Add(peer, MessageWriter(MessageType::kOpened, {ToNumber(port), nonce, replica.token, version,
-                                                                 header.is_complete, partition.usage.CountRows()}));
+  context_.outbox.Add(
+      peer, MessageWriter(MessageType::kOpened, {ToNumber(port), nonce, replica.token, version, header.is_complete,
+                                                 partition.usage.CountRows(), 0,
+                                                 conntrack::GetUpgradeWindowSeconds(context_.pages.progress())}));
   return true;
 }
 

@@ -1,5 +1,7 @@
 #include "switch/replica/stream.h"
 
+#include "switch/conntrack/upgrade_window.h"
+
 namespace epochwall::replica {
 namespace {
 
@@ -180,8 +182,9 @@ bool Stream::Advance(bool may_scan, Duration probe_interval) {
 void Stream::StartOpen() {
   nonce_ = context_.GenerateNonzero();
   const Epoch reader_listing = partition_.IsTable() ? 0 : partition_.header->listing;
-  AddRequest(MessageWriter(MessageType::kOpen, {GetPortNumber(), nonce_, binding_, listing.since,
-                                                partition_.header->writer, reader_listing}));
+  AddRequest(MessageWriter(MessageType::kOpen,
+                           {GetPortNumber(), nonce_, binding_, listing.since, partition_.header->writer, reader_listing,
+                            conntrack::GetUpgradeWindowSeconds(context_.pages.progress())}));
   BeginRound(Round::kOpen, false);
 }
 
@@ -356,6 +359,7 @@ bool Stream::HandleOpened(packet::Reader body) {
   token_ = token;
   is_absent_ = false;
   source_known_listing_ = body.rest().empty() ? 0 : body.Read<uint64_t>();
+  if (!body.rest().empty()) conntrack::MergeUpgradeWindow(context_.pages.progress(), body.Read<uint64_t>());
   next_sequence_ = 0;
   needs_probe_ = false;
   filled_version_ = version;

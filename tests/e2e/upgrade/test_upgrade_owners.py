@@ -7,7 +7,6 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, known_issue
 from support.packets import ACK, RST, SYN, build_icmp, build_tcp, build_udp
 from support.programs import BUILD_DIRECTORY
 from support.upgrade import wait_until_upgraded
@@ -121,17 +120,45 @@ def test_a_connection_deleted_at_one_end_keeps_its_owner_after_the_whole_upgrade
     assert_delivered(shared.server, shared.standby, shared.build_reply(ACK, STANDBY_ISN + 1, STANDBY_ISN + 1))
 
 
-@known_issue
+def lose_server_table(shared: SharedAddress, fault: str) -> None:
+    """With "all-wiped", no switch keeps a table from the time of the upgrade."""
+    if fault == "migration":
+        shared.tenant.migrate_vm(shared.server, 3)
+        return
+    for index in (1, 2, 3, 0) if fault == "all-wiped" else (0,):
+        shared.cluster.wait_until_switches_recovered()
+        shared.cluster.wait_until_replicated()
+        shared.cluster.restart_nodes(f"switch-{index}", wipe=True)
+    shared.cluster.wait_until_switches_recovered()
+
+
 def test_a_flow_deleted_at_one_end_keeps_its_owner_in_a_migration_after_the_upgrade(shared: SharedAddress) -> None:
     assert_delivered(shared.standby, shared.server, build_udp(VIRTUAL_ADDRESS, shared.server.address, 4000, 53))
     delete_server_entry(shared)
     shared.upgrade_switches(0, 1, 2, 3)
     wait_until_upgraded(shared.cluster)
-    shared.tenant.migrate_vm(shared.server, 3)
+    lose_server_table(shared, "migration")
     reply = build_udp(shared.server.address, VIRTUAL_ADDRESS, 53, 4000)
     shared.server.send(reply)
-    check_promise(not shared.preferred.is_received(reply, 5), "the reply reached the active owner")
+    assert not shared.preferred.is_received(reply, 5), "the reply reached the active owner"
     assert shared.standby.is_received(reply)
+
+
+@pytest.mark.parametrize("protocol, fault", [("udp", "wipe"), ("tcp", "migration"), ("tcp", "all-wiped")])
+def test_a_connection_deleted_at_one_end_keeps_its_owner_if_the_upgraded_table_is_lost(shared: SharedAddress,
+                                                                                       protocol: str,
+                                                                                       fault: str) -> None:
+    if protocol == "tcp":
+        shared.open_connection(shared.standby, STANDBY_ISN)
+        reply = shared.build_reply(ACK, STANDBY_ISN + 1, STANDBY_ISN + 1)
+    else:
+        assert_delivered(shared.standby, shared.server, build_udp(VIRTUAL_ADDRESS, shared.server.address, 4000, 53))
+        reply = build_udp(shared.server.address, VIRTUAL_ADDRESS, 53, 4000)
+    delete_server_entry(shared)
+    shared.upgrade_switches(0, 1, 2, 3)
+    wait_until_upgraded(shared.cluster)
+    lose_server_table(shared, fault)
+    assert_delivered(shared.server, shared.standby, reply)
 
 
 def test_the_previous_release_finds_an_upgraded_owner_of_a_flow_that_it_has_deleted(shared: SharedAddress) -> None:

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Measures gateways: failover, a large deny, packet rates, TCP streams and a SYN flood.
+"""Measures gateways: failover, a large deny, packet rates, SNAT opens, TCP streams and a SYN flood.
 
 Run it as root after `make programs EXTRA_TARGETS=gateway-load`. It uses only network namespaces of its own.
 """
@@ -7,6 +7,7 @@ Run it as root after `make programs EXTRA_TARGETS=gateway-load`. It uses only ne
 import argparse
 import ipaddress
 import json
+import logging
 import os
 import statistics
 import subprocess
@@ -16,10 +17,13 @@ import time
 from collections import Counter
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import ExitStack, closing, contextmanager
+from functools import partial
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "e2e"))
+sys.path.append(str(Path(__file__).resolve().parent / "datapath"))
 
+from load_driver import find_peak  # noqa: E402
 from support.api import Json  # noqa: E402
 from support.cluster import Cluster  # noqa: E402
 from support.namespace_vm import NamespaceVm  # noqa: E402
@@ -44,6 +48,12 @@ def read_cpu_seconds(process_id: int) -> float:
                for task in Path(f"/proc/{process_id}/task").iterdir()) / 1e9
 
 
+def describe_vm(port: Json, public_address: str, vm_link: str) -> list[object]:
+    """Return the load's arguments."""
+    return ["--vm", port["binding:vif_details"]["port_number"], port["fixed_ips"][0]["ip_address"], public_address,
+            port["binding:profile"]["udp_address"], vm_link]
+
+
 class Testbed:
     def __init__(self, options: argparse.Namespace, network: PrivateNetwork, outside: Outside) -> None:
         self.options, self.network, self.outside, self.cluster = options, network, outside, outside.cluster
@@ -55,11 +65,10 @@ class Testbed:
         self.tenant, self.internal_tenant = Tenant(self.cluster), Tenant(self.cluster)
         self.deny_lists: dict[Tenant, str] = {}
         outside.create_router(self.tenant)
-        self._create_vms(self.internal_tenant)
+        self.create_vms(self.internal_tenant, options.hosts)
         *self.vms, self.flooded_vm = (
-            ["--vm", port["binding:vif_details"]["port_number"], port["fixed_ips"][0]["ip_address"],
-             outside.create_floating_ip(self.tenant, port["id"])["floating_ip_address"],
-             port["binding:profile"]["udp_address"], vm_link] for port, vm_link in self._create_vms(self.tenant))
+            describe_vm(port, outside.create_floating_ip(self.tenant, port["id"])["floating_ip_address"], vm_link)
+            for port, vm_link in self.create_vms(self.tenant, options.hosts))
         self.cluster.wait_until_switches_recovered()
         self.wait_for_gateways(self.gateways)
         for direction, flags in (("outbound", SYN), ("inbound", SYN | ACK)):
@@ -107,13 +116,13 @@ class Testbed:
         time.sleep(2)  # Each has a low preference until hosts have pinged it for a second.
         self.outside.wait_for_next_hops(*names)
 
-    def _create_vms(self, tenant: Tenant) -> list[tuple[Json, str]]:
+    def create_vms(self, tenant: Tenant, host_count: int) -> list[tuple[Json, str]]:
         self.cluster.admin.call("PUT", f"/v2.0/quotas/{tenant.api.project_id}", {"quota": {"port": -1}})
         group_id = tenant.create_open_security_group()
         self.deny_lists[tenant] = tenant.api.create_resource("address_group", name="denied")["id"]
         for direction in ("ingress", "egress"):
             tenant.create_rule(group_id, direction, action="deny", remote_address_group_id=self.deny_lists[tenant])
-        vms = [tenant.create_vm(index % self.options.hosts, [group_id]) for index in range(VM_COUNT + 1)]
+        vms = [tenant.create_vm(index % host_count, [group_id]) for index in range(VM_COUNT + 1)]
         for vm in vms:
             vm.socket.close()  # The load binds its address.
         return [(vm.port, vm.vm_link) for vm in vms]
@@ -168,23 +177,50 @@ def measure_deny(testbed: Testbed) -> None:
 
 
 def measure_rates(testbed: Testbed) -> None:
-    """Each gateway has one worker. The hosts' CPU time is for the same packets."""
+    """The peak that loses at most 0.1%. Each gateway has one worker. The hosts' CPU time is for the same packets."""
     cluster = testbed.cluster
+
+    def run_step(direction: str, gateway_count: int, rate: float) -> Json:
+        def read_cpu_times() -> list[float]:
+            return [sum(read_cpu_seconds(cluster.get_process_id(name)) for name in names)
+                    for names in (testbed.gateways[:gateway_count], cluster.get_node_names("switch"))]
+
+        start_times = read_cpu_times()
+        report = testbed.run_load("--direction", direction, "--rate", rate, "--seconds", 1)
+        gateway_us, host_us = (1e6 * (end - start) / max(report["received"], 1)
+                               for start, end in zip(start_times, read_cpu_times()))
+        return {**report, "packets_per_second": report["received"] / report["receive_seconds"],
+                "lost": report["sent"] - report["received"], "send_seconds": report["seconds"],
+                "gateway_us": gateway_us, "host_us": host_us}
+
     for count in (1, len(testbed.gateways)):
         testbed.use_gateways(count)
-        roles = [testbed.gateways[:count], cluster.get_node_names("switch")]
         for direction in ("inbound", "outbound"):
-            def read_cpu_times() -> list[float]:
-                return [sum(read_cpu_seconds(cluster.get_process_id(name)) for name in names) for names in roles]
+            step = find_peak(partial(run_step, direction, count), count * testbed.options.peak_rate / 4)
+            assert step, f"{count} gateways lose {direction} packets at every rate"
+            print(f"{count} gateways {direction}: {step['packets_per_second'] / 1e3:.0f} kpps, p99 "
+                  f"{step['p99_us'] / 1e3:.1f} ms; CPU us/packet: gateway {step['gateway_us']:.2f}, "
+                  f"host {step['host_us']:.2f}", flush=True)
 
-            start_times = read_cpu_times()
-            report = testbed.run_load("--direction", direction, "--rate", count * testbed.options.peak_rate,
-                                      "--seconds", 2)
-            gateway_time, host_time = (end - start for start, end in zip(start_times, read_cpu_times()))
-            print(f"{count} gateways {direction}: {report['received'] / report['receive_seconds'] / 1e3:.0f} of "
-                  f"{report['sent'] / report['seconds'] / 1e3:.0f} kpps; CPU us/packet: gateway "
-                  f"{1e6 * gateway_time / report['received']:.2f}, host {1e6 * host_time / report['received']:.2f}",
-                  flush=True)
+
+def measure_opens(testbed: Testbed) -> None:
+    """Whole handshakes through SNAT, from VMs on one host. The time is from the SYN until the outside has the ACK."""
+    testbed.use_gateways(len(testbed.gateways))
+    tenant = Tenant(testbed.cluster)
+    testbed.outside.create_router(tenant, enables_snat=True)
+    vms = [describe_vm(port, tenant.api.get_resource("port", port["id"])["snat_blocks"][0]["ip_address"], vm_link)
+           for port, vm_link in testbed.create_vms(tenant, host_count=1)]
+    testbed.cluster.wait_until_switches_recovered()
+    process_id = testbed.cluster.get_process_id("switch-0")
+    open_count = 0
+    for rate, seconds in ((testbed.options.open_rate, 3), (2 * testbed.options.open_rate, 1)):
+        start_time = read_cpu_seconds(process_id)
+        report = testbed.finish_load(testbed.start_load("--direction", "opens", "--first-connection", open_count,
+                                                        "--rate", rate, "--seconds", seconds, vms=vms))
+        open_count += report["sent"]
+        print(f"{rate} SNAT opens/s: {report['sent'] - report['received']} of {report['sent']} lost, p50 "
+              f"{report['p50_us'] / 1e3:.1f} ms, p99 {report['p99_us'] / 1e3:.1f} ms, host "
+              f"{(read_cpu_seconds(process_id) - start_time) / seconds:.2f} cores", flush=True)
 
 
 def measure_streams(testbed: Testbed) -> None:
@@ -236,8 +272,8 @@ def create_testbed(options: argparse.Namespace) -> Iterator[Testbed]:
 
 
 def main() -> None:
-    suites = {"failover": measure_failover, "deny": measure_deny, "rates": measure_rates, "streams": measure_streams,
-              "flood": measure_flood}
+    suites = {"failover": measure_failover, "deny": measure_deny, "rates": measure_rates, "opens": measure_opens,
+              "streams": measure_streams, "flood": measure_flood}
     core_count = len(os.sched_getaffinity(0))
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--suite", choices=suites, action="append")
@@ -245,9 +281,12 @@ def main() -> None:
     parser.add_argument("--hosts", type=int, default=max(core_count // 4, 3))
     parser.add_argument("--threads", type=int, default=max(core_count // 2, 1), help="of the load")
     parser.add_argument("--rate", type=int, default=100_000, help="packets a second, except at the peak")
-    parser.add_argument("--peak-rate", type=int, default=800_000, help="packets a second for each gateway")
+    parser.add_argument("--peak-rate", type=int, default=800_000, help="roughly one gateway's packets a second")
+    parser.add_argument("--open-rate", type=int, default=50_000, help="SNAT opens a second, and then twice as many")
     parser.add_argument("--edits", type=int, default=20)
+    parser.add_argument("--verbose", action="store_true", help="print each step of a search")
     options = parser.parse_args()
+    logging.basicConfig(format="%(message)s", level=logging.INFO if options.verbose else logging.WARNING)
     with create_testbed(options) as testbed:
         for name in options.suite or suites:
             suites[name](testbed)

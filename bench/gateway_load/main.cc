@@ -2,6 +2,7 @@
 //
 // A connection's tuple follows from its index, so separate runs continue the same connections. The VMs are sockets on
 // the VM link, and the outside is a TUN device. Every packet that arrives is compared with the one that was sent.
+// With `--direction opens`, the VMs instead open connections through SNAT, and each end answers what it receives.
 #include <fcntl.h>
 #include <linux/if_tun.h>
 #include <net/if.h>
@@ -31,6 +32,7 @@ constexpr Duration kDrainTime = 300ms;
 constexpr size_t kMaxBurstSize = 64;
 constexpr uint32_t kOutsideAddressCount = 100;
 constexpr size_t kLabelSize = 12;
+constexpr uint32_t kOutsidePortCount = 16;  // Of each outside address, for opens.
 
 struct Options {
   std::vector<std::tuple<uint64_t, std::string, std::string, std::string, std::string>> vms;
@@ -40,6 +42,7 @@ struct Options {
   std::string direction = "both";
   int tcp_flags = packet::kTcpAck;
   uint32_t connection_count = 0;
+  uint32_t first_connection = 0;
   uint32_t thread_count = 1;
   double rate = 0;
   double seconds = 0;
@@ -85,7 +88,10 @@ class Load {
         packets_per_thread_((options.seconds > 0 ? static_cast<uint32_t>(options.seconds * options.rate)
                                                  : options.connection_count * direction_count_) /
                             options.thread_count),
-        arrivals_(size_t{packets_per_thread_} * options.thread_count) {
+        arrivals_(size_t{packets_per_thread_} * options.thread_count),
+        is_opening_(options.direction == "opens"),
+        latencies_(arrivals_.size()),
+        public_ports_(is_opening_ ? arrivals_.size() : 0) {
     for (const auto& [port, private_address, public_address, udp_address, vm_link] : options.vms) {
       vms_.push_back({PortId{port}, IpAddress::Parse(private_address).value(), IpAddress::Parse(public_address).value(),
                       vswitch::OpenUdpSocket(Endpoint::ParseField("udp_address", udp_address)),
@@ -129,41 +135,97 @@ class Load {
                                      : outbound.BuildTcp({vm_port, outside_port, flags, sequence, 1}, payload);
   }
 
-  // A run without `seconds` takes each connection in turn. Otherwise 1% of them get half of the packets.
-  void SendPacket(uint32_t thread_index, uint32_t sequence, std::minstd_rand& random) {
-    Label label{thread_index, sequence, sequence / direction_count_ * options_.thread_count + thread_index};
-    if (options_.seconds > 0) label.connection = random() % (options_.connection_count / (random() % 2 == 0 ? 100 : 1));
-    if (IsInbound(sequence)) {
-      const packet::Bytes bytes = BuildPacket(label, /*is_private=*/false);
-      if (write(queues_[thread_index].get(), bytes.data(), bytes.size()) < 0) ThrowSystemError("write to the device");
-      return;
-    }
-    const Vm& vm = GetVm(label);
-    const packet::Bytes frame = packet::BuildVmFrame(vm.port, BuildPacket(label, /*is_private=*/true));
+  // A segment of the handshake with `index` in `arrivals_`. A `public_port` of 0 selects the form at the VM.
+  packet::Bytes BuildHandshakePacket(uint32_t index, uint8_t flags, uint16_t public_port = 0) const {
+    const uint32_t connection = options_.first_connection + index;
+    const Vm& vm = vms_[connection % vms_.size()];
+    const uint32_t index_in_vm = connection / vms_.size();
+    const uint32_t port_index = index_in_vm / kOutsideAddressCount;
+    const packet::PacketBuilder outbound(
+        public_port != 0 ? vm.public_address : vm.private_address,
+        IpAddress::FromV4(first_outside_address_ + index_in_vm % kOutsideAddressCount));
+    const uint16_t vm_port = public_port != 0 ? public_port : 1024 + port_index / kOutsidePortCount;
+    const uint16_t outside_port = 8000 + port_index % kOutsidePortCount;
+    if (flags == packet::kTcpSyn) return outbound.BuildTcp({vm_port, outside_port, flags, index, 0});
+    if (flags == packet::kTcpAck) return outbound.BuildTcp({vm_port, outside_port, flags, index + 1, index + 1});
+    return outbound.Reverse().BuildTcp({outside_port, vm_port, flags, index, index + 1});
+  }
+
+  void SendFromOutside(uint32_t thread_index, const packet::Bytes& bytes) const {
+    if (write(queues_[thread_index].get(), bytes.data(), bytes.size()) < 0) ThrowSystemError("write to the device");
+  }
+
+  static void SendFromVm(const Vm& vm, const packet::Bytes& bytes) {
+    const packet::Bytes frame = packet::BuildVmFrame(vm.port, bytes);
     sendto(vm.socket.get(), frame.data(), frame.size(), 0, reinterpret_cast<const sockaddr*>(&vm.vm_link),
            sizeof vm.vm_link);
   }
 
-  // `vm` is null for the outside. Only the TTL and the IP header's checksum may differ.
-  void CheckPacket(packet::ByteSpan bytes, const Vm* vm) {
+  // A run without `seconds` takes each connection in turn. Otherwise 1% of them get half of the packets.
+  void SendPacket(uint32_t thread_index, uint32_t sequence, std::minstd_rand& random) {
+    if (is_opening_) {
+      const uint32_t index = thread_index * packets_per_thread_ + sequence;
+      return SendFromVm(vms_[(options_.first_connection + index) % vms_.size()],
+                        BuildHandshakePacket(index, packet::kTcpSyn));
+    }
+    Label label{thread_index, sequence, sequence / direction_count_ * options_.thread_count + thread_index};
+    if (options_.seconds > 0) label.connection = random() % (options_.connection_count / (random() % 2 == 0 ? 100 : 1));
+    if (IsInbound(sequence)) return SendFromOutside(thread_index, BuildPacket(label, /*is_private=*/false));
+    SendFromVm(GetVm(label), BuildPacket(label, /*is_private=*/true));
+  }
+
+  // Only the TTL and the IP header's checksum may differ.
+  static bool IsSamePacket(const packet::IpPacket& ip, packet::ByteSpan expected) {
     constexpr size_t kAddressOffset = 12;
+    return std::ranges::equal(ip.bytes.subspan(kAddressOffset), expected.subspan(kAddressOffset));
+  }
+
+  // Returns false for a duplicate.
+  bool RecordArrival(size_t index) {
+    if (arrivals_[index].exchange(true)) return false;
+    latencies_[index] = static_cast<float>(ToSeconds(BootClock::now() - GetDueTime(index % packets_per_thread_)));
+    return true;
+  }
+
+  // These two return false for a wrong packet. `vm` is null for the outside.
+  bool HandleLabelledPacket(const packet::IpPacket& ip, const Vm* vm) {
+    Label label{UINT32_MAX};
+    if (ip.GetPayloadSize() >= kLabelSize) std::memcpy(&label, &ip.bytes[ip.payload_offset], kLabelSize);
+    return label.thread_index < options_.thread_count && label.sequence < packets_per_thread_ &&
+           vm == (IsInbound(label.sequence) ? &GetVm(label) : nullptr) &&
+           IsSamePacket(ip, BuildPacket(label, vm != nullptr)) &&
+           RecordArrival(size_t{label.thread_index} * packets_per_thread_ + label.sequence);
+  }
+
+  bool HandleHandshakePacket(uint32_t thread_index, const packet::IpPacket& ip, const Vm* vm) {
+    constexpr uint8_t kSynAck = packet::kTcpSyn | packet::kTcpAck;
+    const uint32_t index = ip.tcp_sequence - (ip.tcp_flags == packet::kTcpAck ? 1 : 0);
+    if (index >= arrivals_.size()) return false;
+    if (vm != nullptr) {
+      SendFromVm(*vm, BuildHandshakePacket(index, packet::kTcpAck));
+      return vm == &vms_[(options_.first_connection + index) % vms_.size()] &&
+             IsSamePacket(ip, BuildHandshakePacket(index, kSynAck));
+    }
+    if (!ip.IsSyn())
+      return IsSamePacket(ip, BuildHandshakePacket(index, packet::kTcpAck, public_ports_[index])) &&
+             RecordArrival(index);
+    const uint16_t public_port = public_ports_[index] = ip.tuple.ports.src_port;
+    SendFromOutside(thread_index, BuildHandshakePacket(index, kSynAck, public_port));
+    return IsSamePacket(ip, BuildHandshakePacket(index, packet::kTcpSyn, public_port));
+  }
+
+  void CheckPacket(uint32_t thread_index, packet::ByteSpan bytes, const Vm* vm) {
     const std::optional<packet::IpPacket> ip = packet::ParseIpPacket(bytes);
     // The namespaces send their own, as when a packet loops during a route's withdrawal.
     if (ip && (ip->tuple.protocol != IPPROTO_TCP || ip->is_icmp_error)) return;
-    Label label{UINT32_MAX};
-    if (ip && ip->GetPayloadSize() >= kLabelSize) std::memcpy(&label, &bytes[ip->payload_offset], kLabelSize);
-    if (label.thread_index >= options_.thread_count || label.sequence >= packets_per_thread_ ||
-        vm != (IsInbound(label.sequence) ? &GetVm(label) : nullptr) ||
-        !std::ranges::equal(ip->bytes.subspan(kAddressOffset),
-                            std::span<const uint8_t>(BuildPacket(label, vm != nullptr)).subspan(kAddressOffset)) ||
-        arrivals_[size_t{label.thread_index} * packets_per_thread_ + label.sequence].exchange(true)) {
+    if (!ip || !(is_opening_ ? HandleHandshakePacket(thread_index, *ip, vm) : HandleLabelledPacket(*ip, vm)))
       ++wrong_count_;
-    }
   }
 
   // `descriptors` has the TUN queue, and then the sockets of `vms`.
   // Returns false if there was none.
-  bool ReceivePackets(std::span<pollfd> descriptors, std::span<const Vm* const> vms, Duration timeout) {
+  bool ReceivePackets(uint32_t thread_index, std::span<pollfd> descriptors, std::span<const Vm* const> vms,
+                      Duration timeout) {
     const timespec wait_time{0, std::clamp<Duration>(timeout, 0ms, 1ms).count()};
     if (ppoll(descriptors.data(), descriptors.size(), &wait_time, nullptr) <= 0) return false;
     std::array<uint8_t, 2048> buffer;
@@ -173,7 +235,7 @@ class Load {
         const ssize_t size = index == 0 ? read(descriptors[0].fd, buffer.data(), buffer.size())
                                         : recv(descriptors[index].fd, buffer.data(), buffer.size(), MSG_DONTWAIT);
         if (size < static_cast<ssize_t>(offset)) break;
-        CheckPacket(std::span(buffer).first(size).subspan(offset), index == 0 ? nullptr : vms[index - 1]);
+        CheckPacket(thread_index, std::span(buffer).first(size).subspan(offset), index == 0 ? nullptr : vms[index - 1]);
       }
     }
     return true;
@@ -186,7 +248,7 @@ class Load {
       descriptors.push_back({vms.emplace_back(&vms_[index])->socket.get(), POLLIN});
     std::minstd_rand random(thread_index + 1);
     for (uint32_t sequence = 0; sequence < packets_per_thread_;) {
-      ReceivePackets(descriptors, vms, GetDueTime(sequence) - BootClock::now());
+      ReceivePackets(thread_index, descriptors, vms, GetDueTime(sequence) - BootClock::now());
       const Instant now = BootClock::now();
       for (size_t count = 0; count < kMaxBurstSize && sequence < packets_per_thread_ && GetDueTime(sequence) <= now;
            ++count)
@@ -198,24 +260,30 @@ class Load {
     // An overloaded queue may hold packets for seconds, and the next run must not get them.
     for (Instant receive_time = end_time;
          sending_thread_count_ > 0 || BootClock::now() < std::max(receive_time, send_end_time_.load()) + kDrainTime;) {
-      if (ReceivePackets(descriptors, vms, 1ms)) last_receive_time_ = receive_time = BootClock::now();
+      if (ReceivePackets(thread_index, descriptors, vms, 1ms)) last_receive_time_ = receive_time = BootClock::now();
     }
   }
 
   // Times are those at which the packets were due, in seconds of CLOCK_BOOTTIME.
   json::object MakeReport() const {
-    size_t received_count = 0;
+    std::vector<float> latencies;
     std::array<std::optional<uint32_t>, 2> last_sequences;  // Of a lost packet, and of a received one.
     for (size_t index = 0; index < arrivals_.size(); ++index) {
-      received_count += arrivals_[index] ? 1 : 0;
+      if (arrivals_[index]) latencies.push_back(latencies_[index]);
       std::optional<uint32_t>& last = last_sequences[arrivals_[index] ? 1 : 0];
       last = std::max<uint32_t>(last.value_or(0), index % packets_per_thread_);
     }
     const auto format_time = [&](std::optional<uint32_t> sequence) {
       return sequence ? ToSeconds(GetDueTime(*sequence).time_since_epoch()) : 0;
     };
+    std::ranges::sort(latencies);
+    const auto get_percentile_us = [&](size_t percent) {
+      return latencies.empty() ? 0 : 1e6 * latencies[latencies.size() * percent / 100];
+    };
     return {{"sent", arrivals_.size()},
-            {"received", received_count},
+            {"received", latencies.size()},
+            {"p50_us", get_percentile_us(50)},
+            {"p99_us", get_percentile_us(99)},
             {"wrong", wrong_count_.load()},
             {"seconds", ToSeconds(send_end_time_.load() - start_time_)},
             {"receive_seconds", ToSeconds(std::max(last_receive_time_.load(), send_end_time_.load()) - start_time_)},
@@ -229,7 +297,10 @@ class Load {
   const uint32_t direction_count_;
   const uint32_t packets_per_thread_;
   std::vector<Vm> vms_;
-  std::vector<std::atomic<bool>> arrivals_;
+  std::vector<std::atomic<bool>> arrivals_;  // Of each packet, or of each handshake's ACK.
+  const bool is_opening_;
+  std::vector<float> latencies_;  // In seconds since the packet or the SYN was due.
+  std::vector<std::atomic<uint16_t>> public_ports_;
   Instant start_time_;
   std::atomic<Instant> send_end_time_{};
   std::atomic<Instant> last_receive_time_{};
@@ -245,11 +316,12 @@ int RunProgram(int argc, char** argv) {
   app.add_option("--netns", options.namespace_name, "The outside")->required();
   app.add_option("--device", options.device_name, "A multi-queue TUN device there")->required();
   app.add_option("--outside", options.first_outside_address, "The first of 100 addresses behind it")->required();
-  app.add_option("--direction", options.direction)->check(CLI::IsMember({"inbound", "outbound", "both"}));
+  app.add_option("--direction", options.direction)->check(CLI::IsMember({"inbound", "outbound", "both", "opens"}));
   app.add_option("--flags", options.tcp_flags, "Of each TCP segment");
   app.add_option("--connections", options.connection_count)->required()->check(CLI::Range(100, 10'000'000));
+  app.add_option("--first-connection", options.first_connection, "Of the opens");
   app.add_option("--threads", options.thread_count)->check(CLI::Range(1, 64));
-  app.add_option("--rate", options.rate, "Packets a second")->required()->check(CLI::PositiveNumber);
+  app.add_option("--rate", options.rate, "Packets or opens a second")->required()->check(CLI::PositiveNumber);
   app.add_option("--seconds", options.seconds, "Without it, each connection gets one packet in each direction");
   app.add_option("--size", options.packet_size, "Of each IP packet")->check(CLI::Range(52, 1400));
   CLI11_PARSE(app, argc, argv);

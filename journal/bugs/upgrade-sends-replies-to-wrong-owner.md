@@ -28,6 +28,23 @@ The active owner's switch cannot tell either, because the reply looks like an al
 
 **Twins.** A TCP connection stalled in the same way. And a switch of 0.3.0 got no answer from an upgraded owner, so its timeout chose the active one. Upgraded switches now answer it for datagrams.
 
-**What remains.** A host that gets the port after the whole upgrade, before the flow's next packet, does not know of the loss. That is a known issue.
+**Tests.** Those of `test_upgrade_owners.py` that call `delete_server_entry`.
 
-**Tests.** Those of `test_upgrade_owners.py` that call `delete_server_entry`. The one with a migration is expected to fail.
+## Again, after a later wipe or migration
+
+**Cause.** Only the table recorded the loss, and a restore counted as one only at cluster version 3. A table that was restored after the whole upgrade,
+before the flow's next packet, asked no owner.
+
+| Option | Result |
+| --- | --- |
+| Every restore counts as a loss, for good. | Rejected. After any migration, new flows to a shared address would wait for a dead owner, in clusters that never ran 0.3.0. |
+| The log records when the version rose. | Rejected. Switches would compare wall clocks, and entries age by a clock that stops during an outage. |
+| A port's host tells its holders about its own loss. | Rejected. A holder of 0.3.0 would not store it, and a wipe can follow the upgrade's end at once. |
+| Every switch records when it last saw version 3, and streams carry that. | **Chosen** (`conntrack/upgrade_window.h`). A restore counts as a loss for as long as a pin of 0.3.0 would have lasted. |
+
+Both an open and its answer carry the remaining time, so it survives the wipe of every switch in turn. It is lost only with the port's table and all of its replicas.
+
+**Cost.** For 6 minutes after the upgrade (for segments without an entry, 5 days), a wipe or migration costs what it did during the upgrade.
+
+**Tests.** `test_a_flow_deleted_at_one_end_keeps_its_owner_in_a_migration_after_the_upgrade`, `test_a_connection_deleted_at_one_end_keeps_its_owner_if_the_upgraded_table_is_lost`
+and `UpgradeWindowTest`.

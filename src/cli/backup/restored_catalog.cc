@@ -35,6 +35,10 @@ class CatalogBuilder {
     if (IsForeign()) RecordImport();
     VisitBackupRows(&CatalogBuilder::LoadSavedRow);
     fleet_.LoadResources(result_.catalog);
+    for (Resource& log : logs_) {
+      fleet_.RenumberPort(log);
+      LoadResource(result_.catalog, log);
+    }
     QuarantineAssignments(live_.fleet, IsFleetCurrent() && !IsForeign(), epoch_, result_.catalog, result_.notes);
     UpdateTimestamps();
     PublishLinkSettings();  // Afterwards, because it changes no field that the API shows.
@@ -91,7 +95,7 @@ class CatalogBuilder {
     }
   }
 
-  // Hosts, ports and projects are held back until they have been adjusted.
+  // Hosts, ports, logs and projects are held back until they have been adjusted.
   void ReadSavedRow(const proto::RowChange& row) {
     if (api::GetRowType(row.key()) == RowType::kHistory)
       fleet_.AddSavedHistory(api::ParseRow<proto::HistoryEntry>(row.value()));
@@ -102,6 +106,8 @@ class CatalogBuilder {
       projects_.push_back(std::move(resource));
     } else if (resource.has_host() || resource.has_port()) {
       saved_hosts_and_ports_.push_back(std::move(resource));
+    } else if (resource.has_log()) {
+      logs_.push_back(std::move(resource));
     } else {
       result_.catalog.LoadRow(row.key(), row.value());
     }
@@ -299,6 +305,7 @@ class CatalogBuilder {
   RestoredFleet fleet_{epoch_, result_.notes};
   std::vector<Resource> projects_;
   std::vector<Resource> saved_hosts_and_ports_;
+  std::vector<Resource> logs_;
   proto::RestoreRecord record_;
 };
 

@@ -256,8 +256,10 @@ void RestoredFleet::LoadResources(api::Catalog& catalog) const {
 }
 
 void RestoredFleet::RenumberPort(Resource& resource) const {
-  const auto entry = new_port_numbers_.find(resource.number());
-  if (entry != new_port_numbers_.end()) resource.set_number(entry->second);
+  const auto entry = new_port_numbers_.find(resource.has_log() ? resource.log().port().number() : resource.number());
+  if (entry == new_port_numbers_.end()) return;
+  resource.has_log() ? resource.mutable_log()->mutable_port()->set_number(entry->second)
+                     : resource.set_number(entry->second);
 }
 
 void RestoredFleet::LoadLivePlacements(api::Catalog& catalog) const {

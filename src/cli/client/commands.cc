@@ -7,6 +7,7 @@ void RegisterCommands(CLI::App& app) {
   RegisterRuleCommands(app);
   RegisterHistoryCommands(app);
   RegisterInspectionCommands(app);
+  RegisterFlowCommand(app);
   RegisterStatusCommand(app);
   RegisterProjectCommands(app);
   RegisterFleetCommands(app);

@@ -15,6 +15,7 @@ void RegisterPolicyCommands(CLI::App& app);
 void RegisterRuleCommands(CLI::App& app);
 void RegisterHistoryCommands(CLI::App& app);
 void RegisterInspectionCommands(CLI::App& app);
+void RegisterFlowCommand(CLI::App& app);
 void RegisterStatusCommand(CLI::App& app);
 void RegisterUpgradeCommands(CLI::App& app);
 void RegisterProjectCommands(CLI::App& app);

@@ -8,9 +8,6 @@
 namespace epochwall::client {
 namespace {
 
-// Enough to find an ID in the output of `rule list`. JSON has whole IDs.
-constexpr size_t kShortIdLength = 8;
-
 std::string DescribeEnd(const json::value& end) {
   std::string text = GetText(end, "address");
   if (const std::string l4_port = GetText(end, "l4_port"); !l4_port.empty() && l4_port != "0") {

@@ -81,6 +81,7 @@ void TracePacket(ApiClient& client, const InspectionOptions& options) {
     fmt::print("{}\n", EscapeText(DescribeFlow(trace)));
     for (const json::value& host : trace.at("hosts").as_array())
       PrintHostTrace(host, trace.at("rules").as_object(), names);
+    if (GetText(trace, "is_logged") == "true") fmt::print("As a new connection, it gets a flow record.\n");
   }
   WarnOfUnansweredHosts(trace);
   if (trace.at("hosts").as_array().empty())

@@ -5,6 +5,7 @@
 #include "control/api/resources/cluster.h"
 #include "control/api/resources/compiled_port.h"
 #include "control/api/resources/link_settings.h"
+#include "control/api/resources/logs.h"
 #include "control/api/resources/qos_bindings.h"
 #include "control/api/resources/qos_rules.h"
 #include "control/api/resources/quotas.h"
@@ -103,6 +104,15 @@ void DeltaBuilder::Add(const proto::ResourceChange& change) {
         proto::NetworkQos& qos = *AddChange(subject, kPuts).mutable_put_network_qos();
         qos.set_network(subject.number());
         if (change.after().network().has_qos()) *qos.mutable_binding() = CompileQosBinding(subject);
+      }
+      break;
+    case Resource::kLog:
+      if (proto::FlowLog log = CompileLog(change.after()); !AreEqual(log, CompileLog(change.before()))) {
+        if (log.number() == 0) {
+          AddChange(subject, kDeletions).set_delete_flow_log(subject.number());
+        } else {
+          *AddChange(subject, kPuts).mutable_put_flow_log() = std::move(log);
+        }
       }
       break;
     case Resource::kQosPolicy:

@@ -12,6 +12,7 @@
 #include "control/api/resources/cluster.h"
 #include "control/api/resources/discovery.h"
 #include "control/api/resources/listing.h"
+#include "control/api/resources/logs.h"
 #include "control/api/resources/port_bindings.h"
 #include "control/api/resources/precondition.h"
 #include "control/api/resources/qos_rules.h"
@@ -34,6 +35,7 @@ HttpResponse ReadNeutron(const View& view, const Call& call) {
   if (segments[1] == "extensions") return MakeJsonResponse(200, ReadExtensions(call));
   if (segments[1] == "quotas") return MakeJsonResponse(200, ReadQuotas(view, call));
   if (segments[1] == "qos/rule-types") return MakeJsonResponse(200, ReadQosRuleTypes(call));
+  if (IsLoggableResourcesPath(call)) return MakeJsonResponse(200, ReadLoggableResources(call));
   if (IsQosRulePath(call)) return MakeJsonResponse(200, ReadQosRules(view, call));
   const ResourceType* type = FindNeutronType(segments[1]);
   if (type == nullptr) call.ThrowUnknownPath();
@@ -51,7 +53,8 @@ proto::OperationResult WriteNeutron(Edit& edit, const Call& call) {
   const std::vector<std::string>& segments = call.segments;
   if (segments.size() < 2 || segments[0] != "v2.0") call.ThrowUnknownPath();
   if (segments[1] == "quotas") return WriteQuotas(edit, call);
-  if (segments[1] == "extensions" || segments[1] == "qos/rule-types") call.ThrowUnsupportedMethod();
+  if (segments[1] == "extensions" || segments[1] == "qos/rule-types" || IsLoggableResourcesPath(call))
+    call.ThrowUnsupportedMethod();
   const ResourceType* type = FindNeutronType(segments[1]);
   if (type == nullptr) call.ThrowUnknownPath();
   proto::OperationResult result = WriteResources(edit, *type, call);

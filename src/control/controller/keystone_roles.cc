@@ -15,8 +15,8 @@ proto::KeystoneCaller AuthorizeCall(const openstack::TokenInfo& token, const api
     throw api::ApiError(403, "PolicyNotAuthorized",
                         fmt::format("{} {} needs a token with {}.", call.method, api::Quote(call.path), requirement));
   };
-  const bool is_read =
-      call.method == "GET" || call.method == "HEAD" || (call.method == "POST" && call.path == "/v1/drops");
+  const bool is_read = call.method == "GET" || call.method == "HEAD" ||
+                       (call.method == "POST" && (call.path == "/v1/drops" || call.path == "/v1/flows"));
   const bool is_service_call = has_segment(0, "v2.0") && (is_read || has_segment(1, "ports"));
   const bool may_read = token.is_reader || token.is_member;
 

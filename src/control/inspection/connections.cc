@@ -1,5 +1,6 @@
 // GET and DELETE /v1/connections.
 #include "common/crypto.h"
+#include "control/inspection/filters.h"
 #include "control/inspection/handlers.h"
 #include "control/inspection/missed_ports.h"
 #include "control/inspection/renderer.h"
@@ -16,25 +17,7 @@ proto::SwitchQuery ReadQuery(const Inspection& inspection, std::string_view othe
   call.RefuseParametersExcept({"project_id", "host_id", "network", "port", "address", "protocol", "l4_port", "rule",
                                "blocked", other_parameter});
   proto::SwitchQuery query;
-  query.set_tenant(ToNumber(inspection.SelectTenant()));
-  const auto find_number = [&](std::string_view parameter, api::ResourceKind kind) -> uint64_t {
-    const std::optional<proto::Resource> resource = inspection.FindResource(parameter, kind);
-    if (!resource) return 0;
-    query.set_tenant(resource->project().number());  // Spares the hosts of other projects a scan.
-    return resource->number();
-  };
-  proto::ConnectionFilter& filter = *query.mutable_connections()->mutable_filter();
-  filter.set_network(find_number("network", proto::Resource::kNetwork));
-  filter.set_port(find_number("port", proto::Resource::kPort));
-  filter.set_rule(find_number("rule", proto::Resource::kRule));
-  if (const auto text = call.FindParameter("address")) {
-    filter.set_prefix(api::ReadPrefix("address", json::value(*text)).Encode());
-  }
-  if (const auto text = call.FindParameter("blocked")) {
-    filter.set_blocked(api::ReadBoolean("blocked", json::value(*text)));
-  }
-  if (const auto protocol = inspection.FindProtocol()) filter.set_protocol(*protocol);
-  if (const auto l4_port = inspection.call().FindIntegerParameter("l4_port", UINT16_MAX)) filter.set_l4_port(*l4_port);
+  *query.mutable_connections()->mutable_filter() = ReadConnectionFilter(inspection, query);
   return query;
 }
 

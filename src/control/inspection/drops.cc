@@ -1,9 +1,8 @@
 // GET and POST /v1/drops. The POST form changes nothing: its body carries the cursors of the previous response.
 #include <fmt/format.h>
 
-#include <future>
-
 #include "control/inspection/counter_hosts.h"
+#include "control/inspection/filters.h"
 #include "control/inspection/handlers.h"
 #include "control/inspection/paths.h"
 #include "control/inspection/renderer.h"
@@ -15,7 +14,6 @@ namespace {
 constexpr uint32_t kDefaultLimit = 20;
 constexpr uint32_t kMaxLimit = 1000;
 constexpr size_t kMaxFailingPathCount = 100;
-constexpr size_t kMaxForegroundBodyBytes = 32 << 10;
 
 // A misspelled reason would otherwise look like an absence of drops.
 void CheckDropReason(const std::string& reason) {
@@ -25,21 +23,6 @@ void CheckDropReason(const std::string& reason) {
     if (names.back() == reason) return;
   }
   api::ThrowInvalidInput("reason", reason, fmt::format("is not one of {}", fmt::join(names, ", ")));
-}
-
-// Keeps only the cursors of `hosts`, because every host receives them all.
-void ReadCursors(const std::string& body, const HostIds& hosts, proto::DropQuery& query) {
-  const json::value document = api::ParseBody(body);
-  api::FieldReader fields("the request body", document);
-  const json::value* const cursors = fields.TakeUnlessNull("cursors");
-  fields.Finish();
-  if (!cursors) return;
-  if (!cursors->is_object()) api::ThrowInvalidValue("cursors", *cursors, "is not an object");
-  for (const std::string& host_id : hosts) {
-    if (const json::value* const cursor = cursors->get_object().if_contains(host_id)) {
-      (*query.mutable_cursors())[host_id] = api::ReadInteger("cursors", *cursor, 0, INT64_MAX);
-    }
-  }
 }
 
 void RespondWithDrops(const Inspection& inspection, const Answers& answers, proto::DropQuery query, uint32_t limit) {
@@ -53,9 +36,7 @@ void RespondWithDrops(const Inspection& inspection, const Answers& answers, prot
   std::ranges::stable_sort(samples, {}, [](const auto& sample) { return sample.second->unix_time_ns(); });
 
   json::object body{{"counts", json::value_from(counts)}};
-  json::object& cursors = body["cursors"].emplace_object();
-  // Strings, because a cursor exceeds what a double holds exactly.
-  for (const auto& [host_id, cursor] : query.cursors()) cursors[host_id] = std::to_string(cursor);
+  body["cursors"] = RenderCursors(query.cursors());
   json::array& failing_paths = body["failing_paths"].emplace_array();
   for (const auto& [host_id, answer] : answers.by_host) {
     for (const proto::FailingPath& path : answer.drops().failing_paths()) {
@@ -73,20 +54,12 @@ void RespondWithDrops(const Inspection& inspection, const Answers& answers, prot
 void QueryDrops(Inspection& inspection, const HostIds& hosts, proto::SwitchQuery query, std::string body,
                 uint32_t limit) {
   query.mutable_drops()->set_limit(GetLimitPerHost(limit, hosts.size()));
-  const bool is_large = body.size() > kMaxForegroundBodyBytes;
-  const auto reading = std::make_shared<std::packaged_task<proto::SwitchQuery()>>(
-      [hosts, query = std::move(query), body = std::move(body)]() mutable {
-        ReadCursors(body, hosts, *query.mutable_drops());
-        return std::move(query);
-      });
-  inspection.RunDetached(
-      is_large, [reading] { (*reading)(); },
-      [&inspection, hosts, reading, limit] {
-        const proto::SwitchQuery query = reading->get_future().get();
-        inspection.SendQuery(hosts, query, [&inspection, query, limit](const Answers& answers) {
-          RespondWithDrops(inspection, answers, query.drops(), limit);
-        });
-      });
+  AddCursors(inspection, std::move(body), hosts, std::move(query),
+             [&inspection, hosts, limit](const proto::SwitchQuery& query) {
+               inspection.SendQuery(hosts, query, [&inspection, query, limit](const Answers& answers) {
+                 RespondWithDrops(inspection, answers, query.drops(), limit);
+               });
+             });
 }
 
 }  // namespace

@@ -29,6 +29,8 @@ constexpr std::array kRoutes = {
     Route{"DELETE", "/v1/connections", DeleteConnections},
     Route{"GET", "/v1/drops", ListDrops},
     Route{"POST", "/v1/drops", ListDrops},
+    Route{"GET", "/v1/flows", ListFlows},
+    Route{"POST", "/v1/flows", ListFlows},
     Route{"GET", "/v1/rule-hits", HandleCall<CountRuleHits>},
     Route{"GET", "/v1/peers", HandleCall<ListPeers>},
     Route{"GET", "/v1/status", HandleCall<DescribeStatus>},

@@ -9,6 +9,7 @@ void TracePacket(Inspection& inspection);
 void ListConnections(Inspection& inspection);
 void DeleteConnections(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time);
 void ListDrops(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time);
+void ListFlows(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time);
 void CountRuleHits(Inspection& inspection);
 void RunDryRun(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time);
 void ListPeers(Inspection& inspection);

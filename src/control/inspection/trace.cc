@@ -10,6 +10,7 @@
 #include "control/inspection/handlers.h"
 #include "control/inspection/paths.h"
 #include "control/inspection/renderer.h"
+#include "protocol/policy/flow_log_table.h"
 
 namespace epochwall::inspection {
 namespace {
@@ -105,7 +106,7 @@ void ClearRefusalToOpen(proto::TraceAnswer& source) {
 
 class TraceRenderer {
  public:
-  explicit TraceRenderer(const Inspection& inspection) : renderer_(inspection) {}
+  explicit TraceRenderer(const Inspection& inspection) : inspection_(inspection), renderer_(inspection) {}
 
   json::object Render(const proto::TraceQuery& query, uint64_t destination_port, const Answers& answers) && {
     json::object body;
@@ -119,10 +120,33 @@ class TraceRenderer {
     }
     body["hosts"] = std::move(hosts);
     body["rules"] = std::move(rules_);
+    AddLogging(query.source_port(), destination_port, answers, body);
     return body;
   }
 
  private:
+  // Whether the packet, as a new connection, would get a flow record.
+  void AddLogging(uint64_t source_port, uint64_t destination_port, const Answers& answers, json::object& body) const {
+    policy::LogEvents events = 0;
+    for (const uint64_t number : {source_port, destination_port}) {
+      const policy::Port* const port = inspection_.replicator().store().FindPort(PortId{number});
+      if (port != nullptr && port->tenant->flow_logs()) events |= port->tenant->flow_logs()->GetEvents(*port);
+    }
+    json::array& names = body["logged_events"].emplace_array();
+    if ((events & policy::kAcceptEvents) != 0) names.emplace_back("ACCEPT");
+    if ((events & policy::kDropEvents) != 0) names.emplace_back("DROP");
+    body["is_logged"] = std::ranges::any_of(answers.by_host, [&](const auto& each) {
+      const proto::TraceAnswer& trace = each.second.trace();
+      // A packet that has no receiver, or that its VM may not send, gets no verdict.
+      const auto is_dropped_as = [&](datapath::DropReason reason) {
+        return trace.drop_reason() == GetDropReasonName(reason);
+      };
+      return !is_dropped_as(datapath::DropReason::kNoRoute) && !is_dropped_as(datapath::DropReason::kSpoofedSource) &&
+             (trace.is_source_local() || answers.CountHosts() == 1) &&
+             (events & (trace.verdict().allowed() ? policy::kAcceptEvents : policy::kDropEvents)) != 0;
+    });
+  }
+
   json::object RenderHost(const std::string& host_id, const proto::SwitchAnswer& answer) {
     const proto::TraceAnswer& trace = answer.trace();
     json::object host{{"host_id", host_id},
@@ -150,6 +174,7 @@ class TraceRenderer {
     return host;
   }
 
+  const Inspection& inspection_;
   Renderer renderer_;
   json::object rules_;
 };

@@ -2,14 +2,16 @@
 
 #include <fmt/format.h>
 
+#include "absl/strings/ascii.h"
 #include "proto/policy.pb.h"
 
 namespace epochwall::policy {
 
 FlowLog DecodeFlowLog(const proto::FlowLog& message) {
-  if (message.number() == 0 || message.project_id().empty())
-    throw InvalidDelta(
-        fmt::format("flow_log.number is {}, and must be set with flow_log.project_id", message.number()));
+  // It names a directory.
+  const auto is_valid = [](char character) { return absl::ascii_isalnum(character) || character == '-'; };
+  if (message.project_id().empty() || !std::ranges::all_of(message.project_id(), is_valid))
+    throw InvalidDelta(fmt::format("flow_log.project_id of log {} is not letters, digits or '-'", message.number()));
   return {
       message.number(), message.project_id(), PortId{message.port()}, SecurityGroupId{message.security_group()},
       static_cast<LogEvents>((message.logs_accepts() ? kAcceptEvents : 0) | (message.logs_drops() ? kDropEvents : 0))};

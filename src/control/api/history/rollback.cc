@@ -9,6 +9,7 @@
 #include "control/api/history/router_rollback.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
+#include "control/api/resources/logs.h"
 #include "control/api/store/member_page.h"
 #include "control/api/store/members.h"
 #include "control/api/store/reserved_ids.h"
@@ -57,6 +58,7 @@ void RestoreResource(Edit& edit, const NetChange& net) {
 // Returns false if the change is of a kind that a rollback leaves alone.
 bool RevertChange(Edit& edit, const NetChange& net) {
   const proto::ResourceChange& change = net.change;
+  if (change.before().has_log() && !CanRestoreLog(edit, change.before())) return false;
   if (IsRestorable(GetSubject(change).kind_case()) ||
       (GetSubject(change).has_qos_policy() && edit.GetCaller().IsOperator())) {
     RestoreResource(edit, net);

@@ -1,5 +1,6 @@
-// POST /v1/rollback: restores a project's security groups, rules, address groups and port memberships to an earlier
-// epoch. Restored resources keep their IDs and numbers. Networks, subnets and ports themselves stay as they are.
+// POST /v1/rollback: restores a project's security groups, rules, address groups, logs and port memberships to an
+// earlier epoch. Restored resources keep their IDs and numbers. Networks, subnets and ports themselves stay as they
+// are.
 #pragma once
 
 #include "control/api/request/call.h"

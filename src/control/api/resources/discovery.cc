@@ -29,6 +29,7 @@ constexpr Extension kExtensions[] = {
     {"extraroute-atomic", "add_extraroutes and remove_extraroutes."},
     {"filter-validation", "Unknown filters are refused."},
     {"ip-substring-filtering", "The filter fixed_ips=ip_address_substr."},
+    {"logging", "Flow logs for a project, a security group or a port."},
     {"net-mtu", "The MTU of a network."},
     {"pagination", "limit, marker and page_reverse."},
     {"port-security", "Security groups can be disabled on a port."},

@@ -12,6 +12,7 @@
 #include "control/api/resources/fixed_ips.h"
 #include "control/api/resources/floating_ips.h"
 #include "control/api/resources/link_settings.h"
+#include "control/api/resources/logs.h"
 #include "control/api/resources/port_bindings.h"
 #include "control/api/resources/public_addresses.h"
 #include "control/api/resources/qos_bindings.h"
@@ -165,6 +166,7 @@ void CreatePort(Edit& edit, FieldReader& fields, Resource& resource) {
 void PreparePortDelete(Edit& edit, const Resource& port) {
   RefuseInterfaceDelete(port);
   DisassociateFloatingIps(edit, port);
+  DeleteLogs(edit, port);
   ReleaseSnatBlocks(edit, port);
   RecordPortDeletion(edit, port);
 }

@@ -10,6 +10,7 @@
 #include "control/api/request/operation_result.h"
 #include "control/api/resources/keystone_projects.h"
 #include "control/api/resources/listing.h"
+#include "control/api/resources/logs.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/resource_writes.h"
 #include "control/api/resources/security_groups.h"
@@ -211,7 +212,8 @@ void DeleteProject(Edit& edit, const Resource& project) {
     default_group = edit.GetStore().GetResource(number);
     RefuseIfUsed(edit, project, default_group->security_group().is_default() ? 0 : number);
   }
-  if (default_group && !DeleteWithDependents(edit, kSecurityGroupType, *default_group)) {
+  if (!DeleteLogs(edit, project) ||
+      (default_group && !DeleteWithDependents(edit, kSecurityGroupType, *default_group))) {
     return MarkPartlyDeleted(edit, project.number());
   }
   edit.Delete(project.number());

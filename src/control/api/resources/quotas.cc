@@ -19,7 +19,7 @@ struct QuotaDefinition {
   int64_t default_limit;
 };
 
-constexpr std::array<QuotaDefinition, 17> kQuotas = {{
+constexpr std::array<QuotaDefinition, 18> kQuotas = {{
     {"network", 1'000},
     {"subnet", 4'000},
     {"router", 100},
@@ -36,6 +36,7 @@ constexpr std::array<QuotaDefinition, 17> kQuotas = {{
     {kPublicAddressQuota, 50},
     {"subnetpool", 16},  // Only the operator creates them.
     {"policy", 1'000},   // QoS policies. Likewise.
+    {"log", 1'000},
     {"rbac_policy", 0},  // Terraform always sets it. No such resource can be created, so every limit holds.
 }};
 

@@ -10,6 +10,7 @@
 #include "control/api/resources/address_claims.h"
 #include "control/api/resources/address_groups.h"
 #include "control/api/resources/keystone_projects.h"
+#include "control/api/resources/logs.h"
 #include "control/api/resources/networks.h"
 #include "control/api/resources/port_bindings.h"
 #include "control/api/resources/qos_rules.h"
@@ -42,6 +43,9 @@ proto::Reference ChooseProject(Edit& edit, const ResourceType& type, FieldReader
   if (!project_id && edit.GetCaller().IsOperator() && !type.parent_field.empty()) {
     const std::string_view parent_id = ReadText(type.parent_field, fields.TakeRequired(type.parent_field));
     return edit.Get(type.parent_kind, parent_id, type.parent_field).project();
+  }
+  if (!project_id && edit.GetCaller().IsOperator() && &type == &kLogType) {
+    if (const std::optional<proto::Reference> project = FindLoggedProject(edit, fields)) return *project;
   }
   if (const json::value* shared = fields.Peek("shared"); !project_id && edit.GetCaller().IsOperator() &&
                                                          type.names.kind == Resource::kAddressGroup &&

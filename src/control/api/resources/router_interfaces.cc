@@ -7,6 +7,7 @@
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
 #include "control/api/resources/floating_ips.h"
+#include "control/api/resources/logs.h"
 #include "control/api/resources/ports.h"
 #include "control/api/resources/public_addresses.h"
 #include "control/api/resources/qos_bindings.h"
@@ -188,6 +189,7 @@ proto::OperationResult AddRouterInterface(Edit& edit, const json::value& body, R
   port.mutable_port()->set_device_id(router.id());
   port.mutable_port()->set_device_owner(kInterfaceOwner);
   RefuseQosPolicy(port);
+  DeleteLogs(edit, port);
   CheckFloatingIpsOfPort(edit, port);
   ReleaseSnatBlocks(edit, port);
   port.mutable_port()->clear_snat_blocks();

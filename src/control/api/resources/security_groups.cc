@@ -4,6 +4,7 @@
 
 #include "absl/strings/match.h"
 #include "control/api/request/api_error.h"
+#include "control/api/resources/logs.h"
 #include "control/api/resources/quotas.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/rules.h"
@@ -79,6 +80,7 @@ void PrepareSecurityGroupDelete(Edit& edit, const Resource& group) {
   if (group.security_group().is_default() && !edit.GetCaller().IsOperator()) {
     throw ApiError(409, "SecurityGroupCannotRemoveDefault", "Only the operator may delete the group 'default'.");
   }
+  if (!DeleteLogs(edit, group)) return;
   // Deny rules are deleted last, so that a copy of a partly deleted group, as in an export, keeps them longest.
   std::set<uint64_t> deny_rules;
   const auto delete_allow_rules = [&](const std::vector<uint64_t>& numbers) {

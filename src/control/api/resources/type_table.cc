@@ -3,6 +3,7 @@
 #include "control/api/resources/address_groups.h"
 #include "control/api/resources/cluster.h"
 #include "control/api/resources/floating_ips.h"
+#include "control/api/resources/logs.h"
 #include "control/api/resources/networks.h"
 #include "control/api/resources/ports.h"
 #include "control/api/resources/projects.h"
@@ -18,8 +19,9 @@ namespace {
 
 // In the order of kResourceNames.
 constexpr std::array<const ResourceType*, kResourceNames.size()> kTypes = {
-    &kProjectType, &kHostType,         &kNetworkType, &kSubnetType,     &kPortType,       &kSecurityGroupType,
-    &kRuleType,    &kAddressGroupType, &kRouterType,  &kFloatingIpType, &kSubnetPoolType, &kQosPolicyType};
+    &kProjectType,       &kHostType,      &kNetworkType,      &kSubnetType, &kPortType,
+    &kSecurityGroupType, &kRuleType,      &kAddressGroupType, &kRouterType, &kFloatingIpType,
+    &kSubnetPoolType,    &kQosPolicyType, &kLogType};
 
 }  // namespace
 

@@ -1,5 +1,6 @@
-// The IDs of deleted security groups, rules and address groups. Another project that took one would keep its owner from
-// rolling the deletion back. Each epoch's deletions share one row, which expires with the epoch's history row.
+// The IDs of deleted security groups, rules, address groups and logs. Another project that took one would keep its
+// owner from rolling the deletion back. Each epoch's deletions share one row, which expires with the epoch's history
+// row.
 #pragma once
 
 #include <map>
@@ -11,7 +12,8 @@ namespace epochwall::api {
 
 // Whether a rollback restores resources of this kind.
 inline bool IsRestorable(ResourceKind kind) {
-  return kind == Resource::kSecurityGroup || kind == Resource::kRule || kind == Resource::kAddressGroup;
+  return kind == Resource::kSecurityGroup || kind == Resource::kRule || kind == Resource::kAddressGroup ||
+         kind == Resource::kLog;
 }
 
 // Returns the value of the kReservedIds row for each project in which `changes` delete such a resource.

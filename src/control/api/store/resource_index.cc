@@ -96,6 +96,10 @@ ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
       if (const uint64_t remote = GetRemoteNumber(rule)) add(Index::kRemote, remote, 0);
       break;
     }
+    case Resource::kLog:
+      if (resource->log().has_port()) add(Index::kReference, resource->log().port().number(), kind);
+      if (resource->log().has_security_group()) add(Index::kReference, resource->log().security_group().number(), kind);
+      break;
     case Resource::kQosPolicy:
       if (resource->qos_policy().shared()) add(Index::kReference, kSharedQosPoliciesOwner, kind);
       if (resource->qos_policy().is_default()) add(Index::kReference, resource->project().number(), kind);

@@ -19,7 +19,7 @@ struct ResourceNames {
   std::string_view path;  // Under /v2.0. Empty for the resources of /v1.
 };
 
-inline constexpr std::array<ResourceNames, 12> kResourceNames = {{
+inline constexpr std::array<ResourceNames, 13> kResourceNames = {{
     {proto::Resource::kProjectSettings, "Project", "project", "projects"},
     {proto::Resource::kHost, "Host", "host", "hosts"},
     {proto::Resource::kNetwork, "Network", "network", "networks", "networks"},
@@ -33,6 +33,7 @@ inline constexpr std::array<ResourceNames, 12> kResourceNames = {{
     {proto::Resource::kFloatingIp, "FloatingIP", "floatingip", "floatingips", "floatingips"},
     {proto::Resource::kSubnetPool, "SubnetPool", "subnetpool", "subnetpools", "subnetpools"},
     {proto::Resource::kQosPolicy, "QosPolicy", "policy", "policies", "qos/policies"},
+    {proto::Resource::kLog, "LogResource", "log", "logs", "log/logs"},
 }};
 // The collections under /v2.0.
 inline constexpr std::span<const ResourceNames> kNeutronNames = std::span(kResourceNames).subspan(2);

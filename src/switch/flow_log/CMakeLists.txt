@@ -1,0 +1,1 @@
+epochwall_component(flow_log DEPENDS epochwall_pipeline)

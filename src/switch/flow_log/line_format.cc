@@ -1,0 +1,187 @@
+#include "switch/flow_log/line_format.h"
+
+#include <fmt/compile.h>
+
+#include <boost/json.hpp>
+#include <charconv>
+#include <cstring>
+
+namespace epochwall::flow_log {
+namespace {
+
+namespace json = boost::json;
+using datapath::FlowEvent;
+
+constexpr std::string_view kLinePrefix = R"({"sequence":)";
+constexpr std::string_view kOmissionText = R"("event":"omitted")";
+// The sequence, the time and the event are within this.
+constexpr size_t kLineHeadSize = 96;
+
+// RFC 3339, with a fixed width, so that times compare as text.
+std::string FormatTime(int64_t unix_microseconds) {
+  const std::chrono::sys_time<std::chrono::microseconds> time{std::chrono::microseconds(unix_microseconds)};
+  const auto day = std::chrono::floor<std::chrono::days>(time);
+  const std::chrono::year_month_day date(day);
+  const std::chrono::hh_mm_ss clock(time - day);
+  return fmt::format(FMT_COMPILE("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:06}Z"), static_cast<int>(date.year()),
+                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()), clock.hours().count(),
+                     clock.minutes().count(), clock.seconds().count(), clock.subseconds().count());
+}
+
+void AppendName(std::string_view name, std::string& line) { line.append(",\"").append(name).append("\":"); }
+
+// `text` needs no escaping.
+void AppendText(std::string_view name, std::string_view text, std::string& line) {
+  AppendName(name, line);
+  line.append(1, '"').append(text).append(1, '"');
+}
+
+void AppendNumber(std::string_view name, uint64_t number, std::string& line) {
+  AppendName(name, line);
+  const fmt::format_int digits(number);
+  line.append(digits.data(), digits.size());
+}
+
+template <typename Id>
+void AppendId(std::string_view name, Id id, std::string& line) {
+  if (id != Id{}) AppendNumber(name, ToNumber(id), line);
+}
+
+void AppendHead(uint64_t sequence, WallTime time, std::string_view event, std::string_view reason, std::string& line) {
+  line.append(kLinePrefix).append(fmt::format_int(sequence).c_str());
+  AppendText("time", FormatTime(ToUnixMicroseconds(time)), line);
+  AppendText("event", event, line);
+  if (!reason.empty()) AppendText("reason", reason, line);
+}
+
+void AppendEnds(const datapath::FlowLogRecord& record, std::string& line) {
+  const packet::Tuple& tuple = record.tuple;
+  AppendNumber("protocol", tuple.protocol, line);
+  AppendText("source_address", tuple.source.ToString(), line);
+  AppendText("destination_address", tuple.destination.ToString(), line);
+  if (tuple.IsIcmp()) {
+    AppendNumber("icmp_type", tuple.ports.dst_port >> 8, line);
+    AppendNumber("icmp_code", tuple.ports.dst_port & UINT8_MAX, line);
+    AppendNumber("icmp_id", tuple.ports.src_port, line);
+  } else if (tuple.ports.src_port != 0 || tuple.ports.dst_port != 0) {
+    AppendNumber("source_l4_port", tuple.ports.src_port, line);
+    AppendNumber("destination_l4_port", tuple.ports.dst_port, line);
+  }
+  AppendId("source_port_number", record.initiator_port, line);
+  AppendId("destination_port_number", record.responder_port, line);
+  if (!record.public_end) return;
+  AppendText("public_address", record.public_end->address.ToString(), line);
+  if (record.public_end->l4_port != 0) AppendNumber("public_l4_port", record.public_end->l4_port, line);
+}
+
+std::optional<json::object> ParseLine(std::string_view line) {
+  boost::system::error_code error;
+  json::value value = json::parse(line, error);
+  return value.is_object() ? std::optional(std::move(value.get_object())) : std::nullopt;
+}
+
+std::optional<uint64_t> FindNumber(const json::object& line, std::string_view name) {
+  const json::value* const value = line.if_contains(name);
+  return value != nullptr && value->is_int64() ? std::optional<uint64_t>(value->get_int64()) : std::nullopt;
+}
+
+std::string_view GetText(const json::object& line, std::string_view name) {
+  const json::value* const value = line.if_contains(name);
+  return value != nullptr && value->is_string() ? value->get_string().subview() : "";
+}
+
+bool Contains(std::string_view line, std::string_view text) {
+  return memmem(line.data(), line.size(), text.data(), text.size()) != nullptr;
+}
+
+bool IsOmission(std::string_view line) { return Contains(line.substr(0, kLineHeadSize), kOmissionText); }
+
+std::string MakeEventText(std::string_view event) { return fmt::format(R"("event":"{}")", event); }
+
+}  // namespace
+
+LineFormatter::LineFormatter(const std::string& host_id) : quoted_host_id_(json::serialize(json::string(host_id))) {}
+
+// Every number is followed by a comma, on which LineFilter relies.
+void LineFormatter::AppendRecord(uint64_t sequence, const datapath::FlowLogRecord& record, std::string& lines) const {
+  AppendHead(sequence, record.time, datapath::kFlowEventNames[static_cast<size_t>(record.event)], record.reason, lines);
+  AppendEnds(record, lines);
+  AppendText("start_time", FormatTime(ToUnixMicroseconds(record.start_time)), lines);
+  AppendText("last_packet_time", FormatTime(ToUnixMicroseconds(record.last_packet_time)), lines);
+  AppendNumber("packets", record.original.packet_count, lines);
+  AppendNumber("bytes", record.original.byte_count, lines);
+  AppendNumber("reply_packets", record.reply.packet_count, lines);
+  AppendNumber("reply_bytes", record.reply.byte_count, lines);
+  lines.append(record.verdict.allowed ? R"(,"allowed":true)" : R"(,"allowed":false)");
+  AppendNumber("epoch", record.verdict.epoch, lines);
+  AppendId("egress_rule_number", record.verdict.egress_rule, lines);
+  AppendId("ingress_rule_number", record.verdict.ingress_rule, lines);
+  if (record.event == FlowEvent::kCut || record.event == FlowEvent::kResume)
+    AppendNumber("first_epoch", record.first_epoch, lines);
+  if (record.admission.allowed) {
+    AppendNumber("admission_epoch", record.admission.epoch, lines);
+    AppendId("admission_egress_rule_number", record.admission.egress_rule, lines);
+    AppendId("admission_ingress_rule_number", record.admission.ingress_rule, lines);
+  }
+  AppendText("project_id", record.account->project_id, lines);
+  lines.append(R"(,"host_id":)").append(quoted_host_id_).append("}\n");
+}
+
+void LineFormatter::AppendOmission(uint64_t sequence, WallTime time, const std::string& project_id,
+                                   datapath::OmissionCause cause, uint64_t count, std::string& lines) const {
+  AppendHead(sequence, time, "omitted", datapath::kOmissionCauseNames[static_cast<size_t>(cause)], lines);
+  AppendNumber("count", count, lines);
+  AppendText("project_id", project_id, lines);
+  lines.append(R"(,"host_id":)").append(quoted_host_id_).append("}\n");
+}
+
+std::optional<uint64_t> ReadSequence(std::string_view line) {
+  uint64_t sequence = 0;
+  if (!line.starts_with(kLinePrefix) || !line.ends_with('}') ||
+      std::from_chars(line.data() + kLinePrefix.size(), line.data() + line.size(), sequence).ec != std::errc())
+    return std::nullopt;
+  return sequence;
+}
+
+uint64_t ReadOmittedCount(std::string_view line) {
+  const std::optional<json::object> object = IsOmission(line) ? ParseLine(line) : std::nullopt;
+  return object ? FindNumber(*object, "count").value_or(0) : 0;
+}
+
+LineFilter::LineFilter(const proto::FlowQuery& query)
+    : query_(query), prefix_(IpPrefix::Decode(query.filter().prefix())) {
+  const proto::ConnectionFilter& filter = query.filter();
+  if (!filter.prefix().empty() && !prefix_) throw std::invalid_argument("filter.prefix is not an encoded prefix");
+  if (query.since_unix_microseconds() != 0) since_ = FormatTime(query.since_unix_microseconds());
+  if (query.until_unix_microseconds() != 0) until_ = FormatTime(query.until_unix_microseconds());
+  if (!query.events().empty())
+    std::ranges::transform(query.events(), std::back_inserter(required_texts_.emplace_back()), MakeEventText);
+  if (query.epoch() != 0) required_texts_.push_back({R"("first_epoch":)"});
+  if (filter.port() != 0) required_texts_.push_back({fmt::format(R"(_port_number":{},)", filter.port())});
+  if (filter.rule() != 0) required_texts_.push_back({fmt::format(R"(_rule_number":{},)", filter.rule())});
+  if (filter.has_l4_port()) required_texts_.push_back({fmt::format(R"(_l4_port":{},)", filter.l4_port())});
+}
+
+bool LineFilter::Matches(std::string_view line) const {
+  const auto has_one = [&](const auto& texts) { return std::ranges::any_of(texts, std::bind_front(Contains, line)); };
+  if (IsOmission(line) || !std::ranges::all_of(required_texts_, has_one)) return false;
+  const std::optional<json::object> object = ParseLine(line);
+  if (!object) return false;
+  const proto::ConnectionFilter& filter = query_.filter();
+  const std::string_view time = GetText(*object, "time");
+  if (time < since_ || (!until_.empty() && time > until_)) return false;
+  if (query_.epoch() != 0 &&
+      (FindNumber(*object, "first_epoch") > query_.epoch() || FindNumber(*object, "epoch") < query_.epoch()))
+    return false;
+  // As in a rule, `icmp` also stands for ICMPv6.
+  const bool matches_icmp = filter.protocol() == IPPROTO_ICMP && object->contains("icmp_type");
+  if (filter.has_protocol() && FindNumber(*object, "protocol") != filter.protocol() && !matches_icmp) return false;
+  const auto matches_prefix = [&](std::string_view name) {
+    const std::optional<IpAddress> address = IpAddress::Parse(GetText(*object, name));
+    return address && prefix_->Contains(*address);
+  };
+  return !prefix_ || matches_prefix("source_address") || matches_prefix("destination_address") ||
+         matches_prefix("public_address");
+}
+
+}  // namespace epochwall::flow_log

@@ -46,7 +46,7 @@ def add_and_announce_address(guest: EthernetGuest, address: str) -> None:
         guest.run("busybox", "arping", "-U", "-c", 1, "-w", 1, "-I", guest.device, address, check=False)
 
 
-def check_address_moves(client: EthernetGuest, address: str, timeout: float = 30) -> None:
+def check_address_moves(client: EthernetGuest, address: str, timeout: float = 20) -> None:
     deadline = time.monotonic() + timeout
     while not client.can_ping(address):
         check_promise(time.monotonic() < deadline, "the former owner has the address")

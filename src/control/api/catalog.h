@@ -65,10 +65,11 @@ struct RequestTime {
 };
 
 struct ExecutionOptions {
-  bool is_dry_run = false;           // Runs a write, such as POST /v1/transactions, and undoes it.
-  bool is_background = false;        // Only for a Job.
-  uint64_t work_limit = UINT64_MAX;  // See RowStore::SetWorkLimit().
-  std::vector<uint64_t> locks;       // What a write locks before it starts, besides its project.
+  bool is_dry_run = false;               // Runs a write, such as POST /v1/transactions, and undoes it.
+  bool is_background = false;            // Only for a Job.
+  uint64_t work_limit = UINT64_MAX;      // See RowStore::SetWorkLimit().
+  std::vector<uint64_t> locks;           // What a write locks before it starts, besides its project.
+  std::optional<Epoch> committed_epoch;  // Without it, no write ends with kNeedsPreparation.
 };
 
 using Deltas = google::protobuf::RepeatedPtrField<proto::ScopeDelta>;
@@ -77,14 +78,16 @@ struct Execution {
   // Any but kDone means that the attempt had no effect, and has no response.
   enum class Outcome {
     kDone,
-    kTooLarge,      // For the work limit.
-    kLocked,        // A background write holds `lock`.
-    kNeedsHistory,  // Repeat it once IsHistoryLoaded().
-    kCancelled,     // The catalog was undone or reloaded meanwhile.
+    kTooLarge,          // For the work limit.
+    kLocked,            // A background write holds `lock`.
+    kNeedsHistory,      // Repeat it once IsHistoryLoaded().
+    kNeedsPreparation,  // Repeat it once a PlacementBatch with `migrations` has committed.
+    kCancelled,         // The catalog was undone or reloaded meanwhile.
   };
 
   Outcome outcome = Outcome::kDone;
   uint64_t lock = 0;
+  std::vector<Migration> migrations;
   HttpResponse response;
   Epoch epoch = 0;  // Hold `response` until this epoch has committed.
   // Present for a write or a stored refusal, and already applied. The owner sets format_version and previous_hash.

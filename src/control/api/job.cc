@@ -78,6 +78,7 @@ void Job::Start(const RequestTime& time, const ExecutionOptions& options) {
   store_->SetWorkLimit(options.work_limit);
   if (IsRead()) return Admit(time.monotonic);
   if (!is_dry_run_) RefuseDryRun(call);
+  committed_epoch_ = options.committed_epoch;
   store_->CountWork(request_.body.size() * kWorkPerBodyByte);
   StartWrite(time, options.locks);
 }
@@ -205,6 +206,14 @@ void Job::RespondWithoutChange(HttpResponse response) {
 
 void Job::CommitWrite(Instant now) {
   store_->SetWorkLimit(kUnlimitedWork);
+  if (prepared_ && committed_epoch_) {
+    std::vector<Migration> migrations =
+        ListUnpreparedMigrations(*store_, prepared_->placement_changes(), *committed_epoch_);
+    if (!migrations.empty()) {
+      result_ = {.outcome = Execution::Outcome::kNeedsPreparation, .migrations = std::move(migrations)};
+      return;
+    }
+  }
   if (is_background_) {
     const Epoch head_epoch = state_->head_epoch;
     edit_->AssignEpoch(placeholder_, head_epoch + 1, state_->log_clock.Read(*store_, now));

@@ -19,6 +19,7 @@ class PreparedWrite {
   std::vector<std::string> ExtractParts(size_t part_bytes);
   // The edit must have its real epoch by now. Adds placements, history, the idempotency result and the clock.
   Execution Commit();
+  const std::vector<proto::ResourceChange>& placement_changes() const { return placement_changes_; }
   // For a dry run, in place of Commit().
   Deltas TakeDeltas() { return std::move(*record_.mutable_deltas()); }
 

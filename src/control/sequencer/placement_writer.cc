@@ -67,12 +67,35 @@ std::vector<HostNumber> PlacementWriter::FindSilentHosts(Instant now) {
   return silent_hosts;
 }
 
+void PlacementWriter::PrepareMigrations(Instant now, const Migrations& migrations) {
+  prepared_migrations_.push_back(migrations);
+  std::optional<proto::LogRecord> record =
+      log_.replica().catalog().ExecutePlacementBatch({.migrations = *migrations}, now);
+  if (!record) return;
+  ++epoch_count_;
+  log_.Append(now, *std::move(record));
+}
+
+std::set<std::pair<PortId, HostNumber>> PlacementWriter::ListPreparedDestinations() {
+  std::erase_if(prepared_migrations_, [](const auto& migrations) { return migrations.expired(); });
+  std::set<std::pair<PortId, HostNumber>> destinations;
+  for (const Migrations::weak_type& reference : prepared_migrations_) {
+    const Migrations migrations = reference.lock();
+    for (const auto& [port, destination] : *migrations) destinations.emplace(port, destination);
+  }
+  return destinations;
+}
+
 void PlacementWriter::WriteBatch(Instant now) {
+  const std::set<std::pair<PortId, HostNumber>> prepared_destinations = ListPreparedDestinations();
   api::PlacementBatch batch{.silent_hosts = FindSilentHosts(now), .fenced_epoch = state_.fenced_epoch};
   for (const auto& routed : log_.replicator().placement_queue().TakeRequests(now, kChangesPerEpoch)) {
     policy::PlacementRequest request = policy::DecodePlacementRequest(routed.request());
     // The host would lose every replica.
     if (request.holders && request.holders->empty()) request.holders.reset();
+    std::erase_if(request.delistings, [&](const policy::PlacementRequest::Delisting& delisting) {
+      return prepared_destinations.contains({delisting.port, delisting.listing.host});
+    });
     batch.requests.push_back({routed.host_id(), std::move(request)});
   }
   state_.next_idle_check_time = now + kIdleCheckInterval;

@@ -7,6 +7,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "control/sequencer/replicated_log.h"
 
@@ -14,15 +15,21 @@ namespace epochwall::sequencer {
 
 class PlacementWriter {
  public:
+  using Migrations = std::shared_ptr<const std::vector<api::Migration>>;
+
   explicit PlacementWriter(ReplicatedLog& log) : log_(log) {}
 
   // Call before ReplicatedLog::Poll, which starts the write.
   Instant Poll(Instant now);
+  // Lists each destination as a holder of its port, in an epoch of its own. Switches cannot delist those for as long as
+  // another reference to `migrations` exists. The log must be able to take a record.
+  void PrepareMigrations(Instant now, const Migrations& migrations);
   void WriteMetrics(MetricsWriter& writer) const;
 
  private:
   void UpdateFencedEpoch(Instant now);
   std::vector<HostNumber> FindSilentHosts(Instant now);
+  std::set<std::pair<PortId, HostNumber>> ListPreparedDestinations();
   void WriteBatch(Instant now);
 
   ReplicatedLog& log_;
@@ -37,6 +44,7 @@ class PlacementWriter {
     std::optional<Instant> silence_check_time;
     std::map<HostNumber, Duration> silences;
   } state_;
+  std::vector<Migrations::weak_type> prepared_migrations_;
   uint64_t epoch_count_ = 0;
 };
 

@@ -67,6 +67,10 @@ void RequestScheduler::RunTurn(Instant now) {
   turn_time_.Observe(start - turn_start);
 }
 
+std::optional<Epoch> RequestScheduler::FindCommittedEpoch(const QueuedRequest& queued) const {
+  return queued.allows_preparation ? std::optional(log_.replicator().committed_epoch()) : std::nullopt;
+}
+
 void RequestScheduler::Execute(Instant now, Entry entry) {
   QueuedRequest& queued = entry.item;
   const Duration wait = now - queued.arrival.monotonic;
@@ -79,8 +83,10 @@ void RequestScheduler::Execute(Instant now, Entry entry) {
   if (queued.is_large) return StartJob(time, std::move(entry));
   if (queued.intercept && std::exchange(queued.intercept, nullptr)(time)) return;
 
-  api::Execution execution = log_.replica().catalog().Execute(
-      *queued.request, time, {.is_dry_run = queued.is_dry_run, .work_limit = max_foreground_work_});
+  api::Execution execution = log_.replica().catalog().Execute(*queued.request, time,
+                                                              {.is_dry_run = queued.is_dry_run,
+                                                               .work_limit = max_foreground_work_,
+                                                               .committed_epoch = FindCommittedEpoch(queued)});
   queued.is_large = execution.outcome == Outcome::kTooLarge;
   if (queued.is_large) return StartJob(time, std::move(entry));
   queue_wait_.Observe(wait);
@@ -151,9 +157,11 @@ void RequestScheduler::StartJob(const api::RequestTime& time, Entry entry) {
     return queue_.Block(std::move(entry), {cause, 0});
   }
   queue_wait_.Observe(time.monotonic - queued.arrival.monotonic);
-  auto job = std::make_shared<api::Job>(
-      log_.replica().catalog(), *queued.request, time,
-      api::ExecutionOptions{.is_dry_run = queued.is_dry_run, .is_background = true, .locks = queued.locks});
+  auto job = std::make_shared<api::Job>(log_.replica().catalog(), *queued.request, time,
+                                        api::ExecutionOptions{.is_dry_run = queued.is_dry_run,
+                                                              .is_background = true,
+                                                              .locks = queued.locks,
+                                                              .committed_epoch = FindCommittedEpoch(queued)});
   if (job->HasResult()) return HandleExecution(time.monotonic, std::move(entry), job->Finish(time.monotonic));
   slots.owners.insert(entry.tenant);
   slots.start_times.emplace(time.monotonic, entry.tenant);

@@ -26,12 +26,13 @@ using SharedPrefix = std::shared_ptr<const replication::RecordPrefix>;
 struct ScheduledRequest {
   std::shared_ptr<api::ParsedRequest> request;
   api::RequestTime arrival;
-  // Called once, with kDone or kCancelled, and in both cases a response. A record must be appended before the call
-  // returns.
+  // Called once, with kDone or kCancelled, and in both cases a response, or with kNeedsPreparation. A record must be
+  // appended before the call returns.
   std::function<void(Instant now, api::Execution, SharedPrefix)> finish;
   // Optional. Called before the first attempt; if it returns true, it has taken the request and `finish` is not called.
   std::function<bool(const api::RequestTime&)> intercept;
   bool is_dry_run = false;
+  bool allows_preparation = false;
 };
 
 class RequestScheduler {
@@ -68,6 +69,7 @@ class RequestScheduler {
   };
   using Jobs = std::list<BackgroundJob>;
 
+  std::optional<Epoch> FindCommittedEpoch(const QueuedRequest& queued) const;
   void Execute(Instant now, Entry entry);
   void HandleExecution(Instant now, Entry entry, api::Execution execution, SharedPrefix prefix = nullptr);
   bool MustAwaitEarlierWrites(const Entry& entry) const;

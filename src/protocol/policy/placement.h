@@ -52,6 +52,9 @@ struct PlacementRecord {
   Epoch epoch = 0;                  // Of the last change.
   std::vector<Listing> exceptions;  // Sorted by host.
   Epoch first_binding = 0;  // If nonzero, `host` has had the port without interruption since this earlier binding.
+  // If nonzero, the epoch of the placement before `binding`, which listed `host`. Once that is committed, no restore
+  // under an earlier binding can do without `host`, which therefore need not await the commit of `binding`.
+  Epoch prepared_epoch = 0;
 };
 
 // A record combined with its host's holders.
@@ -64,6 +67,7 @@ struct Placement {
   Epoch epoch = 0;               // Of the last change to the record or, if bound, to its host's holders.
   std::vector<Listing> holders;  // Effective, sorted by host.
   Epoch first_binding = 0;
+  Epoch prepared_epoch = 0;
 };
 
 // What a switch asks the controller to change.
@@ -101,7 +105,7 @@ bool ApplyDelisting(PlacementRecord& record, const HostPlacement& host_placement
                     const PlacementRequest::Delisting& delisting, Epoch epoch);
 bool DelistHost(HostPlacement& host_placement, HostNumber holder, Epoch epoch);
 bool DelistHost(PlacementRecord& record, HostNumber holder, Epoch epoch);
-// For an unbound port, which has no host that would replace a delisted holder.
+// For a migration's destination, or for an unbound port, which has no host that would replace a delisted holder.
 bool AddException(PlacementRecord& record, HostNumber holder, Epoch epoch);
 
 }  // namespace epochwall::policy

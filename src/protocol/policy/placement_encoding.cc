@@ -54,6 +54,7 @@ proto::PlacementRecord EncodePlacementRecord(PortId port, const PlacementRecord&
   message.set_is_unbound(!record.is_bound);
   message.set_binding(record.binding);
   message.set_first_binding(record.first_binding);
+  message.set_prepared_epoch(record.prepared_epoch);
   message.set_epoch(record.epoch);
   for (const Listing& listing : record.exceptions) EncodeListing(listing, *message.add_exceptions());
   return message;
@@ -70,7 +71,8 @@ PlacementRecord DecodePlacementRecord(const proto::PlacementRecord& message) {
           .binding = message.binding(),
           .epoch = message.epoch(),
           .exceptions = DecodeListings("placement.exceptions", message.exceptions(), true),
-          .first_binding = message.first_binding()};
+          .first_binding = message.first_binding(),
+          .prepared_epoch = message.prepared_epoch()};
 }
 
 proto::PlacementRequest EncodePlacementRequest(const PlacementRequest& request) {

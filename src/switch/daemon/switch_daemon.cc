@@ -239,7 +239,8 @@ void SwitchDaemon::StartAttachServer(FileDescriptor listener) {
   attach_server_.emplace(
       daemon_.loop(), std::move(listener), options_.datapath.cluster_id, options_.datapath.tunnel_address,
       core_->store(), io_->tun_ports(),
-      [this](PortId port, bool is_attached) { core_->datapath().SetEthernetDevice(port, is_attached); });
+      [this](PortId port, bool is_attached) { core_->datapath().SetEthernetDevice(port, is_attached); },
+      [this](PortId port, const IpAddress& address) { core_->datapath().AddMissedAnnouncement(port, address); });
 }
 
 void SwitchDaemon::StartHandoverServer(FileDescriptor listener) {

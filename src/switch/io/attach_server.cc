@@ -34,13 +34,15 @@ bool IsOffloadingTunDevice(const FileDescriptor& device) {
 }  // namespace
 
 AttachServer::AttachServer(EventLoop& loop, FileDescriptor listener, std::string cluster_id, Endpoint tunnel_address,
-                           const policy::Store& store, TunPorts& ports, EthernetHandler on_ethernet_device)
+                           const policy::Store& store, TunPorts& ports, EthernetHandler on_ethernet_device,
+                           AnnouncementHandler on_announcement)
     : loop_(loop),
       cluster_id_(std::move(cluster_id)),
       tunnel_address_(tunnel_address),
       store_(store),
       ports_(ports),
       on_ethernet_device_(std::move(on_ethernet_device)),
+      on_announcement_(std::move(on_announcement)),
       acceptor_(loop, std::move(listener), std::bind_front(&AttachServer::HandleConnection, this)) {
   for (int count = 0; count < SOMAXCONN && acceptor_.AcceptNext(); ++count) continue;
   ScheduleNotices();
@@ -153,6 +155,10 @@ void AttachServer::HandleReadable(HolderList::iterator holder) {
 void AttachServer::AcceptOffer(HolderList::iterator holder, const proto::TunOffer& offer,
                                std::vector<FileDescriptor> queues) {
   const PortId port{offer.port()};
+  // The holder forgets them at the acceptance.
+  for (const std::string& bytes : offer.announced_addresses()) {
+    if (const std::optional<IpAddress> address = IpAddress::Decode(bytes)) on_announcement_(port, *address);
+  }
   const bool is_first_offer = offer.cluster_id().empty();
   holder->attach_time = is_first_offer && offer.attach_time() == 0 ? ReadAttachTime() : offer.attach_time();
   // Only a first offer is reduced, because closing a queue discards its packets. The external device's

@@ -25,10 +25,13 @@ namespace epochwall::vswitch {
 class AttachServer {
  public:
   using EthernetHandler = std::function<void(PortId port, bool is_attached)>;
+  // For each address that a VM announced while no switch ran.
+  using AnnouncementHandler = std::function<void(PortId port, const IpAddress& address)>;
 
   // Attaches the devices that are already offered at `listener`, because packets for them may be queued too.
   AttachServer(EventLoop& loop, FileDescriptor listener, std::string cluster_id, Endpoint tunnel_address,
-               const policy::Store& store, TunPorts& ports, EthernetHandler on_ethernet_device);
+               const policy::Store& store, TunPorts& ports, EthernetHandler on_ethernet_device,
+               AnnouncementHandler on_announcement);
 
   // Sends the holder of each port that has migrated on to the port's new switch. Must follow a change of the ports.
   void RedirectMovedPorts();
@@ -79,6 +82,7 @@ class AttachServer {
   const policy::Store& store_;
   TunPorts& ports_;
   EthernetHandler on_ethernet_device_;
+  AnnouncementHandler on_announcement_;
   LinkAnnouncers announcers_{loop_, store_, ports_};
   Acceptor acceptor_;
   HolderList holders_;

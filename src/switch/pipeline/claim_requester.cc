@@ -20,6 +20,7 @@ constexpr int kMaxUnansweredProbeCount = 15;
 constexpr Duration kMaxStartDuration = 30s;
 constexpr Duration kCleanupInterval = 10s;
 constexpr size_t kMaxPortRequestsPerMessage = 64;
+constexpr Epoch kAnyBinding = 0;
 
 bool HasClaimAfter(const policy::Port& port, const IpAddress& address, Epoch epoch) {
   return std::ranges::any_of(
@@ -89,12 +90,18 @@ void ClaimRequester::SaveAnnouncement(PortId port, const IpAddress& address, con
   saved_.PutRow({port, claim.binding, may_be_granted ? claim.replaced_epoch : UINT64_MAX, address});
 }
 
+void ClaimRequester::AddMissedAnnouncement(PortId port, const IpAddress& address) {
+  const std::lock_guard lock(mutex_);
+  saved_.PutRow(inherited_rows_.emplace_back(SavedAnnouncements::Row{port, kAnyBinding, UINT64_MAX, address}));
+}
+
 void ClaimRequester::ResumeInheritedAnnouncements(Instant now, const policy::Store& store) {
   const std::lock_guard lock(mutex_);
   std::erase_if(inherited_rows_, [&](const SavedAnnouncements::Row& row) {
     const policy::Port* const port = store.FindPort(row.port);
     if (port == nullptr || port->binding < row.binding) return now >= lease_start_time_ + kMaxStartDuration;
-    if (port->binding != row.binding || HasClaimAfter(*port, row.address, row.max_pending_epoch)) return true;
+    if (row.binding != kAnyBinding && port->binding != row.binding) return true;
+    if (HasClaimAfter(*port, row.address, row.max_pending_epoch)) return true;
     PendingClaim* const claim =
         AddClaim(*port, row.address, port->tenant->FindLatestClaim(port->network, row.address).epoch);
     if (claim != nullptr) claim->unanswered_probe_count = -static_cast<int>(kMaxStartDuration / kRetryInterval);

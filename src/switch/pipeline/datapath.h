@@ -115,6 +115,8 @@ class Datapath {
   void SetCommittedEpoch(Time time, Epoch epoch);
   // The frames for a port with an Ethernet device have kEthernetFrameFlag and a header.
   void SetEthernetDevice(PortId port, bool is_attached);
+  // As the ClaimRequester's.
+  void AddMissedAnnouncement(PortId port, const IpAddress& address);
   // The last two of these three are only for a gateway. See gateway_services.h.
   void SetHasPendingTenants(bool has_pending_tenants);
   void SetHasUplink(bool has_uplink);

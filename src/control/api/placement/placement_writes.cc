@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "control/api/store/cluster_version_row.h"
+#include "protocol/policy/cluster_version.h"
 #include "protocol/policy/placement_encoding.h"
 
 namespace epochwall::api {
@@ -23,6 +25,7 @@ void UpdatePortPlacement(Edit& edit, const Resource& before, const Resource& aft
   if (after.port().reboot_epoch() == edit.GetEpoch()) record.reset();
   if (record) {
     policy::ChangeHost(*record, edit.GetStore().GetPlacements().GetHostPlacement(record->host), host, edit.GetEpoch());
+    if (ReadClusterVersion(edit.GetStore()) < policy::kClusterVersion) record->prepared_epoch = 0;
   } else if (host != HostNumber{}) {
     record = policy::MakeFirstRecord(TenantId{after.project().number()}, host, edit.GetEpoch());
   }
@@ -76,6 +79,17 @@ void ReplaceHolderOfUnboundPort(const Edit& edit, PlacementRecord& record) {
   }
 }
 
+void ListDestination(Edit& edit, const Migration& migration) {
+  const PlacementRows& placements = edit.GetStore().GetPlacements();
+  std::optional<PlacementRecord> record = placements.FindRecord(migration.port);
+  // The write may register its destination itself.
+  if (!record || !edit.GetStore().FindResource(ToNumber(migration.destination)).value_or(Resource()).has_host()) return;
+  const policy::Placement placement = policy::ResolvePlacement(*record, placements.GetHostPlacement(record->host));
+  if (std::ranges::count(placement.holders, migration.destination, &policy::Listing::host) != 0) return;
+  policy::AddException(*record, migration.destination, edit.GetEpoch());
+  PutPlacementRecord(edit, migration.port, record);
+}
+
 // Returns true once no listing of `holder` is left.
 bool ContinueDelisting(Edit& edit, HostNumber holder, Epoch fenced_epoch, size_t row_limit) {
   const PlacementRows& placements = edit.GetStore().GetPlacements();
@@ -125,6 +139,26 @@ bool AffectsPlacement(const Edit& edit, const proto::ResourceChange& change) {
   return change.before().has_host() || change.before().port().has_host() || change.before().port().binding() != 0;
 }
 
+std::vector<Migration> ListUnpreparedMigrations(const RowStore& store,
+                                                const std::vector<proto::ResourceChange>& changes,
+                                                Epoch committed_epoch) {
+  std::vector<Migration> migrations;
+  if (changes.empty() || ReadClusterVersion(store) < policy::kClusterVersion) return migrations;
+  for (const proto::ResourceChange& change : changes) {
+    const proto::PortResource& port = change.after().port();
+    const Migration migration{PortId{change.after().number()}, HostNumber{port.host().number()}};
+    if (!port.has_host() || port.reboot_epoch() == port.binding()) continue;
+    const std::optional<PlacementRecord> record = store.GetPlacements().FindRecord(migration.port);
+    if (!record || !record->is_bound || record->host == migration.destination) continue;
+    const policy::Placement placement =
+        policy::ResolvePlacement(*record, store.GetPlacements().GetHostPlacement(record->host));
+    const bool is_listed = std::ranges::count(placement.holders, migration.destination, &policy::Listing::host) != 0;
+    // A second listing would make the restore need two complete replicas, although the previous host may be dead.
+    if (is_listed ? placement.epoch > committed_epoch : placement.holders.size() >= 2) migrations.push_back(migration);
+  }
+  return migrations;
+}
+
 void UpdatePlacements(Edit& edit, const std::vector<proto::ResourceChange>& changes) {
   for (const proto::ResourceChange& change : changes) {
     if (change.before().has_port() || change.after().has_port()) {
@@ -146,6 +180,7 @@ void ScheduleDelisting(Edit& edit, HostNumber holder) {
 
 void ApplyPlacementBatch(Edit& edit, const PlacementBatch& batch) {
   for (const PlacementBatch::Request& request : batch.requests) ApplyRequest(edit, request, batch.fenced_epoch);
+  for (const Migration& migration : batch.migrations) ListDestination(edit, migration);
   for (const HostNumber host : batch.silent_hosts) ScheduleDelisting(edit, host);
   constexpr size_t kMaxDelistedRowCount = 250;  // Edits wait meanwhile.
   const size_t row_limit = edit.GetUndoLog().size() + kMaxDelistedRowCount;

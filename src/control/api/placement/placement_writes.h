@@ -10,6 +10,11 @@
 
 namespace epochwall::api {
 
+struct Migration {
+  PortId port{};
+  HostNumber destination{};
+};
+
 // The input of one epoch that the controller writes without an API request.
 struct PlacementBatch {
   struct Request {
@@ -22,6 +27,7 @@ struct PlacementBatch {
   // No switch has a lease from before this epoch. Under a later binding the previous host may still be writing, so an
   // exception stays until the new host has read it.
   Epoch fenced_epoch = 0;
+  std::vector<Migration> migrations;  // Their destinations become holders.
 };
 
 // An empty value deletes the row.
@@ -32,6 +38,11 @@ std::optional<policy::PlacementRecord> FindPlacementRecord(const RowStore& store
 
 // Whether `change`, made by `edit`, binds or deletes a port that needs a placement, or deletes a host.
 bool AffectsPlacement(const Edit& edit, const proto::ResourceChange& change);
+// Those among such changes whose new host would have to await their commit, although an earlier epoch could spare it
+// that. See PlacementRecord::prepared_epoch.
+std::vector<Migration> ListUnpreparedMigrations(const RowStore& store,
+                                                const std::vector<proto::ResourceChange>& changes,
+                                                Epoch committed_epoch);
 // Follows such changes in a settled edit, on the foreground thread.
 void UpdatePlacements(Edit& edit, const std::vector<proto::ResourceChange>& changes);
 // Later batches remove the listings of `holder`, each as soon as PlacementBatch::fenced_epoch allows.

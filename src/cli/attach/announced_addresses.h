@@ -1,0 +1,20 @@
+// The addresses that a VM announced in the frames that its device's holder discarded while no switch ran.
+//
+// The holder is privileged, so it parses nothing: it compares fixed offsets of a fixed-size buffer. The switch checks
+// that the port owns each address, and probes the VM.
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace epochwall::attach {
+
+// The start of a message from a device's queue, padded with zeros.
+using MessagePrefix = std::array<uint8_t, 96>;
+
+// The 4 or 16 bytes of the address in a gratuitous ARP or an unsolicited, overriding neighbor advertisement.
+std::optional<std::string> FindAnnouncedAddress(const MessagePrefix& message, bool is_ethernet);
+
+}  // namespace epochwall::attach

@@ -31,7 +31,7 @@ struct EdgeFlow {
 };
 
 struct EdgePacket {
-  enum class Kind { kSyn, kSynAck, kData };
+  enum class Kind { kSyn, kSynAck, kData, kFin, kReset };
 
   size_t flow = 0;
   Kind kind = Kind::kData;

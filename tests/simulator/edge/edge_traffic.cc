@@ -9,6 +9,14 @@ namespace {
 constexpr uint16_t kPeerL4Port = 443;  // For all flows, so that their SNAT ports must differ.
 constexpr uint16_t kMaxFlowCount = 1023;
 
+uint8_t GetTcpFlags(EdgePacket::Kind kind) {
+  using enum EdgePacket::Kind;
+  if (kind == kSyn) return packet::kTcpSyn;
+  if (kind == kSynAck) return packet::kTcpSyn | packet::kTcpAck;
+  if (kind == kFin) return packet::kTcpFin | packet::kTcpAck;
+  return kind == kReset ? packet::kTcpRst | packet::kTcpAck : packet::kTcpAck;
+}
+
 // Given its addresses and ports, the packet has only one valid form.
 packet::Bytes BuildPacket(const EdgeFlow& flow, const EdgePacket& sent, uint32_t index, const PublicEndpoint& source,
                           const PublicEndpoint& destination) {
@@ -17,10 +25,10 @@ packet::Bytes BuildPacket(const EdgeFlow& flow, const EdgePacket& sent, uint32_t
   const packet::PacketBuilder builder(source.address, destination.address);
   if (!flow.is_tcp) return builder.BuildUdp(source.l4_port, destination.l4_port, payload);
   const auto get_isn = [&](bool is_vm) { return static_cast<uint32_t>((2 * sent.flow + (is_vm ? 1 : 2)) << 20); };
-  const bool is_data = sent.kind == EdgePacket::Kind::kData;
-  const int flags = (is_data ? 0 : packet::kTcpSyn) | (sent.kind == EdgePacket::Kind::kSyn ? 0 : packet::kTcpAck);
-  return builder.BuildTcp({source.l4_port, destination.l4_port, static_cast<uint8_t>(flags),
-                           get_isn(sent.is_from_vm) + (is_data ? 1 : 0), get_isn(!sent.is_from_vm) + 1},
+  const uint8_t flags = GetTcpFlags(sent.kind);
+  const bool is_syn = (flags & packet::kTcpSyn) != 0;
+  return builder.BuildTcp({source.l4_port, destination.l4_port, flags, get_isn(sent.is_from_vm) + (is_syn ? 0 : 1),
+                           get_isn(!sent.is_from_vm) + 1},
                           payload);
 }
 
@@ -74,8 +82,22 @@ void EdgeTraffic::OpenRandomFlow() {
   }
   live_flows_.push_back(AddFlow(flow, vm_address.value_or(IpAddress())));
   SendNext(live_flows_.back(), flow.is_vm_opener);
-  if (live_flows_.size() > world_.profile().max_live_flow_count)
-    live_flows_.erase(live_flows_.begin() + static_cast<ptrdiff_t>(random.DrawIndex(live_flows_.size())));
+  if (live_flows_.size() <= world_.profile().max_live_flow_count) return;
+  const auto ended = live_flows_.begin() + static_cast<ptrdiff_t>(random.DrawIndex(live_flows_.size()));
+  EndFlow(*ended);
+  live_flows_.erase(ended);
+}
+
+void EdgeTraffic::EndFlow(size_t flow) {
+  Random& random = world_.random();
+  if (!oracle_.flows[flow].is_tcp || oracle_.flows[flow].established_at == RealTime::max() || random.DrawChance(0.25))
+    return;
+  // After the packets that are still to be sent, or whose delivery is still to be checked.
+  world_.ScheduleAfter(3s, [this, flow, is_from_vm = random.DrawChance(0.5), is_reset = random.DrawChance(0.3)] {
+    oracle_.flows[flow].may_have_expired = true;
+    SendPacket(flow, is_from_vm, is_reset ? Kind::kReset : Kind::kFin);
+    if (!is_reset) world_.ScheduleAfter(10ms, [=, this] { SendPacket(flow, !is_from_vm, Kind::kFin); });
+  });
 }
 
 void EdgeTraffic::SendProbe(size_t tenant, const IpAddress& address, SwitchNode& gateway) {
@@ -176,9 +198,11 @@ void EdgeTraffic::SendToPeer(SwitchNode& source, Endpoint peer, const packet::By
   for (std::deque<SwitchNode>* nodes : {&fleet_.switches, &fleet_.gateways}) {
     const auto target = std::ranges::find(*nodes, peer, &SwitchNode::GetTunnelAddress);
     if (target == nodes->end()) continue;
-    fleet_.network.SendDatagram(source, *target, [&node = *target, address = source.GetTunnelAddress(), datagram] {
-      node.ReceiveFromPeer(address, datagram);
-    });
+    fleet_.network.SendDatagram(
+        source, *target,
+        [&node = *target, address = source.GetTunnelAddress(), datagram, send_time = target->ReadClock()] {
+          node.ReceiveFromPeer(address, datagram, send_time);
+        });
     return;
   }
   world_.ReportViolation("P4", world_.now(),

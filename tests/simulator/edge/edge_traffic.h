@@ -26,6 +26,8 @@ class EdgeTraffic final : public Wire {
   };
 
   size_t AddFlow(EdgeFlow flow, const IpAddress& vm_address);
+  // An established TCP connection may close, which frees its SNAT port. Any other falls silent.
+  void EndFlow(size_t flow);
   void SendNext(size_t flow, bool is_from_vm);
   void SendPacket(size_t flow, bool is_from_vm, Kind kind, SwitchNode* gateway = nullptr);
   void ReceivePacket(const EdgePacket& sent);

@@ -1,5 +1,5 @@
 epochwall_component(relay PROGRAM epochwall-relay DEPENDS epochwall_replication TEST_DEPENDS epochwall_cluster
-                    TEST_SHARD_COUNT 4)
+                    TEST_SHARD_COUNT 8)
 
 # glibc's allocator takes about a tenth of a relay's time: journal/relay-fan-out.md.
 if(NOT EPOCHWALL_SANITIZE)

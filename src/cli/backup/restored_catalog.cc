@@ -37,7 +37,7 @@ class CatalogBuilder {
     fleet_.LoadResources(result_.catalog);
     for (Resource& log : logs_) {
       fleet_.RenumberPort(log);
-      LoadResource(result_.catalog, log);
+      result_.catalog.LoadRow(MakeKey(RowType::kResource, log.number()), log.SerializeAsString());
     }
     QuarantineAssignments(live_.fleet, IsFleetCurrent() && !IsForeign(), epoch_, result_.catalog, result_.notes);
     UpdateTimestamps();

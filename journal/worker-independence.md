@@ -102,9 +102,33 @@ The effect of the moves on that benchmark has not been measured, so the imbalanc
 - A flow changes its queue once when the cluster version rises, and may then be reordered.
 - One thread handles all peer messages.
 
+## Updates while a shard is stalled
+
+An update of hosts, placements or local ports locked all shards, and was postponed while one was stalled. Later edits waited behind it, so the lease lapsed after 1.5 s.
+
+| Option | Assessment |
+| --- | --- |
+| Publish the policy ahead of the port table | A shard would judge a port that has left, and a holder would answer for an epoch whose placements it has not followed. |
+| Park the worker in a signal handler when it resumes | It may hold an iterator of a map that has changed meanwhile. |
+| Lock only the other shards, and let the stalled one go on with its old state | It would judge its backlog without a lease, and the hold queue is much smaller than the backlog. |
+| The same, but no worker enters it until the control thread has updated it | Chosen. Only the batch that was in progress uses the old state, as it did before. |
+
+Such a shard is *outdated*. It catches up as a switch does that gets several epochs in one update: it sees only the last placement of each port, whose listings say whether they were interrupted.
+We had first taken that for a violation of the replica invariant, but a relay merges updates in the same way.
+
+The work was to find everything that the paused worker may be reading:
+
+| State | Now |
+| --- | --- |
+| the indexes of ports, tenants, partitions and replicated ports; former ports | one for each shard. The direct-mapped port cache is divided at the shards' boundaries. |
+| hosts, gateways and the cluster version | copied into a snapshot after each change. `Port::host` is only for the control thread. |
+| placements | A copy would cost O(ports) for each new port. Only a refill read them, so an unfilled replica keeps its own. |
+| the owner of a page that the sweeper visits | The page names its shard, because another shard's partition may have been freed. |
+| a departed tenant, and a tenant number that a restore has reused | erased or cleared when the shard is updated |
+| learned locations, peers' outages, the choice of holders | still need all shards. They wait, which delays no update. |
+
 ## What remains
 
-An update of hosts, placements or local ports locks all shards, and is postponed while one is stalled. Later edits wait behind it, so the lease can lapse.
-Two shortcuts were examined and rejected. Publishing the policy ahead of the port table lets a shard judge a port that has left, and lets a holder skip the placements between two epochs, although it
-may keep a replica only while it is listed without interruption. Locking only the other shards fails because the paused worker may be inside any of the maps that they share: ports, tenants, routes and partitions.
-Removing the wait needs a port table and a replicator for each shard. Page allocation, the TUN device map, claims and the source sockets still have short blocking locks.
+- A stalled shard delays the replacement of a failed holder, and the announcement of a migrated port, whose packets meanwhile pass its previous host.
+- A switch that has not yet activated its table still needs all shards for an update.
+- Page allocation, the TUN device map, claims and the source sockets have short blocking locks. A worker that is paused inside one stops each thread that needs it.

@@ -2,6 +2,16 @@
 
 namespace epochwall::policy {
 
+Cluster::Cluster(const Cluster& other)
+    : records_(other.records_),
+      public_prefixes_(other.public_prefixes_),
+      relay_set_(other.relay_set_),
+      version_(other.version_) {
+  for (const auto& [host_id, number] : other.numbers_by_id_)
+    numbers_by_id_.emplace_hint(numbers_by_id_.end(), records_.at(number).host_id, number);
+  for (const Host* const gateway : other.gateways_) gateways_.push_back(&records_.at(gateway->number));
+}
+
 Host& Cluster::GetRecord(HostNumber number) {
   Host& host = records_[number];
   host.number = number;

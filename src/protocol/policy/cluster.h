@@ -13,6 +13,10 @@ namespace epochwall::policy {
 
 class Cluster {
  public:
+  Cluster() = default;
+  Cluster(const Cluster& other);
+  Cluster& operator=(const Cluster&) = delete;
+
   // Creates an undefined record if needed. Records are never freed, so ports can point to them whatever the order of
   // changes, and a host's new address needs no visit to its ports.
   Host& GetRecord(HostNumber number);

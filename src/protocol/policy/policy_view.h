@@ -13,6 +13,8 @@
 
 namespace epochwall::policy {
 
+class Cluster;
+
 class PolicyView {
  public:
   Epoch applied_epoch() const { return applied_epoch_; }
@@ -33,19 +35,24 @@ class PolicyView {
   // Of the held tenants. Empty with Role::kDistribute.
   const PublicAddresses& public_addresses() const { return public_addresses_; }
 
-  // A snapshot shares the rest with its Store; see Store::ChangesHostsOrPlacements. A Host is always valid.
+  // The same holds for Port::host. Zero if the port is unbound, or its host is not defined.
+  Endpoint GetTunnel(const Port& port) const { return state_ != nullptr ? port.host->tunnel : FindTunnel(port); }
+
+  // A Store's Host is always valid.
   const Host* FindHost(HostNumber number) const;
   const Host* FindHostById(std::string_view host_id) const;
   uint32_t GetClusterVersion() const;
-  std::optional<Placement> FindPlacement(PortId id) const;
-  HostPlacement GetHostPlacement(HostNumber number) const;
-  // Both lists are sorted by number. The second has the ports of all held placement scopes.
+  // Both lists are sorted by number. The first includes the second.
   std::vector<const Host*> ListHosts() const;
-  std::vector<PortId> ListPlacedPorts() const;
-  // Sorted by number. ListHosts includes them.
   const std::vector<const Host*>& ListGateways() const;
   // Those that gateways announce.
   std::vector<IpPrefix> ListPublicPrefixes() const;
+
+  // A snapshot has no placements, so these three are only for a Store.
+  std::optional<Placement> FindPlacement(PortId id) const;
+  HostPlacement GetHostPlacement(HostNumber number) const;
+  // The ports of all held placement scopes, sorted by number.
+  std::vector<PortId> ListPlacedPorts() const;
 
  private:
   friend class Store;
@@ -54,12 +61,14 @@ class PolicyView {
   struct State;
 
   PolicyView() = default;
+  Endpoint FindTunnel(const Port& port) const;
 
   PortIndex ports_;
   Epoch applied_epoch_ = 0;
   Epoch min_max_epoch_ = kNoMaxEpoch;
   std::shared_ptr<const ScopeMap> scopes_;
-  std::shared_ptr<State> state_;
+  std::shared_ptr<const Cluster> cluster_;
+  std::shared_ptr<State> state_;  // Null in a snapshot.
   PublicAddresses public_addresses_;
 };
 

@@ -7,6 +7,7 @@ namespace epochwall::policy {
 Store::Store(Role role) {
   state_ = std::make_shared<State>(role);
   scopes_ = {state_, &state_->scopes};
+  cluster_ = {state_, &state_->cluster};
 }
 
 Store::Store(Store&&) noexcept = default;
@@ -20,11 +21,14 @@ PolicyView Store::TakeSnapshot() const {
   ports_.MarkShared();
   PolicyView snapshot = *this;
   snapshot.scopes_ = std::make_shared<const ScopeMap>(state_->snapshot_scopes);
+  if (!state_->snapshot_cluster) state_->snapshot_cluster = std::make_shared<const Cluster>(state_->cluster);
+  snapshot.cluster_ = state_->snapshot_cluster;
+  snapshot.state_.reset();
   return snapshot;
 }
 
 bool Store::ChangesHostsOrPlacements(const DecodedUpdate& update) {
-  return update.cluster || !update.placements.empty() || !update.unlinked_ports.empty();
+  return update.cluster || !update.placements.empty();
 }
 
 bool Store::AddsOrRemovesScopes(const DecodedUpdate& update) {
@@ -53,21 +57,26 @@ HostPlacement PolicyView::GetHostPlacement(HostNumber number) const {
 
 std::vector<PortId> PolicyView::ListPlacedPorts() const { return state_->placements.ListPorts(); }
 
-const Host* PolicyView::FindHost(HostNumber number) const { return state_->cluster.FindHost(number); }
+const Host* PolicyView::FindHost(HostNumber number) const { return cluster_->FindHost(number); }
 
-const Host* PolicyView::FindHostById(std::string_view host_id) const { return state_->cluster.FindHostById(host_id); }
+Endpoint PolicyView::FindTunnel(const Port& port) const {
+  const Host* const host = cluster_->FindRecord(port.host_number);
+  return host != nullptr ? host->tunnel : Endpoint{};
+}
+
+const Host* PolicyView::FindHostById(std::string_view host_id) const { return cluster_->FindHostById(host_id); }
 
 const std::optional<proto::RelaySet>& Store::GetRelaySet() const { return state_->cluster.relay_set(); }
 
-uint32_t PolicyView::GetClusterVersion() const { return state_->cluster.version(); }
+uint32_t PolicyView::GetClusterVersion() const { return cluster_->version(); }
 
-std::vector<const Host*> PolicyView::ListHosts() const { return state_->cluster.ListHosts(); }
+std::vector<const Host*> PolicyView::ListHosts() const { return cluster_->ListHosts(); }
 
-const std::vector<const Host*>& PolicyView::ListGateways() const { return state_->cluster.gateways(); }
+const std::vector<const Host*>& PolicyView::ListGateways() const { return cluster_->gateways(); }
 
 std::vector<IpPrefix> PolicyView::ListPublicPrefixes() const {
   std::vector<IpPrefix> prefixes;
-  for (const auto& [number, prefix] : state_->cluster.public_prefixes()) prefixes.push_back(prefix);
+  for (const auto& [number, prefix] : cluster_->public_prefixes()) prefixes.push_back(prefix);
   return prefixes;
 }
 

@@ -124,11 +124,10 @@ class Store : public PolicyView {
   // The watermark: no epoch up to `epoch` has an unapplied change to a held scope. Never lowers applied_epoch.
   void AdvanceTo(Epoch epoch) { applied_epoch_ = std::max(applied_epoch_, epoch); }
 
-  // The ports and scopes as they are now, for other threads to read during later commits. It takes O(scopes), and may
-  // run concurrently with any const method but itself. Snapshots share a Scope until it is in
-  // CommitResult::changed_scopes.
+  // The hosts, ports and scopes as they are now, for other threads to read during later commits. It takes O(scopes),
+  // and O(hosts) if they have changed. It may run concurrently with any const method but itself. Snapshots share a
+  // Scope until it is in CommitResult::changed_scopes.
   PolicyView TakeSnapshot() const;
-  // If so, no snapshot may be read during the update's Commit.
   static bool ChangesHostsOrPlacements(const DecodedUpdate& update);
   static bool AddsOrRemovesScopes(const DecodedUpdate& update);
   static const std::vector<PortChange>& GetPortChanges(const DecodedUpdate& update);

@@ -38,6 +38,7 @@ class Store::Committer {
     if (state_.role == Role::kDistribute) ListHostChanges(edit);
     const std::vector<HostNumber> old_gateways = ListGatewayNumbers();
     const bool has_moved_host = state_.cluster.Apply(edit);
+    state_.snapshot_cluster.reset();
     if (state_.role == Role::kDistribute) state_.subscriptions.SetGateways(ListGatewayNumbers());
     const bool changes_edge = !edit.public_prefixes.empty() || ListGatewayNumbers() != old_gateways;
     // No packet depends on a new host before it has a port, whose update brings all earlier epochs along.

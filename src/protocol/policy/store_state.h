@@ -49,7 +49,8 @@ struct PolicyView::State {
   Cluster cluster;
   PlacementTable placements;
   ScopeMap scopes;
-  ScopeMap snapshot_scopes;  // Copies of those that have not changed since the last snapshot.
+  ScopeMap snapshot_scopes;                         // Copies of those that have not changed since the last snapshot.
+  std::shared_ptr<const Cluster> snapshot_cluster;  // The same, or null.
   absl::btree_set<std::pair<ScopeId, TenantId>> referrers;  // Role::kEnforce: each shared group's tenants.
   Subscriptions subscriptions;                              // Role::kDistribute.
 };

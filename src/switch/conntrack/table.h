@@ -8,7 +8,8 @@
 // The memory is never stale, but a process may be killed at any instruction. Each change therefore ends with the one
 // store that makes it visible, and a replicated change takes its new version first.
 //
-// Calls for partitions of different shards may run in parallel, except those that create, discard or charge one.
+// Calls for partitions of different shards may run in parallel, but only one at a time may create, discard or
+// charge a partition.
 #pragma once
 
 #include <map>
@@ -74,6 +75,7 @@ class Table {
   void SetTenantUsage(Partition& partition, SharedUsage* tenant_usage);
   // Adds the shard's changes to those two. Doing so for each entry would make threads contend for the counters.
   void PublishUsage(size_t shard_index);
+  // For the thread that creates and discards them.
   const std::map<PortId, Partition>& partitions() const { return partitions_; }
   const absl::btree_map<PortId, Partition*>& GetShardPartitions(size_t shard_index) const {
     return shards_[shard_index].partitions;
@@ -152,6 +154,10 @@ class Table {
   }
   // Null for a page without entries. `slot` is below GetSlotLimit().
   Partition* FindPageOwner(Slot slot) const { return page_states_[slot >> kSlotBits].owner; }
+  // Also null for another shard's page, whose owner may be freed at any time.
+  Partition* FindPageOwner(Slot slot, size_t shard_index) const {
+    return page_states_[slot >> kSlotBits].owner_shard == shard_index ? FindPageOwner(slot) : nullptr;
+  }
   Slot GetSlotLimit() const { return slot_limit_; }
 
   Entry& GetEntry(Slot slot) const {
@@ -216,6 +222,7 @@ class Table {
     bool is_ipv6 = false;
     bool is_unchanged = false;
     PageNumber counter_page = 0;
+    Relaxed<size_t> owner_shard = SIZE_MAX;  // Other shards read it too.
   };
 
   static std::span<PartitionHeader> GetHeaders(const PageStore& pages, PageNumber page) {

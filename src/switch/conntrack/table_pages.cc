@@ -34,7 +34,7 @@ Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared, size_t sh
       pages.FreePage(page);
       continue;
     }
-    page_states_[page] = {.owner = owner, .is_ipv6 = (tag & 1) != 0};
+    page_states_[page] = {.owner = owner, .is_ipv6 = (tag & 1) != 0, .owner_shard = owner->shard_index};
     owner->pages.push_back(page);
     if (owner->IsTable()) table_slot_counts[owner->shard_index] += kCapacities[tag & 1];
   }
@@ -157,8 +157,9 @@ std::string Table::ListUnchangedPages() const {
 }
 
 Partition* Table::FindPartition(PortId port) {
-  const auto found = partitions_.find(port);
-  return found == partitions_.end() ? nullptr : &found->second;
+  const auto& partitions = shards_[GetShardIndex(port)].partitions;
+  const auto found = partitions.find(port);
+  return found == partitions.end() ? nullptr : found->second;
 }
 
 Partition* Table::CreatePartition(PortId port, bool is_table) {
@@ -178,7 +179,10 @@ Partition* Table::CreatePartition(PortId port, bool is_table) {
 void Table::DiscardPartition(PortId port) {
   Partition& partition = partitions_.at(port);
   SetTenantUsage(partition, nullptr);
-  for (const PageNumber page : partition.pages) page_states_[page].owner = nullptr;
+  for (const PageNumber page : partition.pages) {
+    page_states_[page].owner = nullptr;
+    page_states_[page].owner_shard = SIZE_MAX;
+  }
   partition.header->id = 0;
   free_headers_.push_back(std::exchange(partition.header, nullptr));
   shards_[partition.shard_index].partitions.erase(port);
@@ -216,7 +220,10 @@ Slot Table::AllocateSlot(Partition& partition, bool is_ipv6) {
     const PageNumber page = pages_.AllocatePage(partition.id << 1 | (is_ipv6 ? 1 : 0));
     if (page == 0) return kNoSlot;
     ExtendPageStates(page + 1);
-    page_states_[page] = {&partition, GetSlotMask(is_ipv6), is_ipv6};
+    page_states_[page] = {.owner = &partition,
+                          .free_slots = GetSlotMask(is_ipv6),
+                          .is_ipv6 = is_ipv6,
+                          .owner_shard = partition.shard_index};
     partition.pages.push_back(page);
     ++partition.attached_page_count;
     partition.free_slot_counts[is_ipv6] += kCapacities[is_ipv6];

@@ -103,10 +103,9 @@ bool QueryService::IsRestoring(TenantId tenant) const {
   const std::vector<PortId> ports = store.ListPlacedPorts();
   const auto& partitions = dependencies_.datapath.GetTable().partitions();
   return std::ranges::any_of(ports, [&](PortId port) {
-    // A port has no partition while the storage is full.
-    if (const auto found = partitions.find(port); found != partitions.end()) {
+    // A port has no table while the storage is full, or its shard is outdated.
+    if (const auto found = partitions.find(port); found != partitions.end() && found->second.IsTable()) {
       const conntrack::Partition& partition = found->second;
-      if (!partition.IsTable()) return false;
       if (const policy::Port* known = store.FindPort(port)) {
         return (tenant == TenantId{} || known->tenant->id() == tenant) &&
                !dependencies_.datapath.IsTableRestored(partition);

@@ -218,7 +218,8 @@ void SwitchCore::CommitUpdate(Instant now, const std::shared_ptr<PendingUpdate>&
   policy::CommitResult result;
   {
     std::optional<ExclusiveAccess> access;
-    if (datapath_.NeedsExclusiveAccess(*pending.prepared) && !access.emplace(datapath_, std::try_to_lock)) {
+    if (datapath_.NeedsExclusiveAccess(*pending.prepared) &&
+        !access.emplace(datapath_, MakeTime(now), ExclusiveAccess::ForUpdate())) {
       stalled_update_ = update;
       return;
     }

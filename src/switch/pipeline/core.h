@@ -23,7 +23,7 @@ struct Core {
         claims(shared.claims),
         announcement_recovery(shared.announcement_recovery),
         tracker(context, ports, max_entries),
-        drops(context, ports, shared.former_ports) {}
+        drops(context, ports) {}
 
   // The VM's announcement counts even if its packet is dropped.
   void HandleAnnouncement(const LocalPort& port, const packet::AddressAnnouncement& announcement) const {

@@ -58,10 +58,14 @@ class Datapath {
   // Locks every shard, on the control thread. It may nest.
   class ExclusiveAccess {
    public:
+    struct ForUpdate {};
+
     // These two wait for a stalled worker, so they are only for starting and stopping.
     explicit ExclusiveAccess(const Datapath& datapath);
     ExclusiveAccess(const Datapath& datapath, Time time);
     ExclusiveAccess(const Datapath& datapath, std::try_to_lock_t /*tag*/);
+    // For HandlePolicyChange. It omits stalled shards, so it fails only for a datapath that is not active.
+    ExclusiveAccess(const Datapath& datapath, Time time, ForUpdate /*tag*/);
     ExclusiveAccess(const ExclusiveAccess&) = delete;
     ~ExclusiveAccess();
 

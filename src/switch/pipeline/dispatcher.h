@@ -13,7 +13,11 @@
 //
 // Worker 0 is the control thread. It alone runs the HostServices, to which the others post reports. It publishes leases
 // and policy as snapshots, which a shard adopts when it is next locked. Only a change to the set of ports, replicas or
-// hosts needs exclusive access, which is all shards' locks; it is postponed while a shard is stalled.
+// hosts needs exclusive access, which is all shards' locks.
+//
+// An update does not wait for a stalled shard, which becomes outdated instead: its part of the ports, replicas and
+// policy stays as it is. After its worker has finished, no other enters it until the control thread has applied what it
+// has missed. So a shard must read no other shard's part. The HostServices' exclusive work does wait for it.
 //
 // journal/worker-independence.md has the alternatives.
 #pragma once
@@ -42,16 +46,21 @@ class Dispatcher final : private replica::Replicator::Listener {
   Instant GetNextDeadline() const;
   void CollectReports();
   void PublishLeases();
-  // With exclusive access, the caller must then refresh the shards' ports.
+  // These two follow a Store::Commit, in this order.
   void PublishPolicy(const policy::CommitResult& result);
+  void ApplyCommit(const policy::CommitResult& result);
+  void SelectTunnelFormat();
   // Makes the shards that are not locked adopt their snapshots.
   void UpdateIdleShards();
   bool HasExclusiveAccess() const { return exclusive_depth_ > 0; }
   // These two throw ShardStalled.
   void ReadShard(Shard& shard, absl::FunctionRef<void()> read);
   void RunOnShard(PortId port, Time time, absl::FunctionRef<void(Shard&)> work);
-  // They nest. The first returns false, and has locked nothing, if a shard is stalled.
+  // They nest. The first returns false, and has locked nothing, if a shard is stalled. The second leaves such shards
+  // outdated, and updates those that no longer are stalled.
   bool TryLockExclusive();
+  void LockAvailableShards(Time time);
+  void UpdateResumedShards(Time time);
   void UnlockExclusive();
   // Sets the time of the HostServices, and with exclusive access that of the shards.
   void BeginCall(Time time);
@@ -72,6 +81,7 @@ class Dispatcher final : private replica::Replicator::Listener {
   void HandleProgress(PortId id) override { GetShard(id).core.held.RequestReplay(id); }
 
   bool HasExclusiveAccess(const Worker& worker) const { return worker.index == 0 && exclusive_depth_ > 0; }
+  bool HasExclusiveAccess(const Shard& shard) const { return exclusive_depth_ > 0 && !shard.core.context.is_outdated; }
   void ProcessInboxes(Worker& worker, Time time);
   // Returns one of the worker's pending shards, and whether it is locked. Otherwise it is stalled.
   std::pair<Shard*, bool> LockPendingShard(const Worker& worker);
@@ -81,10 +91,12 @@ class Dispatcher final : private replica::Replicator::Listener {
   void PublishShard(Worker& worker, Shard& shard);
   void FlushOutput(Worker& worker);
   void AddToBacklog(Worker& worker, Shard& shard, const Inbox& inbox);
+  void BeginExclusiveAccess(Shard& shard);
   void RunHostWork(Time time, bool ticks);
 
   TableClock clock_;
   int exclusive_depth_ = 0;
+  uint64_t outdated_shards_ = 0;  // A bit for each.
   Instant exclusive_retry_time_ = Instant::min();
 };
 

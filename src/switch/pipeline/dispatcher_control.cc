@@ -39,7 +39,7 @@ void Dispatcher::HandleBinding(PortId id, replica::ReplicatedPort& port) {
 void Dispatcher::HandleUnbinding(PortId id) {
   shared.locations.StopAnnouncement(id);
   shared.port_states.DetachState(*shared.ports.Find(id));
-  shared.former_ports.Add(*shared.ports.Find(id));
+  GetShard(id).core.drops.AddFormerPort(*shared.ports.Find(id));
   shared.ports.Erase(id);
 }
 
@@ -49,7 +49,9 @@ void Dispatcher::BeginCall(Time time) {
   host.context.BeginCall(workers.front(), time);
   clock_.UpdateIfDue(host.context);
   if (exclusive_depth_ == 0) return;
-  for (Shard& shard : shards) shard.core.context.BeginCall(workers.front(), time);
+  for (Shard& shard : shards) {
+    if (HasExclusiveAccess(shard)) shard.core.context.BeginCall(workers.front(), time);
+  }
 }
 
 void Dispatcher::FinishCall(Time time) {
@@ -89,6 +91,7 @@ void Dispatcher::PublishPolicy(const policy::CommitResult& result) {
   if (workers.size() == 1) return;
   const auto snapshot = std::make_shared<const policy::PolicyView>(shared.store.TakeSnapshot());
   for (Shard& shard : shards) {
+    if (shard.core.context.is_outdated) continue;
     if (HasExclusiveAccess()) {
       shared.shard_policies[shard.index()] = *snapshot;
       shard.adopted_epoch = snapshot->applied_epoch();
@@ -107,20 +110,45 @@ void Dispatcher::PublishPolicy(const policy::CommitResult& result) {
 void Dispatcher::UpdateIdleShards() {
   for (Shard& shard : shards) {
     if (!shard.new_leases.HasValue() && !shard.new_policy.HasValue()) continue;
-    if (!HasExclusiveAccess() && !shard.lock.TryLock()) continue;
+    if (!HasExclusiveAccess(shard) && !shard.lock.TryLock()) continue;
     shard.AdoptSnapshots();
-    if (!HasExclusiveAccess()) shard.lock.Unlock();
+    if (!HasExclusiveAccess(shard)) shard.lock.Unlock();
+  }
+}
+
+// A store that lacks this host may lack the cluster scope, and its default version would select cleartext.
+void Dispatcher::SelectTunnelFormat() {
+  if (host.context.host != HostNumber{})
+    workers.front().codec.state().RaiseClusterVersion(shared.store.GetClusterVersion());
+}
+
+void Dispatcher::ApplyCommit(const policy::CommitResult& result) {
+  if (!HasExclusiveAccess()) return shared.ports.RefreshTenants(result);
+  if (result.hosts_changed) host.RefreshHost();
+  SelectTunnelFormat();
+  shared.replicator.HandlePolicyChange(result);
+  shared.ports.RefreshPorts(result);
+  shared.ports.RefreshTenants(result);
+  TenantChanges changes;
+  changes.AddCommit(result);
+  if (shared.edge) host.gateway->RefreshTenants(changes);
+  shared.port_states.FreeDetachedState();
+  if (outdated_shards_ == 0) shared.locations.EraseAppliedLocations();
+  for (Shard& shard : shards) {
+    if (!HasExclusiveAccess(shard)) continue;
+    shared.ports.RefreshShard(shard.index(), changes);
+    shard.RequestReplay();
   }
 }
 
 void Dispatcher::ReadShard(Shard& shard, absl::FunctionRef<void()> read) {
-  if (exclusive_depth_ > 0) return read();
+  if (HasExclusiveAccess(shard)) return read();
   if (!TryReadShard(shard, read)) throw ShardStalled();
 }
 
 void Dispatcher::RunOnShard(PortId port, Time time, absl::FunctionRef<void(Shard&)> work) {
   Shard& shard = GetShard(port);
-  if (exclusive_depth_ == 0 && !shard.lock.LockUnlessStalled()) throw ShardStalled();
+  if (!HasExclusiveAccess(shard) && !shard.lock.LockUnlessStalled()) throw ShardStalled();
   BeginCall(time);
   EnterShard(workers.front(), shard, time);
   work(shard);
@@ -129,6 +157,7 @@ void Dispatcher::RunOnShard(PortId port, Time time, absl::FunctionRef<void(Shard
 }
 
 bool Dispatcher::TryLockExclusive() {
+  if (outdated_shards_ != 0) return false;
   if (exclusive_depth_ == 0) {
     if (std::ranges::any_of(shards, [](const Shard& shard) { return shard.lock.IsStalled(); })) return false;
     for (size_t index = 0; index < shards.size(); ++index) {
@@ -136,23 +165,63 @@ bool Dispatcher::TryLockExclusive() {
       while (index > 0) shards[--index].lock.Unlock();
       return false;
     }
-    for (Shard& shard : shards) {
-      shard.lock.SetExclusive(true);
-      shard.core.context.worker = &workers.front();
-      shard.AdoptSnapshots();
-    }
+    for (Shard& shard : shards) BeginExclusiveAccess(shard);
   }
   ++exclusive_depth_;
   return true;
+}
+
+void Dispatcher::BeginExclusiveAccess(Shard& shard) {
+  shard.lock.SetExclusive(true);
+  shard.core.context.worker = &workers.front();
+  shard.AdoptSnapshots();
+}
+
+void Dispatcher::LockAvailableShards(Time time) {
+  if (exclusive_depth_++ > 0) return;
+  const uint64_t previously_outdated = std::exchange(outdated_shards_, 0);
+  for (Shard& shard : shards) {
+    bool& is_outdated = shard.core.context.is_outdated;
+    is_outdated = !(is_outdated ? shard.lock.TryLockIgnoringReservation() : shard.lock.LockUnlessStalled());
+    shard.lock.SetBlocked(is_outdated);
+    if (is_outdated) outdated_shards_ |= shard.GetBit();
+  }
+  for (Shard& shard : shards) {
+    if (HasExclusiveAccess(shard)) BeginExclusiveAccess(shard);
+  }
+  const uint64_t resumed = previously_outdated & ~outdated_shards_;
+  if (resumed == 0) return;
+  BeginCall(time);
+  // Keeps the policy of the ports that have been deleted, until they are unbound.
+  const std::deque<policy::PolicyView> previous_policies = shared.shard_policies;
+  PublishPolicy({});
+  for (Shard& shard : shards) {
+    if ((resumed & shard.GetBit()) == 0) continue;
+    shard.core.context.host = host.context.host;
+    shard.core.context.address = host.context.address;
+    shared.replicator.ApplyPostponedPlacements(shard.index());
+    shared.ports.RefreshOutdatedShard(shard.index());
+  }
+  ApplyCommit({});
+}
+
+void Dispatcher::UpdateResumedShards(Time time) {
+  const auto has_resumed = [](const Shard& shard) { return shard.core.context.is_outdated && !shard.lock.IsLocked(); };
+  if (outdated_shards_ == 0 || std::ranges::none_of(shards, has_resumed)) return;
+  LockAvailableShards(time);
+  UnlockExclusive();
 }
 
 void Dispatcher::UnlockExclusive() {
   if (--exclusive_depth_ > 0) return;
   Worker& worker = workers.front();
   if (worker.needs_flush_under_lock) FlushOutput(worker);
-  for (Shard& shard : shards) PublishShard(worker, shard);
+  for (Shard& shard : shards) {
+    if (!shard.core.context.is_outdated) PublishShard(worker, shard);
+  }
   if (std::exchange(worker.host_inbox.needs_plan, false)) shared.replicator.planner().RequestPlan();
   for (Shard& shard : shards) {
+    if (shard.core.context.is_outdated) continue;
     shard.lock.SetExclusive(false);
     shard.lock.Unlock();
   }
@@ -179,6 +248,7 @@ void Dispatcher::RunHostWork(Time time, bool ticks) {
 
 void Dispatcher::Tick(Time time) {
   BeginCall(time);
+  UpdateResumedShards(time);
   RunHostWork(time, /*ticks=*/true);
   Worker& worker = workers.front();
   for (Shard& shard : shards) {
@@ -192,6 +262,7 @@ void Dispatcher::Tick(Time time) {
 
 Instant Dispatcher::GetNextDeadline() const {
   Instant deadline = std::min(host.GetNextDeadline(), std::max(host.GetExclusiveDeadline(), exclusive_retry_time_));
+  if (outdated_shards_ != 0) deadline = std::min(deadline, host.context.now + kStallRetryInterval);
   for (const Shard& shard : shards) {
     const Instant earliest_time = shard.lock.IsStalled() ? host.context.now + kStallRetryInterval : Instant::min();
     deadline = std::min(deadline, std::max(shard.GetPublishedDeadline(), earliest_time));

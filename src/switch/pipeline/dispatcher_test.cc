@@ -13,6 +13,12 @@ constexpr size_t kThreadCount = 3;
 constexpr size_t kPairCount = 6;
 constexpr size_t kFlowsPerRound = 24;
 
+proto::Change DeletePort(const Vm& vm) {
+  proto::Change change;
+  change.set_delete_port(vm.port);
+  return change;
+}
+
 // One worker of every host. It passes what it sends on to the receiving host itself.
 class ThreadWorker final : public Output {
  public:
@@ -169,6 +175,27 @@ TEST_F(DispatcherTest, ShardsShareOneQuota) {
             1000 * kFlowsPerRound - entry_count);
 }
 
+// Each pause is longer than the stall timeout, so the workers resume while the control thread changes the other shards.
+TEST_F(DispatcherTest, PortsAndHostsChangeWhileWorkersPause) {
+  constexpr size_t kRoundCount = 1500;
+  StartFleet(/*stall_timeout=*/0s);
+  EXPECT_EQ(SendRound(workers[0], 0, false), kFlowsPerRound);
+  std::atomic<size_t> delivered_count = 0;
+  const auto run_round = [&](ThreadWorker& worker, uint16_t round) {
+    worker.on_delivery = [] { std::this_thread::sleep_for(500us); };
+    delivered_count += SendRound(worker, 0, round % 2 != 0);
+  };
+  RunRounds(kRoundCount, run_round, [&](size_t step) {
+    const Vm vm{300 + step / 2, step % 2, "10.0.2.1", 2 + step / 4, 3};
+    fleet.Commit(vm.tenant, {vm.PutPort()});
+    fleet.Commit(0, {PutHost(step % 4, /*is_draining=*/step % 8 < 4)});
+    if (step % 6 == 5) fleet.Commit(vm.tenant, {DeletePort(vm)});
+  });
+  fleet.Run(100ms);
+  EXPECT_EQ(delivered_count + fleet.TakeDeliveries().size(), kRoundCount * kFlowsPerRound);
+  for (const size_t index : {0, 1}) EXPECT_EQ(fleet.GetDatapath(index).GetStatus().stalled_shard_count, 0);
+}
+
 // Worker 1 of host 1 is paused in the shard of servers[0].
 class StalledShardTest : public DispatcherTest {
  protected:
@@ -186,10 +213,8 @@ class StalledShardTest : public DispatcherTest {
       resumed_count_ = workers[0].SendFrames({now}, 0, {frame});
     });
     pause_.wait();
-    const auto get_shard = [&](const Vm& vm) {
-      return conntrack::GetShardIndex(PortId{vm.port}, fleet.config.GetShardCount());
-    };
-    stalled_flow_count = std::ranges::count(servers, get_shard(servers[0]), get_shard) * kFlowsPerRound / kPairCount;
+    const auto is_stalled = [&](const Vm& vm) { return IsStalled(vm.port); };
+    stalled_flow_count = std::ranges::count_if(servers, is_stalled) * kFlowsPerRound / kPairCount;
   }
   ~StalledShardTest() override {
     if (thread_.joinable()) ResumeWorker();
@@ -200,6 +225,26 @@ class StalledShardTest : public DispatcherTest {
     resumption_.count_down();
     thread_.join();
     return resumed_count_;
+  }
+  bool IsStalled(uint64_t port) const {
+    const size_t shard_count = fleet.config.GetShardCount();
+    return conntrack::GetShardIndex(PortId{port}, shard_count) ==
+           conntrack::GetShardIndex(PortId{servers[0].port}, shard_count);
+  }
+  // On host 1.
+  Vm CreateServer(bool is_stalled) {
+    uint64_t port = servers.back().port + 1;
+    while (IsStalled(port) != is_stalled) ++port;
+    const Vm& server = servers.emplace_back(Vm{port, 1, "10.0.1." + std::to_string(servers.size() + 1)});
+    fleet.Commit(1, {server.PutPort(), server.PutRule(proto::Rule::INGRESS)});
+    return server;
+  }
+  // Returns the number of delivered frames.
+  size_t SendDatagram(const Vm& source, const Vm& destination) {
+    const Bytes frame = packet::BuildVmFrame(PortId{source.port}, source.BuildTo(destination).BuildUdp(0, 0));
+    const size_t delivered_count = workers[1].SendFrames({now}, source.host_index, {frame});
+    RunFleet(50ms);
+    return delivered_count + fleet.TakeDeliveries().size();
   }
   void RunFleet(Duration duration) {
     fleet.Run(duration);
@@ -239,6 +284,46 @@ TEST_F(StalledShardTest, EditsApplyToOtherShardsAtOnceAndToTheBacklogLater) {
   }
   EXPECT_EQ(ResumeWorker(), 1);
   EXPECT_EQ(fleet.GetDatapath(1).GetMinShardEpoch(), stalled_epoch + 3);
+}
+
+TEST_F(StalledShardTest, NewPortWorksAtOnceInAnotherShardAndLaterInTheStalledOne) {
+  const Vm other_server = CreateServer(/*is_stalled=*/false);
+  const Vm stalled_server = CreateServer(/*is_stalled=*/true);
+  fleet.Commit(0, {PutHost(2, /*is_draining=*/true)});
+  RunFleet(3s);
+  EXPECT_EQ(SendRound(workers[1], 0, false), kFlowsPerRound - stalled_flow_count);
+  EXPECT_EQ(SendDatagram(clients[1], other_server), 1);
+  EXPECT_EQ(SendDatagram(clients[1], stalled_server), 0);
+  // The worker must not judge the backlog without the updates.
+  EXPECT_EQ(ResumeWorker(), 1);
+  RunFleet(50ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), stalled_flow_count + 1);
+  EXPECT_EQ(fleet.GetDatapath(1).GetMinShardEpoch(), fleet.GetHost(1).store.applied_epoch());
+  EXPECT_EQ(fleet.GetDatapath(1).GetDropCounts(), DropCounts{});
+}
+
+TEST_F(StalledShardTest, DeletedPortGetsNoPacketFromTheBacklog) {
+  EXPECT_EQ(SendDatagram(clients[0], servers[0]), 0);
+  fleet.Commit(1, {DeletePort(servers[0])});
+  EXPECT_EQ(ResumeWorker(), 1);
+  RunFleet(1s);
+  EXPECT_TRUE(fleet.TakeDeliveries().empty());
+  EXPECT_EQ(fleet.GetDatapath(1).GetTable().FindPartition(PortId{servers[0].port}), nullptr);
+}
+
+TEST_F(StalledShardTest, PortThatLeavesAndReturnsKeepsTheFlowsOfBothHosts) {
+  Vm& server = servers[0];
+  for (const size_t host_index : {2, 1}) {
+    server.host_index = host_index;
+    fleet.Commit(1, {server.PutPort()});
+    RunFleet(3s);
+    if (host_index == 2) EXPECT_EQ(SendDatagram(clients[1], server), 1);
+  }
+  ResumeWorker();
+  RunFleet(1s);
+  // No rule lets the server open a flow.
+  for (const size_t index : {0, 1}) EXPECT_EQ(SendDatagram(server, clients[index]), 1);
+  EXPECT_EQ(SendDatagram(server, clients[2]), 0);
 }
 
 TEST_F(StalledShardTest, FullBacklogIsCountedForItsTenant) {

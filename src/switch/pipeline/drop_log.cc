@@ -23,7 +23,8 @@ std::string_view GetDropReasonName(DropReason reason) {
 void DropLog::Record(const PacketDisposition& drop, const DroppedPacket& packet) {
   // Without a local port, only a packet from the tunnel has a `destination_port`.
   const PortId id = packet.destination_port != PortId{} ? packet.destination_port : packet.source_port;
-  AddSample(packet.port != nullptr ? *packet.port->tenant : ports_.GetTenant(former_ports_.FindTenant(ports_, id)),
+  AddSample(packet.port != nullptr ? *packet.port->tenant
+                                   : ports_.GetTenant(context_, former_ports_.FindTenant(ports_, context_, id)),
             {.reason = drop.reason,
              .source_port = packet.source_port,
              .destination_port = packet.destination_port,

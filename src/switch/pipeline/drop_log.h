@@ -27,15 +27,15 @@ class DropLog {
  public:
   static constexpr size_t kSamplesPerTenant = 64;
 
-  DropLog(const Context& context, PortTable& ports, const FormerPorts& former_ports)
-      : context_(context), ports_(ports), former_ports_(former_ports) {}
+  DropLog(const Context& context, PortTable& ports) : context_(context), ports_(ports) {}
 
+  void AddFormerPort(const LocalPort& port) { former_ports_.Add(port); }
   void Record(const PacketDisposition& drop, const DroppedPacket& packet = {});
   // Sets the sample's sequence, time and epoch. A tenant that has had no port here becomes 0.
-  void RecordSample(const DropSample& sample) { AddSample(ports_.GetTenant(sample.tenant), sample); }
+  void RecordSample(const DropSample& sample) { AddSample(ports_.GetTenant(context_, sample.tenant), sample); }
 
   bool HasRecentTableFullDrop() const { return context_.now < last_table_full_time_ + 1min; }
-  // In both, tenant 0 means all tenants.
+  // Both are for the control thread. Tenant 0 means all tenants.
   DropCounts GetCounts(TenantId tenant) const;
   void AppendSamples(TenantId tenant, std::vector<DropSample>& samples) const;
   // Sorts `samples`, oldest first, and keeps kSamplesPerTenant of each tenant.
@@ -46,7 +46,7 @@ class DropLog {
 
   const Context& context_;
   PortTable& ports_;
-  const FormerPorts& former_ports_;
+  FormerPorts former_ports_;
   DropCounts counts_{};
   Instant last_table_full_time_ = Instant::min();
 };

@@ -108,8 +108,9 @@ void Edge::SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacke
                       .sender = context_.address,
                       .send_time = EncodeSendTime(context_.now),
                       .flags = PacketHeader::kExternal};
-  const Endpoint host =
-      port != nullptr ? core_.locations.Resolve(port->id, {port->binding, port->host->tunnel}).peer : Endpoint{};
+  const Endpoint host = port != nullptr
+                            ? core_.locations.Resolve(port->id, {port->binding, context_.store.GetTunnel(*port)}).peer
+                            : Endpoint{};
   if (host == Endpoint{}) {
     context_.worker->host_inbox.needs_update = true;  // The relay may have deferred the port's creation.
     return RecordDrop({DropReason::kNoRoute}, header, &ip);

@@ -68,7 +68,7 @@ class Edge {
     return std::min(context_.GetAppliedEpoch(), tenant.max_epoch());
   }
   TenantClassifier& GetClassifier(TenantId tenant) const {
-    return core_.ports.GetTenant(tenant).shards[context_.shard_index].classifier;
+    return core_.ports.GetTenant(context_, tenant).shards[context_.shard_index].classifier;
   }
   // `tuple` is as the outside sends it, to the public or the private address.
   policy::Verdict ComputeVerdict(const Subject& subject, packet::Tuple tuple, bool is_outside_initiator);

@@ -29,7 +29,7 @@ void RetainDeniedFlow(Context& context, Tracker& tracker, const PeerOutages& out
   if (!entry.HasAny(Entry::kBlocked)) return;
   // A stale entry's peer may be outdated.
   const policy::Port* remote = context.store.FindPort(entry.remote_port);
-  const Endpoint peer = remote != nullptr ? remote->host->tunnel : Endpoint{};
+  const Endpoint peer = remote != nullptr ? context.store.GetTunnel(*remote) : Endpoint{};
   if (peer == Endpoint{} || peer == context.address) return;
   std::vector<Endpoint>& watched_peers = context.worker->host_inbox.watched_peers;
   if (watched_peers.empty() || watched_peers.back() != peer) watched_peers.push_back(peer);

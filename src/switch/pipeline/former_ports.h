@@ -1,5 +1,5 @@
-// The tenants of the ports that have left this host. A VM and its peers send here until they learn of a migration, and
-// those drops belong in the tenant's counts, although the policy may no longer have the tenant.
+// The tenants of one shard's ports that have left this host. A VM and its peers send here until they learn of a
+// migration, and those drops belong in the tenant's counts, although the policy may no longer have the tenant.
 #pragma once
 
 #include <deque>
@@ -19,9 +19,9 @@ class FormerPorts {
   }
 
   // Returns 0 if `id` is unknown, or a restore has given its tenant's number to another project.
-  TenantId FindTenant(const PortTable& ports, PortId id) const {
+  TenantId FindTenant(const PortTable& ports, const Context& context, PortId id) const {
     const auto found = owners_.find(id);
-    const Tenant* tenant = found != owners_.end() ? ports.FindTenant(found->second.tenant) : nullptr;
+    const Tenant* tenant = found != owners_.end() ? ports.FindTenant(context, found->second.tenant) : nullptr;
     return tenant != nullptr && tenant->project_fingerprint == found->second.project_fingerprint ? tenant->id
                                                                                                  : TenantId{};
   }

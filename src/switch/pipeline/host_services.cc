@@ -111,6 +111,7 @@ void HostServices::ApplyPendingEpochs() {
 void HostServices::RefreshHost() {
   const policy::Host* host = context.store.FindHostById(host_id_);
   for (Context& each : shared_.contexts) {
+    if (each.is_outdated) continue;
     each.host = host != nullptr ? host->number : HostNumber{};
     if (host != nullptr) each.address = host->tunnel;
   }

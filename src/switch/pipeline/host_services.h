@@ -15,7 +15,7 @@ class alignas(64) HostServices {
   HostServices(SharedState& shared, std::string host_id)
       : context(shared.contexts.back()),
         ports(shared.ports),
-        drops(context, ports, shared.former_ports),
+        drops(context, ports),
         gateway(shared.edge ? std::make_unique<GatewayServices>(shared) : nullptr),
         shared_(shared),
         host_id_(std::move(host_id)) {}

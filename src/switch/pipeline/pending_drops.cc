@@ -59,8 +59,8 @@ void PendingDrops::CountUnanswered() {
 }
 
 void PendingDrops::CountDrops(PortId port_id, const FlowId& id, const Flow& flow, size_t count) {
-  Tenant& tenant =
-      ports_.GetTenant(ports_.HasCounters(flow.tenant, flow.project_fingerprint) ? flow.tenant : TenantId{});
+  Tenant& tenant = ports_.GetTenant(
+      context_, ports_.HasCounters(context_, flow.tenant, flow.project_fingerprint) ? flow.tenant : TenantId{});
   const IpPacket ip{.tuple = id.second.ToTuple()};
   tenant.shards[context_.shard_index].CountRefusedOpen(context_.now, port_id, ip, flow.verdict);
   drops_.RecordSample({.reason = flow.reason,

@@ -155,7 +155,7 @@ PacketDisposition PinRecovery::RecoverPin(Core& core, const OutboundPacket& pack
     query->next_send_time = context.now + wait.retry_interval;
     for (const PortId owner : query->pending_owners) {
       const policy::Port& remote = *context.store.FindPort(owner);
-      SendOwnerMessage(context, core.locations.Resolve(owner, {remote.binding, remote.host->tunnel}).peer,
+      SendOwnerMessage(context, core.locations.Resolve(owner, {remote.binding, context.store.GetTunnel(remote)}).peer,
                        {.receiving_port = owner,
                         .sending_port = port.id,
                         .nonce = query->nonce,

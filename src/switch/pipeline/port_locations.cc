@@ -84,11 +84,12 @@ void PortLocations::Tick() {
   size_t scan_count = 0;
   for (size_t count = 0; count < kMaxPortsPerTick && scan_count < kMaxScansPerTick; ++count) {
     if (context_.now < GetNextDeadline()) return;
-    const LocalPort& port = *ports_.Find(due_ports_.begin()->second);
+    LocalPort& port = *ports_.Find(due_ports_.begin()->second);
     Announcement& announcement = announcements_.at(port.id);
     if (announcement.next_scan <= context_.now) {
       if (!port.partition->pages.empty()) ++scan_count;
       ScanEntries(port, announcement);
+      port.is_scanned_for_peers = announcement.cursor != 0;
     }
     const Instant deadline = std::min(announcement.next_scan, SendAnnouncements(port, announcement));
     port.partition->header->is_announced = deadline == Instant::max();

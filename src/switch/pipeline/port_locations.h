@@ -27,8 +27,6 @@ class PortLocations {
   // Announces to the port's previous hosts, every entry's peer and the gateways, until each has applied the binding.
   void StartAnnouncement(const LocalPort& port);
   void StopAnnouncement(PortId port);
-  // The port's entries must not move meanwhile.
-  bool IsScanning(PortId port) const { return announcements_.contains(port) && announcements_.at(port).cursor != 0; }
   // Returns false if `body` is malformed.
   bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
   void Tick();

@@ -23,7 +23,7 @@ class alignas(64) ShardLock {
   // Must precede any use by a second thread.
   void SetStallTimeout(Duration timeout) { stall_timeout_ = timeout; }
 
-  bool TryLock() { return !IsReserved() && TryLockIgnoringReservation(); }
+  bool TryLock() { return !IsBlocked() && !IsReserved() && TryLockIgnoringReservation(); }
   // Returns false if the owner is stalled. Only the first waiter spends the timeout to detect that.
   bool LockUnlessStalled() { return TryLock() || WaitForOwner(); }
   void Unlock() { AdvanceSequence(1); }
@@ -32,13 +32,19 @@ class alignas(64) ShardLock {
   void ReportProgress() { AdvanceSequence(2); }
   // For the owner. While it is set, waiters have no timeout.
   void SetExclusive(bool is_exclusive) { is_exclusive_.store(is_exclusive, std::memory_order_relaxed); }
-  bool IsStalled() const { return sequence_.load() == stalled_sequence_.load(); }
+  bool IsStalled() const { return IsBlocked() || sequence_.load() == stalled_sequence_.load(); }
+  bool IsLocked() const { return sequence_.load() % 2 != 0; }
 
- private:
+  // A blocked lock stays stalled after its owner has unlocked it, and is for the thread that calls the next function.
+  // One that has just seen it unblocked may still take it once.
+  void SetBlocked(bool is_blocked) { is_blocked_ = is_blocked; }
   bool TryLockIgnoringReservation() {
     uint64_t sequence = sequence_.load(std::memory_order_relaxed);
     return sequence % 2 == 0 && sequence_.compare_exchange_strong(sequence, sequence + 1);
   }
+
+ private:
+  bool IsBlocked() const { return is_blocked_.load(); }
   void AdvanceSequence(uint64_t step) {
     sequence_.store(sequence_.load(std::memory_order_relaxed) + step, std::memory_order_release);
   }
@@ -53,6 +59,7 @@ class alignas(64) ShardLock {
   // Until then the lock is for threads that have waited long. It expires, because such a thread may be paused too.
   std::atomic<Instant> reservation_expiry_ = Instant::min();
   std::atomic<bool> is_exclusive_ = false;
+  std::atomic<bool> is_blocked_ = false;
   Duration stall_timeout_{};
 };
 

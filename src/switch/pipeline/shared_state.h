@@ -1,5 +1,5 @@
-// What all shards of a datapath use. A shard changes only its own ports' part of it; every other change needs
-// exclusive access.
+// What all shards of a datapath use. A shard reads and changes only its own ports' part of it, except for `locations`
+// and `outages`, whose changes need the locks of all shards.
 #pragma once
 
 #include <deque>
@@ -7,7 +7,6 @@
 #include "switch/pipeline/announcement_recovery.h"
 #include "switch/pipeline/claim_requester.h"
 #include "switch/pipeline/edge_state.h"
-#include "switch/pipeline/former_ports.h"
 #include "switch/pipeline/gateway_selector.h"
 #include "switch/pipeline/peer_outages.h"
 #include "switch/pipeline/port_locations.h"
@@ -47,7 +46,6 @@ struct SharedState {
   std::deque<Context> contexts;  // One for each shard, and then that of the HostServices.
   PortStateStore port_states{contexts.back()};
   PortTable ports;
-  FormerPorts former_ports;
   PortLocations locations;
   PeerOutages outages{contexts.back()};
   GatewaySelector gateways{contexts.back(), ports};

@@ -37,7 +37,7 @@ inline VersionedVerdict Classify(const Context& context, const LocalPort& port, 
   return {use != VerdictUse::kRevalidation
               ? compute()
               : context.verdicts.FindOrCompute(context.now, epoch, initiator->id, responder->id, flow, compute),
-          epoch, remote->binding, remote->host->tunnel};
+          epoch, remote->binding, context.store.GetTunnel(*remote)};
 }
 
 // Null unless `remote_port` is the number of an assignment that exists at the applied epoch.

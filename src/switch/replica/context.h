@@ -60,7 +60,10 @@ struct Context : Resources {
 
   lease::LeaseSet& leases;
   Outbox outbox;
-  HostNumber host{};             // 0 until the policy names this host.
+  HostNumber host{};  // 0 until the policy names this host.
+  // For the control thread. The shard was stalled during an update, and its worker may be running without that update.
+  // So the control thread must change nothing that the shard reads, even with exclusive access.
+  bool is_outdated = false;
   Instant now = Instant::min();  // Of the call in progress.
   std::mt19937_64 random;
 };

@@ -53,6 +53,7 @@ void Holder::PutReplica(Partition& partition, const policy::Placement& placement
       fill_request_interval_ = kMinFillRequestInterval;
     }
   }
+  replica.placement = unfilled_ports_.contains(header.port) ? std::make_unique<policy::Placement>(placement) : nullptr;
   if (placement.host != HostNumber{}) return;
   UpdateRefill(replica, placement);
   if (refills_.contains(header.port)) next_refill_run_ = context_.now;
@@ -86,8 +87,7 @@ void Holder::RequestFill(PortId port) {
   SendFillRequest(port);
   if (is_host_filling || context_.now < *replica.silence_start + kRefillDelay || !context_.CanAdmit(context_.now))
     return;
-  if (const std::optional<policy::Placement> placement = context_.store.FindPlacement(port))
-    UpdateRefill(replica, *placement);
+  if (replica.placement) UpdateRefill(replica, *replica.placement);
   if (const auto found = refills_.find(port); found != refills_.end() && RunRefill(port, found->second))
     refills_.erase(found);
 }

@@ -19,6 +19,8 @@ class Holder {
   explicit Holder(Context& context) : context_(context) {}
 
   void PutReplica(Partition& partition, const policy::Placement& placement);
+  // The replica stays, but the policy no longer has its placement.
+  void ErasePlacement(PortId port) { replicas_.at(port).placement.reset(); }
   void EraseReplica(PortId port);
   bool HasReplica(PortId port) const { return replicas_.contains(port); }
 
@@ -40,6 +42,7 @@ class Holder {
     HostNumber host{};
     Epoch binding = 0;
     Epoch listing = 0;
+    std::unique_ptr<policy::Placement> placement;  // While it is unfilled, and the policy has one.
     // Of the current stream.
     uint64_t nonce = 0;
     uint64_t token = 0;

@@ -50,10 +50,11 @@ Replicator::Replicator(Context& context, absl::FunctionRef<Context&(size_t)> get
   for (size_t index = 0; index < context.table.shard_count(); ++index) shards_.emplace_back(get_shard_context(index));
   for (const conntrack::ImportedEntry& entry : imported_entries) {
     import_epoch_ = std::max(import_epoch_, entry.file_epoch);
-    imported_records_[entry.port].push_back(
-        {conntrack::Key::FromTuple(entry.tuple), entry.remote_port, entry.admission_epoch,
-         static_cast<uint32_t>(context.GenerateNonzero()),
-         Record::MakeFlags(entry.is_initiator, entry.is_confirmed, entry.is_closed)});
+    GetShard(entry.port)
+        .imported_records[entry.port]
+        .push_back({conntrack::Key::FromTuple(entry.tuple), entry.remote_port, entry.admission_epoch,
+                    static_cast<uint32_t>(context.GenerateNonzero()),
+                    Record::MakeFlags(entry.is_initiator, entry.is_confirmed, entry.is_closed)});
   }
 }
 
@@ -76,8 +77,9 @@ void Replicator::AdoptCommittedEpoch(Epoch epoch) {
 }
 
 ReplicatedPort* Replicator::FindPort(PortId id) const {
-  const auto found = port_index_.find(id);
-  return found != port_index_.end() ? found->second : nullptr;
+  const auto& ports = shards_[context_.table.GetShardIndex(id)].ports;
+  const auto found = ports.find(id);
+  return found != ports.end() ? found->second : nullptr;
 }
 
 bool Replicator::CanActivate() const {
@@ -90,7 +92,9 @@ void Replicator::ActivateIfReady() {
   if (is_active_) return;
   if (!CanActivate()) return ServeUnchangedTables();
   is_active_ = true;
-  if (HasHadEarlierTable()) imported_records_.clear();
+  if (HasHadEarlierTable()) {
+    for (Shard& shard : shards_) shard.imported_records.clear();
+  }
   planner_.RequestPlan();
   std::vector<PortId> ids = context_.store.ListPlacedPorts();
   for (const auto& [id, partition] : context_.table.partitions()) {
@@ -98,10 +102,12 @@ void Replicator::ActivateIfReady() {
   }
   for (const PortId id : ids) ApplyPlacement(id);
   // The rest belong to ports for which the controller has yet to write a placement.
-  std::erase_if(imported_records_, [&](const auto& item) {
-    const policy::Port* port = context_.store.FindPort(item.first);
-    return port == nullptr || port->host_number != context_.host;
-  });
+  for (Shard& shard : shards_) {
+    std::erase_if(shard.imported_records, [&](const auto& item) {
+      const policy::Port* port = context_.store.FindPort(item.first);
+      return port == nullptr || port->host_number != context_.host;
+    });
+  }
 }
 
 // The policy cache may be older than the table, and no relay may be reachable. A table with the binding that the policy
@@ -123,20 +129,30 @@ void Replicator::HandlePolicyChange(const policy::CommitResult& result) {
   for (const PortId id : result.placement_changes) ApplyPlacement(id);
   // A port's tenant may arrive or leave apart from its placement.
   for (const policy::PortChange& change : result.port_changes) {
-    if ((change.new_host == context_.host) != served_ports_.contains(change.port)) ApplyPlacement(change.port);
+    if ((change.new_host == context_.host) != IsServed(change.port)) ApplyPlacement(change.port);
   }
 }
 
-void Replicator::ApplyPlacement(PortId id) {
+void Replicator::ApplyPostponedPlacements(size_t shard_index) {
+  for (const auto& [id, epoch] : std::exchange(shards_[shard_index].postponed_placements, {}))
+    ApplyPlacement(id, epoch);
+}
+
+void Replicator::ApplyPlacement(PortId id, Epoch applied_epoch) {
+  Shard& shard = GetShard(id);
+  if (shard.context.is_outdated) {
+    shard.postponed_placements[id] = applied_epoch;
+    return;
+  }
   const policy::Placement placement =
-      context_.store.FindPlacement(id).value_or(policy::Placement{.epoch = context_.GetAppliedEpoch()});
+      context_.store.FindPlacement(id).value_or(policy::Placement{.epoch = applied_epoch});
   const Epoch binding = placement.host != HostNumber{} && placement.host == context_.host ? placement.binding : 0;
   const Epoch listing = FindListing(placement, context_.host);
   Partition* partition = context_.table.FindPartition(id);
   if (partition == nullptr && binding == 0 && listing == 0) return;
   Epoch& placement_epoch = context_.pages.progress().placement_epoch;
   // A deferred delisting has raised it already. The applied epoch may now be a watermark that the cache lacks.
-  if (placement.binding != 0 || !deferred_delistings_.contains(id))
+  if (placement.binding != 0 || !shard.deferred_delistings.contains(id))
     placement_epoch = std::max(placement_epoch, placement.epoch);
   conntrack::OrderStores();
 
@@ -145,8 +161,8 @@ void Replicator::ApplyPlacement(PortId id) {
     const Epoch old_listing = std::max(partition->header->binding, partition->header->listing);
     if (listing == 0 || listing > old_listing) {
       if (binding == 0 && DeferDelisting(*partition, placement)) return;
-      GetShard(id).holder.EraseReplica(id);
-      imported_records_.erase(id);
+      shard.holder.EraseReplica(id);
+      shard.imported_records.erase(id);
       if (const KeptEntries kept = GetKeptEntries(placement, context_.host, old_listing); kept != KeptEntries::kNone) {
         partition->header->is_complete = false;
         partition->header->source_writer = 0;
@@ -160,14 +176,14 @@ void Replicator::ApplyPlacement(PortId id) {
       }
     }
   }
-  deferred_delistings_.erase(id);
+  shard.deferred_delistings.erase(id);
   if (binding == 0 && listing == 0) return;
   if (partition == nullptr) partition = context_.table.CreatePartition(id, binding != 0);
   if (partition == nullptr) {
     unallocated_ports_.insert(id);
     next_allocation_ = context_.now + kAllocationRetryInterval;
   } else if (binding != 0) {
-    GetShard(id).holder.EraseReplica(id);
+    shard.holder.EraseReplica(id);
     BindPort(*partition, placement);
   } else {
     ImportAsReplica(*partition, listing, placement.binding);
@@ -189,7 +205,7 @@ bool Replicator::HasHadEarlierTable() const {
 
 // The port has left, and its new host may not have fetched the file's entries. They become a replica, as a table would.
 void Replicator::ImportAsReplica(Partition& partition, Epoch listing, Epoch binding) {
-  const auto imported = imported_records_.extract(partition.header->port);
+  const auto imported = GetShard(partition.header->port).imported_records.extract(partition.header->port);
   // The port's host reads only a listing from before its binding, and only once.
   const bool is_new_replica = partition.IsTable() ? !partition.header->is_restored : partition.header->listing == 0;
   if (!imported || !is_new_replica || listing >= binding || listing > import_epoch_) return;
@@ -207,14 +223,19 @@ void Replicator::PutReplica(Partition& partition, const policy::Placement& place
 // Returns true if `partition` is a replica whose listing ends in an epoch that is not known to be committed.
 bool Replicator::DeferDelisting(Partition& partition, const policy::Placement& placement) {
   const PortId id = partition.header->port;
-  if (!GetShard(id).holder.HasReplica(id)) {
+  Shard& shard = GetShard(id);
+  if (!shard.holder.HasReplica(id)) {
     const std::optional<policy::Placement> saved = saved_placements_.FindPlacement(id);
     if (!saved || partition.IsTable() || saved->host == context_.host) return false;
-    GetShard(id).holder.PutReplica(partition, *saved);
+    shard.holder.PutReplica(partition, *saved);
   }
-  if (context_.IsCommitted(deferred_delistings_.try_emplace(id, placement.epoch).first->second)) return false;
+  if (context_.IsCommitted(shard.deferred_delistings.try_emplace(id, placement.epoch).first->second)) return false;
   uncommitted_ports_.insert(id);
-  if (placement.binding != 0) PutReplica(partition, placement);
+  if (placement.binding != 0) {
+    PutReplica(partition, placement);
+  } else {
+    shard.holder.ErasePlacement(id);
+  }
   return true;
 }
 
@@ -222,8 +243,9 @@ bool Replicator::DeferDelisting(Partition& partition, const policy::Placement& p
 void Replicator::AcceptNewListing(packet::Reader open_body) {
   const auto [port_number, nonce, binding, listing] = ReadFields<4>(open_body);
   const PortId id{port_number};
-  const auto deferred = deferred_delistings_.find(id);
-  if (!open_body.is_valid() || deferred == deferred_delistings_.end()) return;
+  std::map<PortId, Epoch>& deferred_delistings = GetShard(id).deferred_delistings;
+  const auto deferred = deferred_delistings.find(id);
+  if (!open_body.is_valid() || deferred == deferred_delistings.end()) return;
   const std::optional<policy::Placement> placement = context_.store.FindPlacement(id);
   if (!placement || FindListing(*placement, context_.host) != listing) return;
   deferred->second = 0;
@@ -231,14 +253,14 @@ void Replicator::AcceptNewListing(packet::Reader open_body) {
 }
 
 void Replicator::StopServing(PortId id) {
-  if (served_ports_.erase(id) != 0) listener_.HandleUnbinding(id);
+  if (GetShard(id).served_ports.erase(id) != 0) listener_.HandleUnbinding(id);
 }
 
 void Replicator::ErasePort(PortId id) {
   if (!ports_.contains(id)) return;
   StopServing(id);
-  if (ports_.at(id).HasPendingImport()) imported_records_[id] = ports_.at(id).TakeImportedRecords();
-  port_index_.erase(id);
+  if (ports_.at(id).HasPendingImport()) GetShard(id).imported_records[id] = ports_.at(id).TakeImportedRecords();
+  GetShard(id).ports.erase(id);
   ports_.erase(id);
   restoring_ports_.erase(id);
   planner_.RequestPlan();
@@ -264,7 +286,7 @@ void Replicator::BindPort(Partition& partition, const policy::Placement& placeme
     conntrack::OrderStores();
     header.binding = placement.binding;
   }
-  auto imported = imported_records_.extract(header.port);
+  auto imported = GetShard(header.port).imported_records.extract(header.port);
   // A port that has left and returned lists this host since its earlier binding.
   const Epoch own_listing = FindListing(placement, context_.host);
   const bool imports =
@@ -279,7 +301,7 @@ void Replicator::BindPort(Partition& partition, const policy::Placement& placeme
     if (!port.has_placement() && saved && saved->binding == placement.binding) port.SetPlacement(*saved);
   }
   port.SetPlacement(placement);
-  if (served_ports_.contains(header.port)) listener_.HandleProgress(header.port);
+  if (IsServed(header.port)) listener_.HandleProgress(header.port);
 }
 
 // Keeps an existing port. Its replication needs no policy, so it is restored and refilled while its tenant loads.
@@ -288,11 +310,11 @@ ReplicatedPort& Replicator::AddPort(Partition& partition) {
   Shard& shard = GetShard(header.port);
   const auto [position, is_new] = ports_.try_emplace(header.port, shard.context, shard.scheduler, partition);
   if (is_new) context_.table.AttachPartition(partition);
-  port_index_[header.port] = &position->second;
+  shard.ports[header.port] = &position->second;
   restoring_ports_.insert(header.port);
   if (context_.store.FindPort(header.port) == nullptr) {
     StopServing(header.port);
-  } else if (served_ports_.insert(header.port).second) {
+  } else if (shard.served_ports.insert(header.port).second) {
     // Until now the switch lacked the port's policy, so its VM's packets could not extend any timeout.
     if (context_.now > start_time_) header.binding_clock = context_.pages.progress().clock;
     listener_.HandleBinding(header.port, position->second);
@@ -305,7 +327,8 @@ bool Replicator::HandleMessage(Endpoint peer, MessageType type, packet::Reader b
   if (type >= MessageType::kOpen && type <= MessageType::kLookup) {
     const PortId id{packet::Reader(body).Read<uint64_t>()};
     Holder& holder = GetShard(id).holder;
-    if (holder.HasReplica(id) || context_.table.FindPartition(id) != nullptr || imported_records_.contains(id))
+    if (holder.HasReplica(id) || context_.table.FindPartition(id) != nullptr ||
+        GetShard(id).imported_records.contains(id))
       return holder.HandleMessage(peer, type, body);
     return holder.ReportAbsence(peer, body);
   }
@@ -316,7 +339,7 @@ bool Replicator::HandleMessage(Endpoint peer, MessageType type, packet::Reader b
   // A replay costs as much as the port's held packets, so one for each message would starve a restore.
   const uint64_t old_progress_count = port->GetProgressCount();
   const bool is_valid = port->HandleMessage(peer, type, body);
-  if (port->GetProgressCount() != old_progress_count && served_ports_.contains(id)) listener_.HandleProgress(id);
+  if (port->GetProgressCount() != old_progress_count && IsServed(id)) listener_.HandleProgress(id);
   return is_valid;
 }
 
@@ -360,11 +383,12 @@ Instant Replicator::GetNextDeadline() const {
 }
 
 Instant Replicator::GetShardDeadline(size_t shard_index) const {
-  const auto& [context, scheduler, holder] = shards_[shard_index];
+  const Context& context = shards_[shard_index].context;
+  const Scheduler& scheduler = shards_[shard_index].scheduler;
   if (!scheduler.window_waiters.empty() && scheduler.window.HasRoomForLargeRound()) return context.now;
   if (scheduler.window.FindAdmissiblePort()) return context.now;
   return std::min(scheduler.due_ports.empty() ? Instant::max() : scheduler.due_ports.begin()->first,
-                  holder.GetNextDeadline());
+                  shards_[shard_index].holder.GetNextDeadline());
 }
 
 size_t Replicator::CountIncompleteReplicas() {
@@ -374,8 +398,7 @@ size_t Replicator::CountIncompleteReplicas() {
 }
 
 bool Replicator::HasRestoringPort() {
-  return HasMatchingPort(restoring_ports_,
-                         [&](PortId id) { return !ports_.at(id).IsRestored() || !served_ports_.contains(id); });
+  return HasMatchingPort(restoring_ports_, [&](PortId id) { return !ports_.at(id).IsRestored() || !IsServed(id); });
 }
 
 bool Replicator::IsRefilling() const {
@@ -390,7 +413,7 @@ bool Replicator::HasBlockingHolder() {
 
 bool Replicator::HasPendingImport() const {
   if (!has_imported_entries_) return false;
-  return !imported_records_.empty() ||
+  return std::ranges::any_of(shards_, [](const Shard& shard) { return !shard.imported_records.empty(); }) ||
          std::ranges::any_of(ports_, [](const auto& item) { return item.second.HasPendingImport(); });
 }
 

@@ -51,6 +51,8 @@ class Replicator {
   // For another switch's committed epoch, which this switch's relay may not know.
   void AdoptCommittedEpoch(Epoch epoch);
   void HandlePolicyChange(const policy::CommitResult& result);
+  // For a shard that has been outdated. Like a switch that has missed some epochs, it sees only the last placements.
+  void ApplyPostponedPlacements(size_t shard_index);
   // Until the policy is new enough for the table, this switch serves no replicas and changes no partition's role.
   bool is_active() const { return is_active_; }
   void ActivateIfReady();
@@ -61,7 +63,7 @@ class Replicator {
   // Calls of the next six for different shards may run in parallel.
   // Whether HandleMessage may change the set of partitions, and so must run alone.
   bool NeedsExclusiveAccess(MessageType type, PortId id) const {
-    return type == MessageType::kOpen && deferred_delistings_.contains(id);
+    return type == MessageType::kOpen && shards_[context_.table.GetShardIndex(id)].deferred_delistings.contains(id);
   }
   // For the messages between a port's host and its holders. Returns false if `body` is malformed.
   bool HandleMessage(Endpoint peer, MessageType type, packet::Reader body);
@@ -92,13 +94,23 @@ class Replicator {
     Context& context;
     Scheduler scheduler{.window = StreamWindow(context.table.shard_count())};
     Holder holder{context};
+    // Only the control thread changes the rest.
+    absl::flat_hash_map<PortId, ReplicatedPort*> ports;  // Of `ports_`, for each message and each run.
+    // Those that the listener has. The others are replicated, but lack their policy.
+    absl::flat_hash_set<PortId> served_ports;
+    std::map<PortId, Epoch> deferred_delistings;  // Each replica is served until this epoch is committed.
+    std::map<PortId, std::vector<Record>> imported_records;
+    std::map<PortId, Epoch> postponed_placements;  // With the applied epoch of the last change.
   };
 
   Shard& GetShard(PortId id) { return shards_[context_.table.GetShardIndex(id)]; }
   ReplicatedPort* FindPort(PortId id) const;
   bool CanActivate() const;
   void ServeUnchangedTables();
-  void ApplyPlacement(PortId id);
+  bool IsServed(PortId id) { return GetShard(id).served_ports.contains(id); }
+  void ApplyPlacement(PortId id) { ApplyPlacement(id, context_.GetAppliedEpoch()); }
+  // If the port has no placement, it has had none since `applied_epoch`.
+  void ApplyPlacement(PortId id, Epoch applied_epoch);
   bool HasHadEarlierTable() const;
   void ImportAsReplica(Partition& partition, Epoch listing, Epoch binding);
   void PutReplica(Partition& partition, const policy::Placement& placement);
@@ -114,18 +126,13 @@ class Replicator {
   Instant start_time_ = context_.now;
   bool is_active_ = false;
   const bool has_imported_entries_;
-  std::map<PortId, std::vector<Record>> imported_records_;
   Epoch import_epoch_ = policy::kInitialBinding;
   std::deque<Shard> shards_;
   std::map<PortId, ReplicatedPort> ports_;
-  absl::flat_hash_map<PortId, ReplicatedPort*> port_index_;  // Of `ports_`, for each message and each run.
-  absl::flat_hash_set<PortId>
-      served_ports_;  // Those that the listener has. The others are replicated, but lack their policy.
   absl::btree_set<PortId> restoring_ports_;  // Includes each of `ports_` that is not restored or not served.
   SavedPlacements saved_placements_{context_.pages};
   std::set<PortId> uncommitted_ports_;
-  std::map<PortId, Epoch> deferred_delistings_;  // Each replica is served until this epoch is committed.
-  std::set<PortId> unallocated_ports_;           // The storage had no room for their partitions.
+  std::set<PortId> unallocated_ports_;  // The storage had no room for their partitions.
   Instant next_allocation_ = Instant::max();
   HolderPlanner planner_{context_, ports_, unallocated_ports_};
 };

@@ -11,7 +11,6 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, known_issue
 from support.vm import Tenant, Vm
 from support.waiting import wait_until
 
@@ -129,7 +128,6 @@ def test_a_worker_paused_with_a_locked_shard_costs_other_workers_flows_nothing(
     assert [packet and packet.data for packet in received_packets] == delayed_packets
 
 
-@known_issue
 def test_a_new_port_lets_no_lease_lapse_while_a_shard_is_stalled(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2, "--workers", WORKER_COUNT)
     tenant = Tenant(cluster)
@@ -147,4 +145,8 @@ def test_a_new_port_lets_no_lease_lapse_while_a_shard_is_stalled(start_cluster: 
         cluster.admin.create_resource("port", project_id=tenant.api.project_id, network_id=tenant.network_id,
                                       **{"binding:host_id": "host-0"})
         time.sleep(PAUSE_SECONDS)
-        check_promise(cluster.fetch_metrics("switch-0")["epochwall_switch_admits_connections"] == 1, "the lease lapsed")
+        metrics = cluster.fetch_metrics("switch-0")
+        assert metrics["epochwall_switch_admits_connections"] == 1
+        assert metrics["epochwall_switch_applied_epoch"] >= cluster.admin.last_epoch
+    cluster.admin.wait_until_enforced()
+    trigger.assert_delivered(from_client=False)

@@ -32,4 +32,4 @@ Three alternating runs of 20 s on 32 idle vCPUs. A run has 70 timed edits, so it
 One earlier run while the machine was overloaded (load average 45 to 63) gave medians of 2,598 ms and 22 ms. OVN needs 14
 cores here, so it suffers far more from sharing them. Only the idle runs are a fair comparison.
 
-Three more idle runs at `c4f0558` are in [performance.md](../docs/performance.md#beside-ovn).
+Three more idle runs at `c4f0558` are in [earlier-figures.md](earlier-figures.md#beside-ovn).

@@ -155,7 +155,7 @@ was 15, 28 and 17 ms above it with 76 to 80 cores, and the [baseline commit](bas
 
 ## The commits that were measured
 
-| Figures in docs/performance.md | Commit |
+| Figures in [earlier-figures.md](earlier-figures.md) | Commit |
 | --- | --- |
 | enforcement on 63 machines; at 1,000 edits/s; in batches | `f130fcc`; `3bc18ad`; `223b6e1` |
 | failures and restarts on 63 machines | `6f32ce3` |

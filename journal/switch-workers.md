@@ -68,4 +68,4 @@ about 3 ms, was the reallocation of the array of page states as the table grew. 
 
 With eight workers and 1M entries, p99.9 was 3 to 4 ms at only 50,000 packets/s, without an edit. Each worker swept 12 pages whenever it entered a shard
 whose sweep was due, so the readers did much of each second's round between packets. Now they help only once a round is half a second old.
-That cause was found by reading; docs/performance.md has the figures after the change.
+That cause was found by reading; [earlier-figures.md](earlier-figures.md#a-revalidation-storm) has the figures after the change.

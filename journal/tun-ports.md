@@ -41,7 +41,7 @@ Open vSwitch, whose AF_XDP ports have no offload. The stream was not measured wi
 **Method.** Everything below was measured on a 32-core virtual machine with a load average of 40 to 130, where one build's CPU time per byte
 varied twofold within a minute. So the variants ran as clusters side by side, and took turns for about 0.25 s each under `chrt -r 1`. Figures are
 medians of 5 to 15 turns, and can be compared only within a table. Streams are plain TCP writers; requests are `redis-benchmark -t set`.
-CPU time is that of the client's switch, and then of the server's. Figures from an idle machine are in [performance.md](../docs/performance.md#datapath).
+CPU time is that of the client's switch, and then of the server's. Figures from an idle machine are in [earlier-figures.md](earlier-figures.md#datapath).
 
 ### The roofline
 

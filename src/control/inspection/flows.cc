@@ -16,6 +16,7 @@ namespace {
 constexpr uint32_t kDefaultLimit = 100;
 constexpr uint32_t kMaxLimit = 1000;
 constexpr size_t kRecordsPerSlice = 25;
+constexpr size_t kSecondTimeLength = 19;  // Of a time without its fraction and its zone.
 constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
 
 proto::SwitchQuery ReadQuery(const Inspection& inspection) {
@@ -143,7 +144,7 @@ class FlowRenderer {
     // After a restore from a backup, a later resource may have the number.
     const bool is_later =
         GetGeneration(GetNumber(*line_, "epoch")) != GetGeneration(inspection_.catalog().GetHeadEpoch()) &&
-        api::FormatTime(resource->created_at()) > GetText(*line_, "time");
+        api::FormatTime(resource->created_at()).substr(0, kSecondTimeLength) > GetText(*line_, "time");
     return is_later ? nullptr : resource;
   }
 

@@ -69,9 +69,10 @@ class Store::Committer {
     if (auto copy = state_.snapshot_scopes.extract(id)) result_.garbage.push_back(std::move(copy.mapped()));
   }
 
-  void RecordChange(Scope& scope, const EditReach& reach) {
+  void RecordChange(Scope& scope, const EditReach& reach, const Scope* previous_version = nullptr) {
     DiscardSnapshotCopy(scope.id());
-    scope.RecordChange(epoch_, reach);
+    const Epoch max_epoch = (previous_version != nullptr ? previous_version : &scope)->max_epoch();
+    scope.RecordChange(epoch_, reach, std::min(store_.applied_epoch_, max_epoch));
     result_.changed_scopes.push_back(scope.id());
   }
 
@@ -93,7 +94,7 @@ class Store::Committer {
       store_.public_addresses_.UpdateTenant(id, update.version.get(), scope.get());
     }
     if (scope) {
-      RecordChange(*scope, update.reach);
+      RecordChange(*scope, update.reach, update.version.get());
       ReportReach(id, update.reach);
       may_have_lag_ |= scope->IsLagging();
     } else {

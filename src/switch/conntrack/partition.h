@@ -75,6 +75,12 @@ struct Partition {
   bool IsAttached() const { return attached_page_count == pages.size(); }
   // The version before the first change in `log`.
   uint64_t GetLogStart() const { return header->version - log.size(); }
+  // No entry moves while the result exists.
+  std::shared_ptr<void> PinEntries() {
+    std::shared_ptr<void> pin = scan_pin.lock();
+    if (!pin) scan_pin = pin = std::make_shared<char>();
+    return pin;
+  }
 
   uint32_t id = 0;
   Index* index = nullptr;
@@ -89,7 +95,7 @@ struct Partition {
   bool is_in_change_list = false;
   // Rises when entries move, which makes a scan in progress miss some.
   uint64_t layout_version = 0;
-  std::weak_ptr<void> scan_pin;        // No entry may move while a query holds it.
+  std::weak_ptr<void> scan_pin;        // See PinEntries.
   uint64_t inherited_entry_count = 0;  // Entries from before the binding that a restore has added.
 
   // The rest is Table's. The arrays are indexed by Key::IsIpv6.

@@ -173,7 +173,12 @@ class Table {
   }
   // Starts at zero. Returns null if the storage has no spare room, which takes a system call to find out.
   FlowCounters* StartCounters(Slot slot, int64_t start_unix_ns);
-  void FreeCounters(const Partition& partition);
+  bool HasCounterPage(Slot slot) const { return LocateCounters(slot) != nullptr; }
+  void PrefetchCounters(Slot slot) const {
+    if (const FlowCounters* const counters = LocateCounters(slot)) PrefetchLineForWrite(counters);
+  }
+  // Frees those of all entries in the slot's page.
+  void FreeCounters(Slot slot) { FreeCounterPage(slot >> kSlotBits); }
 
   // If a third of the partition's slots are free, moves entries together and frees a few pages. Returns whether it did.
   bool CompactPartition(Partition& partition);

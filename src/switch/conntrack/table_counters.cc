@@ -21,10 +21,6 @@ FlowCounters* Table::StartCounters(Slot slot, int64_t start_unix_ns) {
   return &(*LocateCounters(slot) = {.start_unix_ns = start_unix_ns});
 }
 
-void Table::FreeCounters(const Partition& partition) {
-  for (const PageNumber page : partition.pages) FreeCounterPage(page);
-}
-
 void Table::FreeCounterPage(PageNumber entry_page) {
   if (const PageNumber page = std::exchange(page_states_[entry_page].counter_page, 0)) pages_.FreePage(page);
 }

@@ -303,7 +303,7 @@ TEST(TableTest, CountersFollowTheirEntriesThroughCompactionsAndRestarts) {
     EXPECT_EQ(process.table.FindCounters(process.Find(number + 1)), nullptr);
   }
   EXPECT_LE(CountCounterPages(process.pages), process.partition.pages.size());
-  process.table.FreeCounters(process.partition);
+  for (const PageNumber page : process.partition.pages) process.table.FreeCounters(page << Table::kSlotBits);
   EXPECT_EQ(CountCounterPages(process.pages), 0);
 }
 

@@ -6,6 +6,11 @@
 #include "common/clock.h"
 #include "common/ip_address.h"
 
+namespace epochwall::proto {
+class FlowAnswer;
+class FlowQuery;
+}  // namespace epochwall::proto
+
 namespace epochwall::vswitch {
 
 // Work that has not run when the core is destroyed must never run.
@@ -29,6 +34,11 @@ class Environment {
   // Calls `task` with each index below `count`, and returns when all have finished. Callable from any thread.
   virtual void RunInParallel(size_t count, const std::function<void(size_t)>& task) {
     for (size_t index = 0; index < count; ++index) task(index);
+  }
+  // Calls `finish` as RunInBackground does. Returns false instead if the process keeps no flow log.
+  virtual bool StartFlowSearch(const proto::FlowQuery& /*query*/,
+                               const std::function<void(proto::FlowAnswer&)>& /*finish*/) {
+    return false;
   }
   // Called for an update that adds, changes or removes ports, before any worker processes a packet under it.
   virtual void CheckAttachedDevices() {}

@@ -188,8 +188,10 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
     case proto::SwitchQuery::kDryRun:
       StartDryRun(std::move(running), std::move(*query.mutable_dry_run()));
       return std::nullopt;
-    case proto::SwitchQuery::kUsage:
     case proto::SwitchQuery::kFlows:
+      StartFlowSearch(query_id, tenant, query.flows());
+      return std::nullopt;
+    case proto::SwitchQuery::kUsage:
     case proto::SwitchQuery::KIND_NOT_SET:
       break;
   }
@@ -244,6 +246,17 @@ proto::DropAnswer QueryService::AnswerDrops(TenantId tenant, const proto::DropQu
     *answer.add_samples() = EncodeDrop(sample);
   }
   return answer;
+}
+
+void QueryService::StartFlowSearch(uint64_t query_id, TenantId tenant, const proto::FlowQuery& query) {
+  if (tenant != TenantId{} && query.project_id().empty())
+    throw std::invalid_argument("only the operator may omit flows.project_id");
+  const bool has_started = dependencies_.environment.StartFlowSearch(query, [this, query_id](proto::FlowAnswer& flows) {
+    proto::SwitchAnswer answer;
+    answer.mutable_flows()->Swap(&flows);
+    SendAnswer(query_id, answer);
+  });
+  if (!has_started) throw std::invalid_argument("it keeps no flow log");
 }
 
 void QueryService::AdmitLargeQuery(TenantId tenant) {

@@ -78,6 +78,7 @@ class QueryService {
                                               bool is_restoring);
   proto::TraceAnswer AnswerTrace(Instant now, TenantId tenant, const proto::TraceQuery& query) const;
   proto::DropAnswer AnswerDrops(TenantId tenant, const proto::DropQuery& query) const;
+  void StartFlowSearch(uint64_t query_id, TenantId tenant, const proto::FlowQuery& query);
   // Scans, dry runs and rule hits hold much memory, so a tenant has few at a time. Throws std::invalid_argument.
   void AdmitLargeQuery(TenantId tenant);
   // Runs and destroys `fill_answer` on the query queue.

@@ -46,6 +46,11 @@ size_t ChooseWorkerCount(const proto::SwitchConfig& config) {
                             kMaxDefaultWorkerCount);
 }
 
+std::shared_ptr<datapath::FlowLogQueue> MakeFlowLogQueue(const proto::FlowLogConfig& config) {
+  const uint32_t rate = config.records_per_second();
+  return std::make_shared<datapath::FlowLogQueue>(rate != 0 ? rate : datapath::FlowLogQueue::kDefaultRecordsPerSecond);
+}
+
 SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
   if (!node.has_switch_()) throw std::invalid_argument("the configuration has no \"switch\" section");
   const proto::SwitchConfig& config = node.switch_();
@@ -60,7 +65,8 @@ SwitchCore::Options MakeCoreOptions(const proto::NodeConfig& node) {
                    .worker_count = ChooseWorkerCount(config),
                    .tunnel_protection =
                        packet::ParseTunnelProtection("switch.tunnel_protection", config.tunnel_protection()),
-                   .is_gateway = config.is_gateway()},
+                   .is_gateway = config.is_gateway(),
+                   .flow_log_queue = MakeFlowLogQueue(config.flow_log())},
       .relays = {node.relays().begin(), node.relays().end()},
       .leaves = {config.leaves().begin(), config.leaves().end()},
       .near_relays = {node.near_relays().begin(), node.near_relays().end()}};
@@ -93,6 +99,18 @@ std::filesystem::path GetStatePath(const Daemon& daemon, const char* name) {
   return std::filesystem::path(daemon.config().state_dir()) / name;
 }
 
+flow_log::LogWriter::Options MakeFlowLogOptions(const Daemon& daemon) {
+  const proto::SwitchConfig& config = daemon.config().switch_();
+  flow_log::LogWriter::Options options{GetStatePath(daemon, "flows"), config.host_id()};
+  if (const std::string& directory = config.flow_log().directory(); !directory.empty()) {
+    options.directory = directory;
+    if (!options.directory.is_absolute())
+      throw std::invalid_argument(fmt::format("switch.flow_log.directory is {}; expected an absolute path", directory));
+  }
+  if (const uint64_t size = config.flow_log().max_mebibytes()) options.max_byte_count = size << 20;
+  return options;
+}
+
 // The version covers proto/handover.proto and the layout of the segment.
 std::string FormatIdentity(const proto::NodeConfig& node) {
   return fmt::format("version 1, cluster {}, host {}, state_dir {}, VM link {}, monitoring {}", node.cluster_id(),
@@ -111,6 +129,7 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
       policy_thread_(std::in_place, "policy"),
       storage_thread_(std::in_place, "storage"),
       logging_(std::in_place, *storage_thread_),
+      flow_log_(std::in_place, MakeFlowLogOptions(daemon), options_.datapath.flow_log_queue),
       keeper_(daemon.loop(), MakeKeeperOptions()),
       cache_file_(GetStatePath(daemon, "policy")),
       links_(daemon.loop(), daemon.tls(), daemon.local_address()),
@@ -138,6 +157,7 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
   daemon.AddMetricsSource([this](MetricsWriter& writer) {
     writer.AddGauge("tunnel_keys_fingerprint", "Identifies the loaded tunnel keys.", keys_fingerprint_);
     links_.WriteMetrics(writer);
+    flow_log_->WriteMetrics(writer);
     if (heartbeat_) heartbeat_->WriteMetrics(writer);
   });
   if (options_.datapath.is_gateway) heartbeat_.emplace(daemon.loop(), *core_, *attach_server_, io_->tun_ports());
@@ -171,6 +191,7 @@ void SwitchDaemon::ExitAfterHandover(const FileDescriptor& successor) {
 // The queued jobs use the core, and the last of them complete the policy cache.
 void SwitchDaemon::StopThreads() {
   io_->StopThreads();
+  flow_log_.reset();
   logging_.reset();
   policy_thread_.reset();
   other_threads_.clear();
@@ -275,6 +296,17 @@ void SwitchDaemon::RunInBackground(BackgroundQueue queue, std::function<void()> 
   });
 }
 
+bool SwitchDaemon::StartFlowSearch(const proto::FlowQuery& query,
+                                   const std::function<void(proto::FlowAnswer&)>& finish) {
+  flow_log_->StartSearch(query, [this, finish](proto::FlowAnswer answer) {
+    daemon_.loop().Post([this, finish, answer = std::move(answer)]() mutable {
+      finish(answer);
+      Poll(BootClock::now());
+    });
+  });
+  return true;
+}
+
 // A lagging cache is safe, but a switch that restarts while cut off can serve only the ports that it finds there.
 void SwitchDaemon::HandlePortChanges(bool includes_local_port) {
   if (includes_local_port) storage_thread_->Wake();
@@ -340,6 +372,8 @@ void SwitchDaemon::RegisterMonitoring() {
     std::vector<std::string> problems = ListOwnProblems();
     // Not in the health check, for which `epochwall up` waits before a device can be attached.
     if (heartbeat_) heartbeat_->AppendProblems(problems);
+    // Nor this one: the switch forwards as before.
+    if (std::string problem = flow_log_->DescribeProblem(); !problem.empty()) problems.push_back(std::move(problem));
     for (std::string& problem : problems) status.add_problems(std::move(problem));
   });
 }

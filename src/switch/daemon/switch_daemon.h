@@ -15,6 +15,7 @@
 #include "switch/daemon/shared_segment.h"
 #include "switch/daemon/worker_processor.h"
 #include "switch/daemon/worker_thread.h"
+#include "switch/flow_log/log_writer.h"
 #include "switch/io/attach_server.h"
 #include "switch/io/packet_io.h"
 
@@ -41,6 +42,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   WallTime GetWallTime() override { return WallClock::now(); }
   void RunInBackground(BackgroundQueue queue, std::function<void()> work, std::function<void(Instant)> finish) override;
   void RunInParallel(size_t count, const std::function<void(size_t)>& task) override;
+  bool StartFlowSearch(const proto::FlowQuery& query, const std::function<void(proto::FlowAnswer&)>& finish) override;
   void CheckAttachedDevices() override { attach_server_->RefuseReplacedPorts(); }
   bool HasTranslatedListener(Endpoint udp_address) override {
     return io_->listeners().HasTranslatedListener(udp_address);
@@ -90,6 +92,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   std::optional<WorkerThread> storage_thread_;
   std::map<BackgroundQueue, WorkerThread> other_threads_;  // Started when first needed.
   std::optional<BackgroundLogging> logging_;
+  std::optional<flow_log::LogWriter> flow_log_;
   FileDescriptor lock_;
   KeeperLink keeper_;
   std::deque<WorkerProcessor> processors_;

@@ -39,7 +39,6 @@ class LogDirectory {
   // A segment takes no more lines once it has this size.
   uint64_t segment_size() const { return segment_size_; }
   uint64_t last_sequence() const { return last_sequence_; }
-  uint64_t byte_count() const { return charged_byte_count_; }
 
  private:
   void LoadProject(const std::filesystem::path& path);

@@ -19,7 +19,7 @@ constexpr Duration kWriteInterval = 20ms;
 constexpr Duration kOmissionInterval = 1s;
 // Records queue during a search, and other projects' searches wait.
 constexpr Duration kSearchTime = 200ms;
-constexpr size_t kMaxSearchCount = 64;
+constexpr int kMaxSearchCountPerProject = 16;
 constexpr Duration kStallTime = 2s;
 constexpr Duration kExitTimeout = 500ms;
 constexpr std::string_view kStallProblem = "the disk of the flow log does not respond";
@@ -76,7 +76,9 @@ class LogWriter::Thread {
   std::string_view AddSearch(Search& search) {
     if (IsStalled()) return kStallProblem;
     const std::lock_guard lock(mutex_);
-    if (searches_.size() >= kMaxSearchCount) return "too many searches of the flow log are waiting";
+    const auto get_project_id = [](const Search& each) { return each.query.project_id(); };
+    if (std::ranges::count(searches_, get_project_id(search), get_project_id) >= kMaxSearchCountPerProject)
+      return "too many searches of the project's flow log are waiting";
     searches_.push_back(std::move(search));
     queue_->WakeWriter();
     return {};
@@ -269,15 +271,12 @@ LogWriter::~LogWriter() {
 
 void LogWriter::StartSearch(proto::FlowQuery query, AnswerHandler handle) {
   Thread::Search search{std::move(query), std::move(handle)};
-  if (const std::string_view refusal = thread_->AddSearch(search); !refusal.empty())
-    search.handle(MakeFailure(search.query.project_id(), std::string(refusal)));
-}
-
-proto::FlowAnswer LogWriter::MakeFailure(const std::string& project_id, const std::string& error) const {
+  const std::string_view refusal = thread_->AddSearch(search);
+  if (refusal.empty()) return;
   proto::FlowAnswer answer;
-  answer.set_error(error);
-  answer.set_pending_omitted_count(thread_->CountPendingOmissions(project_id));
-  return answer;
+  answer.set_error(std::string(refusal));
+  answer.set_pending_omitted_count(thread_->CountPendingOmissions(search.query.project_id()));
+  search.handle(std::move(answer));
 }
 
 std::string LogWriter::DescribeProblem() const { return thread_->DescribeProblem(); }

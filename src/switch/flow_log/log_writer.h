@@ -29,8 +29,6 @@ class LogWriter {
 
   // Calls `handle` on the writer's thread, or else at once, if the disk is stalled or too many searches wait.
   void StartSearch(proto::FlowQuery query, AnswerHandler handle);
-  // The answer of a search that could not be done. It still counts the omitted records.
-  proto::FlowAnswer MakeFailure(const std::string& project_id, const std::string& error) const;
   // Empty unless the last write has failed, or the current one is stalled.
   std::string DescribeProblem() const;
   void WriteMetrics(MetricsWriter& writer) const;

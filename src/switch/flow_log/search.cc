@@ -14,6 +14,7 @@ class Search {
   Search(const proto::FlowQuery& query, uint64_t cursor)
       : query_(query),
         filter_(query),
+        cursor_(cursor),
         limit_(std::clamp<uint32_t>(query.limit(), 1, kMaxLimit)),
         // No line has a lower sequence than its time.
         min_sequence_(std::max<uint64_t>(query.reads_forward() ? cursor + 1 : 0,
@@ -21,6 +22,9 @@ class Search {
 
   proto::FlowAnswer Run(const LogDirectory& directory, Instant deadline) {
     const std::vector<const Segment*> segments = ListSegments(directory);
+    // Not the directory's, which would show when another project had traffic.
+    uint64_t last_sequence = cursor_;
+    for (const Segment* const segment : segments) last_sequence = std::max(last_sequence, segment->last_sequence);
     for (const Segment* const segment : segments) {
       const uint64_t first_rank = GetFirstRank(*segment);
       if (first_rank > max_rank_) break;
@@ -39,7 +43,7 @@ class Search {
       if (rank <= max_rank_) answer.set_omitted_count(answer.omitted_count() + count);
     }
     answer.set_has_more(max_rank_ != UINT64_MAX);
-    answer.set_next_cursor(query_.reads_forward() && answer.has_more() ? max_rank_ : directory.last_sequence());
+    answer.set_next_cursor(query_.reads_forward() && answer.has_more() ? max_rank_ : last_sequence);
     return answer;
   }
 
@@ -87,6 +91,7 @@ class Search {
 
   const proto::FlowQuery& query_;
   const LineFilter filter_;
+  const uint64_t cursor_;
   const size_t limit_;
   const uint64_t min_sequence_;
   uint64_t max_rank_ = UINT64_MAX;  // The answer covers the ranks up to this.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <memory>
 #include <string>
 #include <vector>
 
@@ -13,6 +14,8 @@ class PreparedIndex;
 }
 
 namespace epochwall::datapath {
+
+class FlowLogQueue;
 
 inline constexpr size_t kMaxWorkerCount = 32;
 
@@ -39,7 +42,8 @@ struct Config {
   size_t min_deferring_port_count = 0;                 // As in proto::Subscription.
   size_t worker_count = 1;                             // At most kMaxWorkerCount.
   packet::TunnelProtection tunnel_protection = packet::TunnelProtection::kEncrypt;
-  bool is_gateway = false;  // See edge.h.
+  bool is_gateway = false;                       // See edge.h.
+  std::shared_ptr<FlowLogQueue> flow_log_queue;  // Without one, no flow is logged.
 };
 
 }  // namespace epochwall::datapath

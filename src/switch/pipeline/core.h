@@ -22,7 +22,8 @@ struct Core {
         replicator(shared.replicator),
         claims(shared.claims),
         announcement_recovery(shared.announcement_recovery),
-        tracker(context, ports, max_entries),
+        flow_logger(context, ports, shared.flow_log_queue.get()),
+        tracker(context, ports, flow_logger, max_entries),
         drops(context, ports) {}
 
   // The VM's announcement counts even if its packet is dropped.
@@ -42,6 +43,7 @@ struct Core {
   replica::Replicator& replicator;
   ClaimRequester& claims;
   AnnouncementRecovery& announcement_recovery;
+  FlowLogger flow_logger;
   Tracker tracker;
   PinTracker pins{context, tracker};
   PinRecovery pin_recovery;

@@ -32,6 +32,7 @@ Dispatcher::Dispatcher(const Config& config, const policy::Store& store, lease::
 void Dispatcher::HandleBinding(PortId id, replica::ReplicatedPort& port) {
   LocalPort& added = shared.ports.Add(id, port);
   shared.port_states.AttachState(added);
+  GetShard(id).core.flow_logger.AddPort(added);
   shared.locations.StartAnnouncement(added);
   shared.announcement_recovery.HandleBinding(*added.policy);
 }
@@ -40,6 +41,7 @@ void Dispatcher::HandleUnbinding(PortId id) {
   shared.locations.StopAnnouncement(id);
   shared.port_states.DetachState(*shared.ports.Find(id));
   GetShard(id).core.drops.AddFormerPort(*shared.ports.Find(id));
+  GetShard(id).core.flow_logger.RemovePort(*shared.ports.Find(id));
   shared.ports.Erase(id);
 }
 
@@ -136,7 +138,7 @@ void Dispatcher::ApplyCommit(const policy::CommitResult& result) {
   if (outdated_shards_ == 0) shared.locations.EraseAppliedLocations();
   for (Shard& shard : shards) {
     if (!HasExclusiveAccess(shard)) continue;
-    shared.ports.RefreshShard(shard.index(), changes);
+    shard.RefreshTenants(changes);
     shard.RequestReplay();
   }
 }
@@ -201,6 +203,7 @@ void Dispatcher::LockAvailableShards(Time time) {
     shard.core.context.address = host.context.address;
     shared.replicator.ApplyPostponedPlacements(shard.index());
     shared.ports.RefreshOutdatedShard(shard.index());
+    for (const auto& [id, tenant] : shared.ports.tenants()) shard.core.flow_logger.RefreshTenant(id);
   }
   ApplyCommit({});
 }

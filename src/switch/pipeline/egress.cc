@@ -116,6 +116,7 @@ Slot Egress::FindEstablishedEntry(const OutboundPacket& packet, size_t max_size)
 // The entry caches the destination and its host under its verdict's epoch, so the policy is not read.
 void Egress::ApplyAction(const OutboundPacket& packet, Slot slot) {
   core_.tracker.RecordPacket(*packet.port, slot, Sender::kLocal, packet.ip);
+  core_.flow_logger.CountPacket(*packet.port, slot, Sender::kLocal, packet.ip, packet.frame.gso_size);
   const Entry& entry = table_.GetEntry(slot);
   PacketHeader header{.stamp = core_.tracker.GetEffectiveEpoch(*packet.port, entry),
                       .destination_port = entry.remote_port,

@@ -100,6 +100,7 @@ bool Inbound::TryReceiveEstablishedExternal(const InboundPacket& packet) {
       (!core_.held.empty() && core_.held.HasInboundFlow(port.id, HashFlow(packet))))
     return false;
   core_.tracker.RecordPacket(port, slot, conntrack::Sender::kRemote, packet.ip);
+  core_.flow_logger.CountPacket(port, slot, conntrack::Sender::kRemote, packet.ip);
   DeliverExternalPacket(packet, GetIngressOrientation(entry), slot, lease);
   return true;
 }
@@ -127,13 +128,18 @@ void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
     result = PollExternalReplication(core_, port, packet.key, plan.flow, packet.ip);
   if (result.is_forward && !IsAdmittedBySynEntry(plan.step)) result = PollEarlierPackets(packet);
   if (!result.is_forward) {
-    if (is_open && !plan.disposition.is_forward && result.timeout == Duration())
+    if (is_open && !plan.disposition.is_forward && result.timeout == Duration()) {
       port.tenant_shard->CountRefusedOpen(core_.context.now, packet.header.source_port, packet.ip,
                                           plan.verdict.verdict);
+      core_.flow_logger.RecordRefusedOpen(port, packet.header.source_port, conntrack::Sender::kRemote, packet.ip,
+                                          result, plan.verdict);
+    }
     core_.tracker.RecordRefusedPacket(connection, packet.ip);
     return HoldOrDropPacket(packet, result);
   }
   if (has_connection) core_.tracker.RecordPacket(port, connection, conntrack::Sender::kRemote, packet.ip);
+  core_.flow_logger.CountPacket(port, packet.ip.IsSyn() ? plan.flow[EntryType::kReceivedSyn] : connection,
+                                conntrack::Sender::kRemote, packet.ip);
   DeliverExternalPacket(packet, plan.orientations, has_connection ? connection : kNoSlot, lease);
 }
 

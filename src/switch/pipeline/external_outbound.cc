@@ -60,6 +60,7 @@ bool ExternalOutbound::TrySendEstablished(const OutboundPacket& packet) {
       IsUnacknowledgedHandshake(entry) || !SendPacket(packet, entry).is_forward)
     return false;
   core_.tracker.RecordPacket(*packet.port, slot, Sender::kLocal, ip);
+  core_.flow_logger.CountPacket(*packet.port, slot, Sender::kLocal, ip, packet.frame.gso_size);
   return true;
 }
 
@@ -70,8 +71,10 @@ PacketDisposition ExternalOutbound::ExecutePlan(const OutboundPacket& packet, co
       plan.is_open ? OpenConnection(packet, slots, plan) : TrackPacket(packet, slots, plan);
   if (!result.is_forward) return result;
   const PacketDisposition sent = SendPacket(packet, table_.GetEntry(plan.slot));
-  if (sent.is_forward && plan.step == HandshakeStep::kRefuse)
-    core_.tracker.DeleteSynEntry(port, plan.flow, EntryType::kReceivedSyn);
+  if (!sent.is_forward) return sent;
+  core_.flow_logger.CountPacket(port, plan.slot, Sender::kLocal, packet.ip);
+  if (plan.step == HandshakeStep::kRefuse)
+    core_.tracker.DeleteSynEntry(port, plan.flow, EntryType::kReceivedSyn, CloseReason::kRefused);
   return sent;
 }
 
@@ -80,8 +83,10 @@ PacketDisposition ExternalOutbound::OpenConnection(const OutboundPacket& packet,
   LocalPort& port = *packet.port;
   const IpPacket& ip = packet.ip;
   if (!plan.disposition.is_forward) {
-    if (plan.disposition.timeout == Duration())
+    if (plan.disposition.timeout == Duration()) {
       port.tenant_shard->CountRefusedOpen(core_.context.now, port.id, ip, plan.verdict.verdict);
+      core_.flow_logger.RecordRefusedOpen(port, plan.assignment, Sender::kLocal, ip, plan.disposition, plan.verdict);
+    }
     return plan.disposition;
   }
   PacketDisposition result = core_.tracker.CheckAdmission(port);

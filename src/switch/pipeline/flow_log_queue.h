@@ -20,8 +20,9 @@ namespace epochwall::datapath {
 enum class FlowEvent : uint8_t { kOpen, kDeny, kCut, kResume, kClose };
 inline constexpr auto kFlowEventNames = std::to_array<std::string_view>({"open", "deny", "cut", "resume", "close"});
 
-enum class OmissionCause : uint8_t { kRateLimit, kBacklog, kWriteError };
-inline constexpr auto kOmissionCauseNames = std::to_array<std::string_view>({"rate_limit", "backlog", "write_error"});
+enum class OmissionCause : uint8_t { kRateLimit, kBacklog, kWriteError, kNoMemory };
+inline constexpr auto kOmissionCauseNames =
+    std::to_array<std::string_view>({"rate_limit", "backlog", "write_error", "no_memory"});
 
 // A project's share of the queue. It lives as long as the queue.
 struct FlowLogAccount {

@@ -86,6 +86,7 @@ void Ingress::ReceivePacket(const InboundPacket& packet) {
   // A newer stamp allows this packet too. On a cut-off host, the lease for `epoch` may expire before the frame is sent.
   if (const Epoch stamp = packet.header.stamp; stamp > epoch) lease = {stamp, leases.GetDeliveryExpiry(stamp)};
   core_.tracker.RecordReceivedPacket(*packet.port, slot, packet.ip, packet.header.stamp);
+  core_.flow_logger.CountPacket(*packet.port, slot, conntrack::Sender::kRemote, packet.ip);
   DeliverPacket(packet, GetIngressOrientation(entry), /*has_entry=*/true, lease);
 }
 

@@ -1,6 +1,7 @@
 #include "switch/pipeline/inspection.h"
 
 #include "switch/conntrack/pins.h"
+#include "switch/pipeline/public_end.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -8,10 +9,7 @@ namespace {
 // Advances `position` to the port's next entry, or else to the next page, and then returns kNoSlot.
 Slot FindNextEntry(SharedState& shared, const LocalPort& port, ScanPosition& position) {
   conntrack::Partition& partition = *port.partition;
-  if (position.partition_id != partition.id) {
-    position = {port.id, partition.id, 0, partition.scan_pin.lock()};
-    if (!position.pin) partition.scan_pin = position.pin = std::make_shared<char>();
-  }
+  if (position.partition_id != partition.id) position = {port.id, partition.id, 0, partition.PinEntries()};
   Slot next = kNoSlot;
   position.offset = shared.table.Scan(partition, position.offset, 1, [&](Slot slot) {
     next = slot;
@@ -26,13 +24,6 @@ PortId FindPinnedPort(const conntrack::Table& table, const conntrack::Partition&
 }
 
 }  // namespace
-
-std::optional<PublicEndView> DescribePublicEnd(const LocalPort& port, PortId remote_port,
-                                               const IpAddress& private_address, uint16_t l4_port) {
-  const policy::Assignment* const assignment = FindAssignment(port, remote_port);
-  if (assignment == nullptr) return std::nullopt;
-  return PublicEndView{assignment->IsTranslated() ? assignment->public_address : private_address, l4_port};
-}
 
 std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPort& port, Slot slot) {
   const conntrack::Table& table = core.context.table;
@@ -70,7 +61,8 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPo
       .verdict = {verdict.IsAllowed(), current->epoch, verdict.egress_rule, verdict.ingress_rule},
       .idle_seconds = core.tracker.GetIdleSeconds(port, slot),
       .pinned_port = is_initiator ? FindPinnedPort(table, *port.partition, slot) : PortId{},
-      .public_end = DescribePublicEnd(port, entry.remote_port, local_tuple.source, entry.GetPublicL4Port()),
+      .public_end =
+          DescribePublicEnd(FindAssignment(port, entry.remote_port), local_tuple.source, entry.GetPublicL4Port()),
   };
 }
 

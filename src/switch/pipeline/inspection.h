@@ -6,9 +6,6 @@
 
 namespace epochwall::datapath {
 
-// Nothing unless `remote_port` is an assignment.
-std::optional<PublicEndView> DescribePublicEnd(const LocalPort& port, PortId remote_port,
-                                               const IpAddress& private_address, uint16_t l4_port);
 // Nothing if the slot has no entry of `port`, or the next packet would find the entry ended.
 std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPort& port, Slot slot);
 

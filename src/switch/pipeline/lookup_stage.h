@@ -17,6 +17,9 @@ void LookUpConnections(Core& core, PacketBatch<Packet>& batch) {
   Tracker& tracker = core.tracker;
   for (Packet& packet : batch) table.PrefetchIndex(*packet.port->partition, GetLocalTuple(packet), packet.key);
   for (Packet& packet : batch) table.PrefetchEntry(*packet.port->partition, packet.key);
+  if (core.flow_logger.HasLogs()) {
+    for (const Packet& packet : batch) table.PrefetchCounters(packet.key.candidate);
+  }
   // Collected without a branch, which would be mispredicted at about every other packet after an edit.
   std::array<const Packet*, kBatchSize> stale_packets;
   size_t stale_count = 0;

@@ -12,13 +12,15 @@ size_t GetPortEntryLimit(const Core& core, const LocalPort& port) {
   return std::min<size_t>(port.tenant->quota, core.tracker.max_entries()) / 4 + 1;
 }
 
-void EvictHandshake(conntrack::Table& table, LocalPort& port, const OutsideOpens::Handshake& handshake) {
+void EvictHandshake(Core& core, LocalPort& port, const OutsideOpens::Handshake& handshake) {
+  conntrack::Table& table = core.context.table;
   conntrack::Partition& partition = *port.partition;
   const FlowSlots flow = table.FindFlow(partition, table.Hash(partition, handshake.key), handshake.assignment);
-  if (const Slot syn_entry = flow[EntryType::kReceivedSyn]; syn_entry != kNoSlot) table.Delete(partition, syn_entry);
+  if (const Slot syn_entry = flow[EntryType::kReceivedSyn]; syn_entry != kNoSlot)
+    core.tracker.DeleteEntry(port, syn_entry, CloseReason::kEvicted);
   const Slot slot = flow[EntryType::kConnection];
   if (slot == kNoSlot || !IsUnacknowledgedHandshake(table.GetEntry(slot))) return;
-  table.Delete(partition, slot);
+  core.tracker.DeleteEntry(port, slot, CloseReason::kEvicted);
   // A pin would keep the tombstone.
   if (table.GetEntry(slot).HasAny(Entry::kPinned))
     MovePin(table, partition, table.ListKeyEntries(partition, slot), kNoSlot);
@@ -43,7 +45,7 @@ void RecordOutsideOpen(Core& core, LocalPort& port, const conntrack::Key& key, P
   opens.handshakes.push_back({key, assignment, core.context.now});
   const size_t max_count = std::min(kMaxHandshakeCount, GetPortEntryLimit(core, port) / 2 + 1);
   for (; opens.handshakes.size() > max_count; opens.handshakes.pop_front())
-    EvictHandshake(core.context.table, port, opens.handshakes.front());
+    EvictHandshake(core, port, opens.handshakes.front());
 }
 
 void ExpireExternalState(Instant now, LocalPort& port) {

@@ -25,7 +25,7 @@ void PinTracker::SetPin(LocalPort& port, Slot slot, const std::optional<Handshak
   for (const Slot other : slots) {
     if (const Entry& syn_entry = table_.GetEntry(other);
         syn_entry.IsSynEntry() && syn_entry.remote_port != table_.GetEntry(slot).remote_port)
-      table_.Delete(*port.partition, other);
+      tracker_.DeleteEntry(port, other, CloseReason::kReplaced);
   }
 }
 

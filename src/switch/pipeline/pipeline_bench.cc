@@ -108,10 +108,11 @@ class Trace {
 };
 
 // Arguments: connections, TCP payload bytes, whether traffic is uniform.
-void MeasureForwarding(benchmark::State& state, Path path) {
+void MeasureForwarding(benchmark::State& state, Path path, bool has_flow_log = false) {
   const Workload workload{.connection_count = static_cast<size_t>(state.range(0)),
                           .payload_size = static_cast<size_t>(state.range(1)),
-                          .path = path};
+                          .path = path,
+                          .has_flow_log = has_flow_log};
   const size_t pair_count = workload.payload_size > 100 ? kTraceSize / 8 : kTraceSize;
   Testbed testbed(workload);
   Trace trace(testbed, workload, pair_count, state.range(2) != 0);
@@ -128,6 +129,14 @@ void ForwardRouted(benchmark::State& state) { MeasureForwarding(state, Path::kRo
 void ForwardFloatingIp(benchmark::State& state) { MeasureForwarding(state, Path::kFloatingIp); }
 void ForwardSnat(benchmark::State& state) { MeasureForwarding(state, Path::kSnat); }
 void ForwardEstablished(benchmark::State& state) { MeasureForwarding(state, Path::kDirect); }
+void ForwardLogged(benchmark::State& state) { MeasureForwarding(state, Path::kDirect, /*has_flow_log=*/true); }
+BENCHMARK(ForwardLogged)
+    ->Args({500, 24, 0})
+    ->Args({50'000, 24, 0})
+    ->Args({50'000, 1360, 0})
+    ->Args({2'000'000, 24, 0})
+    ->UseManualTime()
+    ->Iterations(10);
 BENCHMARK(ForwardFloatingIp)->Args({50'000, 24, 0})->Args({50'000, 1360, 0})->UseManualTime()->Iterations(10);
 BENCHMARK(ForwardSnat)->Args({50'000, 24, 0})->Args({50'000, 1360, 0})->UseManualTime()->Iterations(10);
 BENCHMARK(ForwardRouted)
@@ -147,9 +156,11 @@ BENCHMARK(ForwardEstablished)
     ->Iterations(10);
 
 // Each handshake's three segments, and its pushes. The table grows from empty, so page faults count.
-void OpenConnections(benchmark::State& state) {
+void MeasureOpens(benchmark::State& state, bool has_flow_log) {
   for (auto _ : state) {
-    Testbed testbed({static_cast<size_t>(state.range(0))});
+    Testbed testbed({.connection_count = static_cast<size_t>(state.range(0)), .has_flow_log = has_flow_log});
+    if (has_flow_log && std::cmp_not_equal(testbed.flow_record_count(), state.range(0)))
+      state.SkipWithError("a flow record was omitted");
     state.SetIterationTime(testbed.TakeMeasuredSeconds());
     state.counters["longest_call_us"] = ToSeconds(testbed.longest_call()) * 1e6;
     if (testbed.GetDatapath(1).GetStatus().entry_count != static_cast<size_t>(state.range(0)))
@@ -157,6 +168,9 @@ void OpenConnections(benchmark::State& state) {
   }
   state.SetItemsProcessed(state.iterations() * state.range(0));
 }
+void OpenConnections(benchmark::State& state) { MeasureOpens(state, /*has_flow_log=*/false); }
+void OpenLoggedConnections(benchmark::State& state) { MeasureOpens(state, /*has_flow_log=*/true); }
+BENCHMARK(OpenLoggedConnections)->Arg(1'000'000)->UseManualTime()->Iterations(3);
 BENCHMARK(OpenConnections)->Arg(1'000'000)->UseManualTime()->Iterations(3);
 
 // Each waits for the holders.

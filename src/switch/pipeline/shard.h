@@ -27,6 +27,8 @@ class alignas(64) Shard {
 
   // Takes what the control thread has published. It precedes all other work under the lock.
   void AdoptSnapshots();
+  // Follows the adoption of a snapshot.
+  void RefreshTenants(const TenantChanges& changes);
   // Something that held packets may be waiting for has changed.
   void RequestReplay();
   // Empties `inbox`, except for local messages that its packets queue for this shard.

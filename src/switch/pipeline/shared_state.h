@@ -34,7 +34,8 @@ struct SharedState {
         replicator(
             contexts.back(), [this](size_t index) -> replica::Context& { return contexts[index]; },
             dependencies.listener, config.imported_entries),
-        edge(config.is_gateway ? std::make_unique<EdgeState>() : nullptr) {}
+        edge(config.is_gateway ? std::make_unique<EdgeState>() : nullptr),
+        flow_log_queue(config.flow_log_queue) {}
   ~SharedState() { port_states.RetainPages(); }
 
   const policy::Store& store;  // For the control thread.
@@ -53,6 +54,7 @@ struct SharedState {
   ClaimRequester claims{pages};
   AnnouncementRecovery announcement_recovery;
   const std::unique_ptr<EdgeState> edge;  // Null except on a gateway.
+  const std::shared_ptr<FlowLogQueue> flow_log_queue;
 
  private:
   std::deque<Context> MakeContexts(const Config& config, const Dependencies& dependencies, Time time) {

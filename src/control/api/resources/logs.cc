@@ -30,7 +30,6 @@ void ReadTarget(const View& view, const std::string& port_id, Resource& resource
 
 void CreateLog(Edit& edit, FieldReader& fields, Resource& resource) {
   RequireFinishedUpgrade(edit, "Flow logs");
-  ThrowBadRequest("Flow logs are not supported yet.");
   if (const std::string_view type = ReadText("resource_type", fields.TakeRequired("resource_type"));
       type != kResourceType) {
     throw ApiError(400, "InvalidLogResourceType",

@@ -14,7 +14,7 @@ STATE_LOSS_KINDS = ("wipe", "old_files", "corrupt_files", "power_loss")
 RESTART_KINDS = ("kill", "stop", "restart", *STATE_LOSS_KINDS)
 FILTER_KINDS = ("cut_off", "isolate")
 CLOCK_STEP = "clock_step"  # It excuses nothing.
-KINDS = ("pause", *RESTART_KINDS, *FILTER_KINDS, CLOCK_STEP)
+KINDS = ("pause", "pause_worker", *RESTART_KINDS, *FILTER_KINDS, CLOCK_STEP)
 
 
 class Window(NamedTuple):

@@ -86,6 +86,13 @@ def draw_host_failures(nodes: list[Json], plan: Plan, generator: random.Random) 
             for name in generator.sample(list_node_names(nodes, "switch"), generator.randint(0, 2))]
 
 
+def draw_worker_pauses(nodes: list[Json], plan: Plan, generator: random.Random) -> Round:
+    """Pauses one worker of some switches, while another switch may fail. It needs `--workers` of at least 2."""
+    other, *paused = generator.sample(list_node_names(nodes, "switch"), generator.randint(2, 4))
+    return [(generator.choice(("pause_worker", "wipe", "kill", "restart", "cut_off")), [other]),
+            *(("pause_worker", [name]) for name in paused)]
+
+
 def draw_gateway_failures(nodes: list[Json], generator: random.Random) -> Round:
     """These join each round of any profile."""
     names = list_node_names(nodes, "gateway")
@@ -96,4 +103,4 @@ def draw_gateway_failures(nodes: list[Json], generator: random.Random) -> Round:
 
 # Each profile's rounds, and the durations of its faults in seconds.
 PROFILES = {"failures": (draw_failures, (0.1, 1, 2.5, 4, 7)), "restarts": (draw_restarts, (0.1, 0.5, 1, 1.5, 4)),
-            "hosts": (draw_host_failures, (0.1, 1, 2.5, 4, 7))}
+            "hosts": (draw_host_failures, (0.1, 1, 2.5, 4, 7)), "workers": (draw_worker_pauses, (0.1, 1, 2.5, 4, 5))}

@@ -9,7 +9,11 @@ import struct
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
+
+from tests.e2e.support.cluster import Cluster
+from tests.e2e.support.threads import stop_thread
 
 from .failure_table import CLOCK_STEP, STATE_LOSS_KINDS
 from .fault_rounds import PROFILES, draw_gateway_failures, list_node_names
@@ -22,6 +26,7 @@ CORRUPT_BYTE_COUNTS = (1, 30, 1000)
 # Seconds. Certificates are valid from a day before their creation, keys last an hour, and history lasts 30 days.
 CLOCK_OFFSETS = (0, -7200, -3, 3, 7200, 40 * 86400)
 FIRST_ETCD_GROUP_ID = 61000
+MAX_STEPPING_SECONDS = 2
 
 
 def corrupt_files(directory: Path, generator: random.Random) -> None:
@@ -133,6 +138,8 @@ class FaultInjector:
             self._send_signal(names, signal.SIGSTOP)
             time.sleep(duration)
             self._send_signal(names, signal.SIGCONT)
+        elif kind == "pause_worker":
+            self._pause_worker(names[0], duration, random.Random(start_time))
         elif kind == "restart":
             for name in names:
                 self._run_node_command(name, "restart", name)
@@ -140,6 +147,18 @@ class FaultInjector:
             kill_time = self._restart_nodes(kind, names, duration)
             return Fault(kind, names, start, time.time(), kill_time - start)
         return Fault(kind, names, start, time.time())
+
+    def _pause_worker(self, name: str, duration: float, generator: random.Random) -> None:
+        """Steps a worker until it stalls a shard, so that it is paused at a random instruction under that lock."""
+        cluster = Cluster(self._state_directory)
+        worker_count = int(cluster.fetch_metrics(name)["epochwall_switch_workers"])
+        with stop_thread(self._read_pid(name), f"worker-{generator.randint(1, worker_count)}") as step_thread:
+            deadline = time.time() + MAX_STEPPING_SECONDS
+            # A worker that is paused in a blocking lock can stop the control thread, which serves the metrics.
+            with suppress(TimeoutError):
+                while time.time() < deadline and not cluster.fetch_metrics(name)["epochwall_switch_stalled_shards"]:
+                    step_thread(generator.randint(1, 300))
+            time.sleep(duration)
 
     def _get_clock_file(self, name: str) -> Path:
         return self._state_directory / f"{name}.clock"

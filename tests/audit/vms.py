@@ -97,6 +97,8 @@ class Recorder:
         self._vm_links = vm_links
         self._selector = selectors.DefaultSelector()
         self._port_numbers = port_numbers
+        self._probed_ports = {port_numbers[vm.port_id] for pair in plan.pairs if pair.standby
+                              for vm in (pair.vms[SERVER], pair.standby)}
         self._sockets = {host: socket.socket(socket.AF_INET, socket.SOCK_DGRAM) for host in vm_links}
         for host, link in self._sockets.items():
             self._register_socket(link, host, None)
@@ -243,7 +245,7 @@ class Recorder:
                 self._handle_packet(host, self._port_numbers[ethernet_vm.port_id], content, receive_time)
 
     def _handle_packet(self, host: int, port_number: int, content: bytes, receive_time: float) -> None:
-        if is_address_probe(content):
+        if port_number in self._probed_ports and is_address_probe(content):
             return
         try:
             packet = parse_packet(content)

@@ -229,3 +229,18 @@ The same review found `region.json` weaker for its lower set-up rate, which also
 machines cannot carry the faster one. The review also predicted that UDP entries would expire during it, so a sweep now takes them first.
 
 `test_etcd_snapshots.py` counts "applying snapshot" instead of "applied snapshot". A second reading agrees: the count only shows that each rejoin used a snapshot, and the assertions about the rejoin are unchanged.
+
+## Address probes, stalled shards and the benchmark's set-up
+
+By a reader (a model) who wrote none of them.
+
+| Change | Verdict |
+| --- | --- |
+| 3b7ace5c: the hairpin tests pass the packet's arrival time, and two mutants follow the renamed conditions. | **Stricter.** The expected failure now passes, and a new packet with the same stamp must arrive. The simulator dates a packet by its send, which is earlier than a kernel's timestamp, so it does not cover a delay in the underlay. |
+| a53f6a73: the benchmark's set-up slows down while its opens are answered late. | **As strict** about the judged load, which stays open-loop. A set-up that is incomplete at the start time still fails the run. The set-up's duration no longer shows that a fleet sustains `setup_connections_per_second`. |
+| 33748e71: eight threads replay a run's edits. | **As strict.** Each applies every edit to its own copy of the policy, and writes only its own bundles' timelines. |
+| 454ec6df, 41254437: the limit for a lost announcement went from 20 s to 30 s, and back. | **Restored.** The case `switch_down_for_12_s` lost its mark. The new expected failure waits only 6 s, so it would not notice a fix that takes longer. |
+| a0ce6c13: the audit and the simulator ignore the switch's address probes. | **Looser** than needed: a probe was accepted at any port. **Tightened** in the audit, to the two owners of a shared address. The simulator compares every byte, but not the receiver, so only `AnnouncementRecoveryTest` would notice a probe for the wrong VM. |
+| 6ceaa59c: the audit accepts a fenced gateway, and `test_recorded_faults.py` shares its recorder. | **As strict.** A gateway must have had a fault, as a host must. The test gains a moving floating IP. |
+| 12cd491f, 05e66285: two expected failures pass. | **Stricter.** They keep their triggers and times, and gain assertions and cases. |
+| 9df3a5a2: the simulator closes external TCP connections. | **Stricter** in coverage, with reused SNAT ports. **Looser** for a closed flow: `may_have_expired` waives its translation from the first FIN, so the FINs themselves need not arrive. Those flows used to fall silent, and their packets are still checked against the policy. |

@@ -168,6 +168,7 @@ json::object DescribeEnforcement(const RunRecord& record, const std::map<uint32_
   const PeriodClassifier classifier(workload);
   std::map<std::string, TimesByKey> by_width, by_width_after_steady, by_period;
   json::array samples;
+  json::object host_sets;
   for (const auto& [index, enforcement] : enforcements) {
     const Edit& edit = record.scenario.edits[index];
     const std::vector<uint32_t>& hosts = record.scenario.probe_sets[edit.probe_set].hosts;
@@ -182,7 +183,11 @@ json::object DescribeEnforcement(const RunRecord& record, const std::map<uint32_
     times["same_host_probes"].push_back(enforcement.GetHostQuantile(100));
     times[edit.is_deny ? "deny" : "allow"].push_back(enforcement.latency);
     by_period[classifier.GetPeriod(edit.time)][GetTenantClass(record, edit)].push_back(enforcement.latency);
+    const std::string host_set = std::to_string(edit.probe_set);
+    if (!host_sets.contains(host_set)) host_sets[host_set] = json::array(hosts.begin(), hosts.end());
     samples.push_back({{"submit_s", ConvertToSeconds(edit.time)},
+                       {"epoch", record.outcomes[index].epoch},
+                       {"host_set", host_set},
                        {"host_count", host_count},
                        {"observing_host_count", enforcement.observing_host_count},
                        {"faulted_host_count", enforcement.faulted_host_count},
@@ -205,6 +210,8 @@ json::object DescribeEnforcement(const RunRecord& record, const std::map<uint32_
           {"by_width_after_steady", SummarizeNested(by_width_after_steady)},
           {"by_period_and_tenant", SummarizeNested(by_period)},
           {"lag_by_machine", DescribeMachineLags(record, enforcements)},
+          {"origin_ns", record.origin.time_since_epoch().count()},
+          {"host_sets", std::move(host_sets)},
           {"samples", std::move(samples)}};
 }
 

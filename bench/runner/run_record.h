@@ -50,6 +50,7 @@ struct RunRecord {
   }
 
   const workload::Scenario& scenario;
+  Instant origin;  // The start of the load.
   std::vector<EditOutcome> outcomes;
   std::vector<Fault> faults;
   std::map<std::string, size_t> node_counts;  // By role.

@@ -229,6 +229,7 @@ class Runner {
     const cluster::NodeList nodes = directory_.GetNodes();
     std::future<ResourceSample> first_sample = std::async(std::launch::async, SampleResources, nodes);
     fleet_.SetOrigin(origin);
+    record_.origin = origin;
     fleet_.CallAll([](size_t, proto::HostRequest&) {}, [](size_t, proto::HostResponse&) {}, kHostTimeout);
     RequireAllHosts();
 

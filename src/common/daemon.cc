@@ -10,6 +10,7 @@
 
 #include "absl/cleanup/cleanup.h"
 #include "common/config_file.h"
+#include "common/epoch_trace.h"
 #include "common/files.h"
 #include "common/logging.h"
 
@@ -170,6 +171,7 @@ int RunDaemonMain(int argc, char** argv, const std::string& description, const s
     Daemon daemon(std::move(config));
     InitializeLogging(daemon.config().name(), daemon.config().log_level());
     CreateOwnerOnlyDirectory(daemon.config().state_dir());
+    OpenEpochTrace(daemon.config().name());
     run(daemon);
     return 0;
   } catch (const std::exception& error) {

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/epoch_trace.h"
 #include "common/logging.h"
 #include "common/message_link.h"
 #include "protocol/lease/timings.h"
@@ -320,6 +321,7 @@ void Leaf::QueueSharedUpdate(LinkId relay_link, const proto::SharedUpdate& share
   fingerprints.Add(shared);
   DeltaRuns& runs = runs_[relay_link];
   runs.Add(shared);
+  TraceEpoch(EpochStage::kLeafRead, shared.position().epoch());
   for (const proto::SharedUpdate::Target& target : shared.targets()) {
     const auto found = links_by_channel_.find(target.channel());
     if (found == links_by_channel_.end()) continue;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "common/epoch_trace.h"
 #include "protocol/lease/timings.h"
 #include "protocol/replication/compression.h"
 
@@ -305,6 +306,7 @@ void Relay::AppendRecords(Instant now, google::protobuf::RepeatedPtrField<std::s
             record->record.add_deltas()->set_scope(ToNumber(scope));
         }
         switches_.HandleRecord(now, record->record, result);
+        TraceEpoch(EpochStage::kRelayRead, record->position.epoch, now);
       } catch (const policy::InvalidDelta& error) {
         invalid_policy_error_ = fmt::format("epoch {} is invalid: {}", record->position.epoch, error.what());
       }

@@ -4,6 +4,7 @@
 #include <cstring>
 
 #include "common/crypto.h"
+#include "common/epoch_trace.h"
 #include "control/sequencer/history_loss.h"
 
 namespace epochwall::sequencer {
@@ -91,6 +92,8 @@ std::string ReplicatedLog::Append(Instant now, proto::LogRecord record,
   // The catalog has the rows already, and freeing them after the commit would miss the processor's cache.
   google::protobuf::RepeatedPtrField<proto::RowChange>().Swap(unwritten_records_.back().record.mutable_rows());
   if (!statistics_.first_unwritten_time) statistics_.first_unwritten_time = now;
+  TraceEpoch(EpochStage::kSequencerRead, tail_.epoch, now);
+  TraceEpoch(EpochStage::kSealed, tail_.epoch);
   return "";
 }
 
@@ -204,6 +207,7 @@ size_t ReplicatedLog::AddRecords(proto::StoreHead& head, PendingWrite& write) {
   head.set_log_byte_count(head.log_byte_count() + byte_count);
   head.set_epoch(tail_.epoch);
   head.set_hash(tail_.hash);
+  TraceEpoch(EpochStage::kStoreWriteStarted, tail_.epoch);
   return byte_count;
 }
 
@@ -212,6 +216,7 @@ void ReplicatedLog::HandleAppliedWrite(Instant now, PendingWrite write, bool is_
   store_health_.is_out_of_space = is_out_of_space;
   statistics_.store_write.Observe(now - write.start_time);
   statistics_.written_record_count += write.records.size();
+  if (!write.records.empty()) TraceEpoch(EpochStage::kStoreWriteEnded, write.records.back().position.epoch, now);
   const bool follows_takeover_request = replica_.head().fields.requests_takeover();
   replica_.ConsumeOwnWrite(std::move(write.head), write.records, write.batch);
   if (!write.records.empty() || !write.batch.parts.empty()) {

@@ -6,6 +6,7 @@
 #include <functional>
 
 #include "common/crypto.h"
+#include "common/epoch_trace.h"
 #include "common/logging.h"
 #include "protocol/lease/timings.h"
 #include "protocol/policy/edit.h"
@@ -63,6 +64,7 @@ void Subscriber::FinishUpdate(Instant now) {
     requested_report_epoch_ = updates_.applied_epoch();
     if (requested_report_epoch_ <= max_report_epoch_) SendReport();
   }
+  TraceEpoch(EpochStage::kSwitchApplied, updates_.applied_epoch());
   ApplyQueuedUpdate(now);
 }
 
@@ -288,6 +290,7 @@ bool Subscriber::HandleUpdate(Instant now, proto::PolicyUpdate update) {
   if (relay_set != nullptr && relay_set->relays_size() > 0) {
     SetRelays({relay_set->relays().begin(), relay_set->relays().end()});
   }
+  TraceEpoch(EpochStage::kSwitchRead, update.position().epoch(), now);
   QueuedUpdate queued{std::move(update)};
   if (queued.update.preload_id() != 0) {
     const bool is_built = preload_->scope != nullptr || preload_->edit != nullptr;

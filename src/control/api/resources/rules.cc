@@ -246,7 +246,6 @@ void RenderRule(const Resource& resource, FieldWriter& fields) {
   fields.SetTextOrNull("remote_group_id", rule.has_remote_security_group() ? remote_id : "");
   fields.SetTextOrNull("remote_address_group_id", rule.has_remote_security_group() ? "" : remote_id);
   fields.Set("belongs_to_default_sg", entry.in_default_group());
-  fields.Set("rule_number", resource.number());
   fields.Set("action", rule.action() == proto::Rule::DENY ? "deny" : "allow");
   fields.Set("priority", rule.priority());
 }

@@ -96,7 +96,7 @@ def extract_machine(options: argparse.Namespace, enforcement: Json, edits: list[
             "round_trip_ms": max(clock.get_exchange(sample["time_ns"])[0] for sample in loaded) / 1e6}
 
 
-def format_row(label: str, *columns: list[float]) -> str:
+def format_row(label: str, *columns: Iterable[float]) -> str:
     cells = (f"{get_quantile(values, 0.5):.1f} / {get_quantile(values, 0.99):.1f}" for values in columns)
     return f"| {label} | {' | '.join(cells)} |"
 
@@ -115,9 +115,9 @@ def format_phases(edits: list[Json], machines: dict[str, Json]) -> Iterator[str]
                 half, most, last = (get_quantile(times, share) for share in (0.5, 0.9, 1))
                 rows.append((half, most, last, last - most))
         if rows:
-            yield format_row(stage, *map(list, zip(*rows)))
-    yield format_row("last packet with the old verdict",
-                     *([edit[key] for edit in edits] for key in ("median_host_ms", "p90_host_ms", "last_old_verdict_ms")),
+            yield format_row(stage, *zip(*rows))
+    keys = ("median_host_ms", "p90_host_ms", "last_old_verdict_ms")
+    yield format_row("last packet with the old verdict", *([edit[key] for edit in edits] for key in keys),
                      [edit["last_old_verdict_ms"] - edit["p90_host_ms"] for edit in edits])
 
 
@@ -129,7 +129,7 @@ def format_last_machines(edit_count: int, machines: dict[str, Json]) -> Iterator
     rows = {}
     for name, machine in machines.items():
         if thread := machine["main_threads"].get("epochwall-switch"):
-            counters = Counter(machine["counters"])
+            counters: Counter[str] = Counter(machine["counters"])
             drop_count, retransmission_count = counters.pop("interface_drops"), counters.pop("tcp_retransmissions")
             idle, stolen = counters["idle"] + counters["iowait"], counters["steal"]
             rows[name] = (last_counts[name], 1 - (idle + stolen) / counters.total(), stolen / counters.total(),

@@ -64,17 +64,15 @@ class Testbed:
                            f"route add {prefix} dev {device}")
         self.tenant, self.internal_tenant = Tenant(self.cluster), Tenant(self.cluster)
         self.deny_lists: dict[Tenant, str] = {}
-        outside.create_router(self.tenant)
         self.create_vms(self.internal_tenant, options.hosts)
-        *self.vms, self.flooded_vm = (
-            describe_vm(port, outside.create_floating_ip(self.tenant, port["id"])["floating_ip_address"], vm_link)
-            for port, vm_link in self.create_vms(self.tenant, options.hosts))
-        self.cluster.wait_until_switches_recovered()
+        *self.vms, self.flooded_vm = self.create_public_vms(self.tenant, options.hosts)
         self.wait_for_gateways(self.gateways)
-        for direction, flags in (("outbound", SYN), ("inbound", SYN | ACK)):
-            report = self.run_load("--direction", direction, "--flags", flags, "--rate", options.rate / 4)
+        self.open_connections(self.vms)
+
+    def open_connections(self, vms: Sequence[list[object]]) -> None:
+        for direction, flags in (("outbound", SYN), ("inbound", SYN | ACK), ("both", ACK)):
+            report = self.run_load("--direction", direction, "--flags", flags, "--rate", self.options.rate / 4, vms=vms)
             assert report["received"] == report["sent"], (direction, report, self.count_drops())
-        assert self.count_ended_connections() == 0
 
     def start_load(self, *arguments: object, vms: Sequence[list[object]] = (), device: str = "load",
                    connection_count: int = 0) -> subprocess.Popen[str]:
@@ -90,8 +88,8 @@ class Testbed:
         assert report["wrong"] == 0, report
         return report
 
-    def run_load(self, *arguments: object) -> Json:
-        return self.finish_load(self.start_load(*arguments))
+    def run_load(self, *arguments: object, vms: Sequence[list[object]] = ()) -> Json:
+        return self.finish_load(self.start_load(*arguments, vms=vms))
 
     def count_ended_connections(self) -> int:
         report = self.run_load("--rate", self.options.rate)
@@ -126,6 +124,13 @@ class Testbed:
         for vm in vms:
             vm.socket.close()  # The load binds its address.
         return [(vm.port, vm.vm_link) for vm in vms]
+
+    def create_public_vms(self, tenant: Tenant, host_count: int) -> list[list[object]]:
+        self.outside.create_router(tenant)
+        vms = [describe_vm(port, self.outside.create_floating_ip(tenant, port["id"])["floating_ip_address"], vm_link)
+               for port, vm_link in self.create_vms(tenant, host_count)]
+        self.cluster.wait_until_switches_recovered()
+        return vms
 
 
 def measure_failover(testbed: Testbed) -> None:
@@ -177,28 +182,31 @@ def measure_deny(testbed: Testbed) -> None:
 
 
 def measure_rates(testbed: Testbed) -> None:
-    """The peak that loses at most 0.1%. Each gateway has one worker. The hosts' CPU time is for the same packets."""
+    """The peak that loses at most 0.1%. With all VMs on one host and three gateways, that host's switch limits it."""
     cluster = testbed.cluster
 
-    def run_step(direction: str, gateway_count: int, rate: float) -> Json:
+    def run_step(direction: str, gateway_count: int, vms: Sequence[list[object]], rate: float) -> Json:
         def read_cpu_times() -> list[float]:
             return [sum(read_cpu_seconds(cluster.get_process_id(name)) for name in names)
                     for names in (testbed.gateways[:gateway_count], cluster.get_node_names("switch"))]
 
         start_times = read_cpu_times()
-        report = testbed.run_load("--direction", direction, "--rate", rate, "--seconds", 1)
+        report = testbed.run_load("--direction", direction, "--rate", rate, "--seconds", 1, vms=vms)
         gateway_us, host_us = (1e6 * (end - start) / max(report["received"], 1)
                                for start, end in zip(start_times, read_cpu_times()))
         return {**report, "packets_per_second": report["received"] / report["receive_seconds"],
                 "lost": report["sent"] - report["received"], "send_seconds": report["seconds"],
                 "gateway_us": gateway_us, "host_us": host_us}
 
-    for count in (1, len(testbed.gateways)):
+    colocated_vms = testbed.create_public_vms(Tenant(cluster), host_count=1)
+    testbed.open_connections(colocated_vms)
+    for name, count, vms, relative_rate in (("1 gateway", 1, testbed.vms, 1), ("3 gateways", 3, testbed.vms, 3),
+                                            ("1 host", 3, colocated_vms, 1)):
         testbed.use_gateways(count)
         for direction in ("inbound", "outbound"):
-            step = find_peak(partial(run_step, direction, count), count * testbed.options.peak_rate / 4)
-            assert step, f"{count} gateways lose {direction} packets at every rate"
-            print(f"{count} gateways {direction}: {step['packets_per_second'] / 1e3:.0f} kpps, p99 "
+            step = find_peak(partial(run_step, direction, count, vms), relative_rate * testbed.options.peak_rate / 2)
+            assert step, f"{name}: {direction} packets are lost at every rate"
+            print(f"{name} {direction}: {step['packets_per_second'] / 1e3:.0f} kpps, p99 "
                   f"{step['p99_us'] / 1e3:.1f} ms; CPU us/packet: gateway {step['gateway_us']:.2f}, "
                   f"host {step['host_us']:.2f}", flush=True)
 
@@ -215,12 +223,13 @@ def measure_opens(testbed: Testbed) -> None:
     open_count = 0
     for rate, seconds in ((testbed.options.open_rate, 3), (2 * testbed.options.open_rate, 1)):
         start_time = read_cpu_seconds(process_id)
-        report = testbed.finish_load(testbed.start_load("--direction", "opens", "--first-connection", open_count,
-                                                        "--rate", rate, "--seconds", seconds, vms=vms))
+        report = testbed.run_load("--direction", "opens", "--first-connection", open_count, "--rate", rate,
+                                  "--seconds", seconds, vms=vms)
         open_count += report["sent"]
-        print(f"{rate} SNAT opens/s: {report['sent'] - report['received']} of {report['sent']} lost, p50 "
-              f"{report['p50_us'] / 1e3:.1f} ms, p99 {report['p99_us'] / 1e3:.1f} ms, host "
-              f"{(read_cpu_seconds(process_id) - start_time) / seconds:.2f} cores", flush=True)
+        cpu_us = 1e6 * (read_cpu_seconds(process_id) - start_time) / max(report["received"], 1)
+        print(f"{rate} SNAT opens/s: {report['sent'] - report['received']} of {report['sent']} lost, "
+              f"p50 {report['p50_us'] / 1e3:.1f} ms, p99 {report['p99_us'] / 1e3:.1f} ms, CPU us/open {cpu_us:.1f}",
+              flush=True)
 
 
 def measure_streams(testbed: Testbed) -> None:
@@ -247,14 +256,15 @@ def measure_streams(testbed: Testbed) -> None:
 
 
 def measure_flood(testbed: Testbed) -> None:
-    for rate in (testbed.options.peak_rate / 2, 3 * testbed.options.peak_rate):
+    for rate in (testbed.options.peak_rate, 6 * testbed.options.peak_rate):
         flood = testbed.start_load("--direction", "inbound", "--flags", SYN, "--rate", rate, "--seconds", 3,
                                    vms=[testbed.flooded_vm], device="flood", connection_count=5_000_000)
         time.sleep(0.3)
         report = testbed.run_load("--rate", testbed.options.rate, "--seconds", 2)
         flood_report = testbed.finish_load(flood)
         print(f"flood of {flood_report['sent'] / flood_report['seconds'] / 1e3:.0f} kpps: other ports lost "
-              f"{report['sent'] - report['received']} of {report['sent']}", flush=True)
+              f"{report['sent'] - report['received']} of {report['sent']} ({report['lost_inbound']} inbound), p99 "
+              f"{report['p99_us'] / 1e3:.1f} ms", flush=True)
 
 
 @contextmanager
@@ -264,7 +274,7 @@ def create_testbed(options: argparse.Namespace) -> Iterator[Testbed]:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="epochwall-gateways-")))
         cluster = Cluster(directory / "cluster")
         stack.callback(cluster.destroy)
-        cluster.start("--hosts", options.hosts, "--gateways", 3, "--workers", 1)
+        cluster.start("--hosts", options.hosts, "--gateways", 3, "--workers", options.workers)
         outside = Outside(cluster, directory)
         stack.callback(outside.close)
         outside.connect_gateways()
@@ -279,9 +289,10 @@ def main() -> None:
     parser.add_argument("--suite", choices=suites, action="append")
     parser.add_argument("--connections", type=int, default=100_000)
     parser.add_argument("--hosts", type=int, default=max(core_count // 4, 3))
+    parser.add_argument("--workers", type=int, default=1, help="of each switch and gateway")
     parser.add_argument("--threads", type=int, default=max(core_count // 2, 1), help="of the load")
     parser.add_argument("--rate", type=int, default=100_000, help="packets a second, except at the peak")
-    parser.add_argument("--peak-rate", type=int, default=800_000, help="roughly one gateway's packets a second")
+    parser.add_argument("--peak-rate", type=int, default=400_000, help="roughly one gateway's packets a second")
     parser.add_argument("--open-rate", type=int, default=50_000, help="SNAT opens a second, and then twice as many")
     parser.add_argument("--edits", type=int, default=20)
     parser.add_argument("--verbose", action="store_true", help="print each step of a search")

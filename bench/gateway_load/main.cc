@@ -29,6 +29,9 @@ namespace {
 namespace json = boost::json;
 
 constexpr Duration kDrainTime = 300ms;
+// A thread sleeps on a timer, not on its descriptors. Otherwise the node under test would pay for waking an idle core
+// with each packet, which it does not for a NIC.
+constexpr Duration kPollInterval = 100us;
 constexpr size_t kMaxBurstSize = 64;
 constexpr uint32_t kOutsideAddressCount = 100;
 constexpr size_t kLabelSize = 12;
@@ -224,10 +227,8 @@ class Load {
 
   // `descriptors` has the TUN queue, and then the sockets of `vms`.
   // Returns false if there was none.
-  bool ReceivePackets(uint32_t thread_index, std::span<pollfd> descriptors, std::span<const Vm* const> vms,
-                      Duration timeout) {
-    const timespec wait_time{0, std::clamp<Duration>(timeout, 0ms, 1ms).count()};
-    if (ppoll(descriptors.data(), descriptors.size(), &wait_time, nullptr) <= 0) return false;
+  bool ReceivePackets(uint32_t thread_index, std::span<pollfd> descriptors, std::span<const Vm* const> vms) {
+    if (poll(descriptors.data(), descriptors.size(), 0) <= 0) return false;
     std::array<uint8_t, 2048> buffer;
     for (size_t index = 0; index < descriptors.size(); ++index) {
       const size_t offset = index == 0 ? 0 : packet::kVmLinkHeaderSize;
@@ -248,7 +249,8 @@ class Load {
       descriptors.push_back({vms.emplace_back(&vms_[index])->socket.get(), POLLIN});
     std::minstd_rand random(thread_index + 1);
     for (uint32_t sequence = 0; sequence < packets_per_thread_;) {
-      ReceivePackets(thread_index, descriptors, vms, GetDueTime(sequence) - BootClock::now());
+      if (!ReceivePackets(thread_index, descriptors, vms) && BootClock::now() < GetDueTime(sequence))
+        std::this_thread::sleep_for(kPollInterval);
       const Instant now = BootClock::now();
       for (size_t count = 0; count < kMaxBurstSize && sequence < packets_per_thread_ && GetDueTime(sequence) <= now;
            ++count)
@@ -260,7 +262,11 @@ class Load {
     // An overloaded queue may hold packets for seconds, and the next run must not get them.
     for (Instant receive_time = end_time;
          sending_thread_count_ > 0 || BootClock::now() < std::max(receive_time, send_end_time_.load()) + kDrainTime;) {
-      if (ReceivePackets(thread_index, descriptors, vms, 1ms)) last_receive_time_ = receive_time = BootClock::now();
+      if (ReceivePackets(thread_index, descriptors, vms)) {
+        last_receive_time_ = receive_time = BootClock::now();
+      } else {
+        std::this_thread::sleep_for(kPollInterval);
+      }
     }
   }
 
@@ -268,8 +274,10 @@ class Load {
   json::object MakeReport() const {
     std::vector<float> latencies;
     std::array<std::optional<uint32_t>, 2> last_sequences;  // Of a lost packet, and of a received one.
+    size_t lost_inbound_count = 0;
     for (size_t index = 0; index < arrivals_.size(); ++index) {
       if (arrivals_[index]) latencies.push_back(latencies_[index]);
+      if (!arrivals_[index] && IsInbound(index % packets_per_thread_)) ++lost_inbound_count;
       std::optional<uint32_t>& last = last_sequences[arrivals_[index] ? 1 : 0];
       last = std::max<uint32_t>(last.value_or(0), index % packets_per_thread_);
     }
@@ -282,6 +290,7 @@ class Load {
     };
     return {{"sent", arrivals_.size()},
             {"received", latencies.size()},
+            {"lost_inbound", lost_inbound_count},
             {"p50_us", get_percentile_us(50)},
             {"p99_us", get_percentile_us(99)},
             {"wrong", wrong_count_.load()},

@@ -50,6 +50,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Leaves, and failover from a silent relay](relay-tree.md)
 - [Hedging: the first of two relays](hedging.md)
 - [The slowest host of a wide edit](slowest-host.md)
+- [Where an edit's time goes](edit-phases.md)
 - [Loading a large tenant beside the updates](tenant-preloading.md)
 - [Catching up by scope](catch-up.md)
 - [An applied epoch for each tenant](lagging-tenants.md)

@@ -8,6 +8,7 @@ void RegisterCommands(CLI::App& app) {
   RegisterHistoryCommands(app);
   RegisterInspectionCommands(app);
   RegisterFlowCommand(app);
+  RegisterUsageCommand(app);
   RegisterStatusCommand(app);
   RegisterProjectCommands(app);
   RegisterFleetCommands(app);

@@ -16,6 +16,7 @@ void RegisterRuleCommands(CLI::App& app);
 void RegisterHistoryCommands(CLI::App& app);
 void RegisterInspectionCommands(CLI::App& app);
 void RegisterFlowCommand(CLI::App& app);
+void RegisterUsageCommand(CLI::App& app);
 void RegisterStatusCommand(CLI::App& app);
 void RegisterUpgradeCommands(CLI::App& app);
 void RegisterProjectCommands(CLI::App& app);

@@ -1,4 +1,4 @@
-// Finds the switches that have a tenant's drop and hit counters, which outlive its ports there.
+// Finds the switches that have a tenant's drop, hit and usage counters, which outlive its ports there.
 //
 // Asking the whole fleet each time would not scale, so the controller caches each switch's list of tenants. It asks
 // again only after the switch has stopped holding a scope. A switch that does not answer that is included if the

@@ -32,6 +32,7 @@ constexpr std::array kRoutes = {
     Route{"GET", "/v1/flows", ListFlows},
     Route{"POST", "/v1/flows", ListFlows},
     Route{"GET", "/v1/rule-hits", HandleCall<CountRuleHits>},
+    Route{"GET", "/v1/usage", HandleCall<ListUsage>},
     Route{"GET", "/v1/peers", HandleCall<ListPeers>},
     Route{"GET", "/v1/status", HandleCall<DescribeStatus>},
     Route{"POST", "/v1/transactions", RunDryRun},

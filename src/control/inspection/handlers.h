@@ -11,6 +11,7 @@ void DeleteConnections(Inspection& inspection, const HttpRequest& request, const
 void ListDrops(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time);
 void ListFlows(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time);
 void CountRuleHits(Inspection& inspection);
+void ListUsage(Inspection& inspection);
 void RunDryRun(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time);
 void ListPeers(Inspection& inspection);
 void DescribeStatus(Inspection& inspection);

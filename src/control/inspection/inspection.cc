@@ -129,7 +129,7 @@ void Inspection::SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::
   query.set_format_version(kQueryFormatVersion);
   query.set_min_epoch(replicator().store().applied_epoch());
   if (query.nonce() == 0) query.set_nonce(GenerateNonce());
-  if (query.has_drops() || query.has_rule_hits()) {
+  if (query.has_drops() || query.has_rule_hits() || query.has_usage()) {
     if (const std::optional<proto::Resource> project = catalog().FindResource(caller_, query.tenant()))
       query.set_project_fingerprint(api::ComputeProjectFingerprint(project->id()));
   }

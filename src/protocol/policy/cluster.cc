@@ -1,10 +1,13 @@
 #include "protocol/policy/cluster.h"
 
+#include "protocol/policy/qos_encoding.h"
+
 namespace epochwall::policy {
 
 Cluster::Cluster(const Cluster& other)
     : records_(other.records_),
       public_prefixes_(other.public_prefixes_),
+      qos_policies_(other.qos_policies_),
       relay_set_(other.relay_set_),
       version_(other.version_) {
   for (const auto& [host_id, number] : other.numbers_by_id_)
@@ -54,6 +57,7 @@ bool Cluster::Apply(ClusterEdit& edit) {
     relay_set_.reset();
     gateways_.clear();
     public_prefixes_.clear();
+    qos_policies_ = {};
   }
   for (auto& [number, definition] : edit.hosts) {
     Host& host = GetRecord(number);
@@ -67,6 +71,13 @@ bool Cluster::Apply(ClusterEdit& edit) {
     public_prefixes_.erase(number);
     if (prefix) public_prefixes_.emplace(number, *prefix);
   }
+  std::vector<uint64_t> erased_policies;
+  std::vector<std::pair<uint64_t, QosLimits>> put_policies;
+  for (const auto& [number, limits] : edit.qos_policies) {
+    erased_policies.push_back(number);
+    if (limits) put_policies.emplace_back(number, *limits);
+  }
+  qos_policies_.Update(erased_policies, put_policies);
   if (edit.relay_set) relay_set_ = edit.relay_set;
   version_ = std::max(version_, edit.version);
   return has_moved_host;
@@ -79,6 +90,9 @@ void Cluster::Export(proto::ScopeDelta& snapshot) const {
     message.set_number(number);
     message.set_prefix(prefix.Encode());
   }
+  qos_policies_.VisitAll([&](const auto& policy) {
+    EncodeQosPolicy(policy.first, policy.second, *snapshot.add_changes()->mutable_put_qos_policy());
+  });
   if (relay_set_) *snapshot.add_changes()->mutable_put_relay_set() = *relay_set_;
   if (version_ > kPreviousClusterVersion) snapshot.add_changes()->set_put_cluster_version(version_);
 }

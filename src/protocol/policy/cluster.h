@@ -1,4 +1,4 @@
-// The cluster scope: hosts, gateways, relays and public prefixes.
+// The cluster scope: hosts, gateways, relays, public prefixes and QoS policies.
 #pragma once
 
 #include <optional>
@@ -27,6 +27,7 @@ class Cluster {
   std::vector<const Host*> ListHosts() const;
   const std::vector<const Host*>& gateways() const { return gateways_; }
   const absl::btree_map<uint64_t, IpPrefix>& public_prefixes() const { return public_prefixes_; }
+  const PersistentMap<uint64_t, QosLimits>& qos_policies() const { return qos_policies_; }
   const std::optional<proto::RelaySet>& relay_set() const { return relay_set_; }
   uint32_t version() const { return version_; }
 
@@ -39,6 +40,7 @@ class Cluster {
   absl::btree_set<std::pair<std::string_view, HostNumber>> numbers_by_id_;
   std::vector<const Host*> gateways_;  // Sorted by number.
   absl::btree_map<uint64_t, IpPrefix> public_prefixes_;
+  PersistentMap<uint64_t, QosLimits> qos_policies_;
   std::optional<proto::RelaySet> relay_set_;
   uint32_t version_ = kPreviousClusterVersion;
 };

@@ -48,6 +48,10 @@ class PolicyView {
   // Those that gateways announce.
   std::vector<IpPrefix> ListPublicPrefixes() const;
 
+  // The port's own QoS policy replaces its network's, except that a project's choice can only tighten an imposed one.
+  // Absent if the cluster scope lacks one of them.
+  std::optional<QosLimits> FindQosLimits(const Scope& tenant, const Port& port) const;
+
   // A snapshot has no placements, so these three are only for a Store.
   std::optional<Placement> FindPlacement(PortId id) const;
   HostPlacement GetHostPlacement(HostNumber number) const;

@@ -3,6 +3,19 @@
 #include "protocol/policy/store_state.h"
 
 namespace epochwall::policy {
+namespace {
+
+RateLimit SelectLowerLimit(const RateLimit& left, const RateLimit& right) {
+  if (left.thousands_per_second == 0) return right;
+  if (right.thousands_per_second == 0) return left;
+  return {std::min(left.thousands_per_second, right.thousands_per_second), std::min(left.burst, right.burst)};
+}
+
+DirectionLimits SelectLowerLimits(const DirectionLimits& left, const DirectionLimits& right) {
+  return {SelectLowerLimit(left.bandwidth, right.bandwidth), SelectLowerLimit(left.packet_rate, right.packet_rate)};
+}
+
+}  // namespace
 
 Store::Store(Role role) {
   state_ = std::make_shared<State>(role);
@@ -78,6 +91,21 @@ std::vector<IpPrefix> PolicyView::ListPublicPrefixes() const {
   std::vector<IpPrefix> prefixes;
   for (const auto& [number, prefix] : cluster_->public_prefixes()) prefixes.push_back(prefix);
   return prefixes;
+}
+
+std::optional<QosLimits> PolicyView::FindQosLimits(const Scope& tenant, const Port& port) const {
+  const auto* const network = tenant.network_qos().Find(port.network);
+  const bool uses_network_policy =
+      network != nullptr && (port.qos.policy == 0 || (network->second.is_imposed && !port.qos.is_imposed));
+  QosLimits limits;
+  for (const uint64_t number : {port.qos.policy, uses_network_policy ? network->second.policy : 0}) {
+    if (number == 0) continue;
+    const auto* const policy = cluster_->qos_policies().Find(number);
+    if (policy == nullptr) return std::nullopt;
+    limits = {SelectLowerLimits(limits.egress, policy->second.egress),
+              SelectLowerLimits(limits.ingress, policy->second.ingress)};
+  }
+  return limits;
 }
 
 std::vector<const Port*> Store::ListPortsOnHost(HostNumber host) const {

@@ -58,6 +58,7 @@ struct CommitResult {
   std::vector<ScopeId> changed_scopes;  // Those edited or with a new last_change, in no order and perhaps repeated.
   bool hosts_changed = false;
   bool relay_set_changed = false;
+  bool qos_policies_changed = false;
   std::vector<PortId> placement_changes;  // Sorted: every port whose FindPlacement may differ.
   bool holders_changed = false;           // Of some host.
   // Role::kDistribute only; net changes, sorted.

@@ -35,6 +35,7 @@ class Store::Committer {
   bool CommitCluster(ClusterEdit& edit) {
     result_.hosts_changed = edit.replaces || !edit.hosts.empty();
     result_.relay_set_changed = edit.relay_set || (edit.replaces && state_.cluster.relay_set());
+    result_.qos_policies_changed = edit.replaces || !edit.qos_policies.empty();
     if (state_.role == Role::kDistribute) ListHostChanges(edit);
     const std::vector<HostNumber> old_gateways = ListGatewayNumbers();
     const bool has_moved_host = state_.cluster.Apply(edit);
@@ -42,7 +43,8 @@ class Store::Committer {
     if (state_.role == Role::kDistribute) state_.subscriptions.SetGateways(ListGatewayNumbers());
     const bool changes_edge = !edit.public_prefixes.empty() || ListGatewayNumbers() != old_gateways;
     // No packet depends on a new host before it has a port, whose update brings all earlier epochs along.
-    if (!has_moved_host && !edit.replaces && !result_.relay_set_changed && edit.version == 0 && !changes_edge)
+    if (!has_moved_host && !edit.replaces && !result_.relay_set_changed && edit.version == 0 && !changes_edge &&
+        !result_.qos_policies_changed)
       ReportReach(ScopeId::kCluster, {});
     return has_moved_host;
   }

@@ -24,6 +24,8 @@ class PageStore {
  public:
   static constexpr size_t kPageSize = Storage::kPageSize;
   static constexpr uint32_t kFreeTag = 0;
+  static constexpr uint32_t kRuleHitTag = UINT32_MAX - 9;
+  static constexpr uint32_t kUsageTag = UINT32_MAX - 8;
   static constexpr uint32_t kAnnouncementTag = UINT32_MAX - 7;
   static constexpr uint32_t kCounterTag = UINT32_MAX - 6;
   static constexpr uint32_t kDeletionTag = UINT32_MAX - 5;

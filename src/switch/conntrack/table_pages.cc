@@ -28,7 +28,7 @@ Table::Table(PageStore& pages, uint64_t seed, PreparedIndex* prepared, size_t sh
   std::vector<size_t> table_slot_counts(shard_count);
   for (PageNumber page = 0; page < pages.page_count(); ++page) {
     const uint32_t tag = pages.GetTag(page);
-    if (tag <= kDirectoryTag || tag >= PageStore::kAnnouncementTag) continue;
+    if (tag <= kDirectoryTag || tag >= PageStore::kRuleHitTag) continue;
     Partition* owner = partitions_by_id[tag >> 1];
     if (owner == nullptr) {
       pages.FreePage(page);

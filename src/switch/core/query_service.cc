@@ -7,6 +7,7 @@
 #include "protocol/policy/partial_parse.h"
 #include "protocol/replication/query_timings.h"
 #include "switch/core/query_encoding.h"
+#include "switch/core/usage_query.h"
 #include "switch/pipeline/trace.h"
 
 namespace epochwall::vswitch {
@@ -164,6 +165,9 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
       }
       StartRuleHits(query_id, tenant);
       return std::nullopt;
+    case proto::SwitchQuery::kUsage:
+      *answer.mutable_usage() = AnswerUsage(dependencies_.datapath, tenant, has_counters, query.usage());
+      return answer;
     case proto::SwitchQuery::kStatus:
       if (query.tenant() != 0) throw std::invalid_argument("only the operator may ask for a switch's status");
       *answer.mutable_status() = dependencies_.get_status(now);
@@ -191,7 +195,6 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
     case proto::SwitchQuery::kFlows:
       StartFlowSearch(query_id, tenant, query.flows());
       return std::nullopt;
-    case proto::SwitchQuery::kUsage:
     case proto::SwitchQuery::KIND_NOT_SET:
       break;
   }

@@ -1,5 +1,7 @@
 #include "switch/daemon/switch_metrics.h"
 
+#include "switch/daemon/usage_metrics.h"
+
 namespace epochwall::vswitch {
 namespace {
 
@@ -112,6 +114,7 @@ void WriteSwitchMetrics(Instant now, const SwitchCore& core, const PacketIo& io,
                       {{"worker", std::to_string(index)}});
   }
   WritePeerMetrics(core.paths().AnswerPeers(now), writer);
+  WriteUsageMetrics(core.datapath().GetUsage(), writer);
   WriteLinkMetrics("vm", io.GetVmLinkCounters(), writer);
   WriteLinkMetrics("tunnel", io.GetTunnelCounters(), writer);
   WriteLinkMetrics("tun", io.GetTunCounters(), writer);

@@ -45,6 +45,7 @@ namespace epochwall::datapath {
 
 class Dispatcher;
 class Shard;
+class UsageStore;
 
 struct TableVersion {
   PortId port{};
@@ -165,8 +166,9 @@ class Datapath {
   // The connections that each rule admitted, refused, blocked or unblocked. Only one host counts each.
   // In no order, and possibly with deleted rules.
   std::vector<RuleHits> ListRuleHits(TenantId tenant) const;
-  // Those with a port here, and those that had one and have drops or rule hits.
+  // Those with a port here, and those that had one and have drops, rule hits or usage.
   std::vector<TenantId> ListCountedTenants() const;
+  const UsageStore& GetUsage() const;
   // As PortTable::HasCounters.
   bool HasCounters(TenantId tenant, uint64_t project_fingerprint) const;
 

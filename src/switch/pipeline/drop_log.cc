@@ -14,7 +14,8 @@ std::string_view GetDropReasonName(DropReason reason) {
       "malformed_tunnel", "authentication_failed", "replayed",           "network_mismatch",   "former_host",
       "overtaken",        "congestion_mark",       "forged_frame",       "unsupported_frame",  "link_rate_limit",
       "receive_overflow", "send_failed",           "no_device",          "no_assignment",      "no_gateway",
-      "stale_packet",     "snat_ports_exhausted",  "outside_open_limit", "tuple_in_use",       "tunnel_loss",
+      "stale_packet",     "snat_ports_exhausted",  "outside_open_limit", "tuple_in_use",       "qos_limit",
+      "tunnel_loss",
   });
   static_assert(kNames.size() == kDropReasonCount);
   return kNames.at(static_cast<size_t>(reason));

@@ -3,6 +3,7 @@
 #include "switch/pipeline/ethernet_ports.h"
 #include "switch/pipeline/icmp_queries.h"
 #include "switch/pipeline/lookup_stage.h"
+#include "switch/pipeline/metering.h"
 #include "switch/pipeline/router_hop.h"
 #include "switch/pipeline/send_time.h"
 
@@ -31,7 +32,7 @@ bool HasLocalPeer(const Core& core, const Entry& entry) {
 
 }  // namespace
 
-[[gnu::flatten]] void Egress::ProcessBatch(std::span<const Datagram> frames) {
+[[gnu::flatten]] void Egress::ProcessBatch(std::span<const Datagram> frames, bool is_metered) {
   PacketBatch<OutboundPacket>& batch = core_.context.worker->outbound_batch;
   CheckSources(frames, batch);
   ParsePackets(batch);
@@ -39,6 +40,8 @@ bool HasLocalPeer(const Core& core, const Entry& entry) {
   for (const OutboundPacket& packet : batch) {
     if (packet.frame.gso_size != 0) {
       ForwardBurst(packet);
+    } else if (!is_metered && !MeterPacket(core_, packet)) [[unlikely]] {
+      continue;
     } else if (IsIrregular(*packet.port, packet.ip)) [[unlikely]] {
       slow_path_.ProcessIrregular(*packet.port, packet.ip);
     } else {
@@ -84,11 +87,13 @@ void Egress::ForwardPacket(const OutboundPacket& packet) {
   if (!slow_path_.TrySendEstablishedExternal(packet)) slow_path_.ProcessSlowPath(packet);
 }
 
-// A burst stays whole only on its way to the tunnel. Otherwise each segment is a packet of its own.
+// A burst stays whole only on its way to the tunnel, and within its port's limits. Otherwise each segment is a packet
+// of its own.
 [[gnu::noinline]] void Egress::ForwardBurst(const OutboundPacket& burst) {
   LocalPort& port = *burst.port;
   const size_t max_size = size_t{burst.ip.payload_offset} + burst.frame.gso_size;
-  if (max_size <= port.policy->mtu &&
+  const bool is_metered = TryMeterBurst(core_.context, burst);
+  if (is_metered && max_size <= port.policy->mtu &&
       !core_.held.FindEarlierWait(port.id, HeldPacket::Stage::kOutbound, burst.key.hash)) [[likely]] {
     const Slot slot = FindEstablishedEntry(burst, max_size);
     if (slot != kNoSlot && !HasLocalPeer(core_, table_.GetEntry(slot))) [[likely]]
@@ -99,6 +104,7 @@ void Egress::ForwardPacket(const OutboundPacket& packet) {
     OutboundPacket segment{.port = &port, .key = burst.key, .frame = frame};
     packet::ParseIpPacket(frame.bytes.subspan(GetFrameHeaderSize(frame.source)), segment.ip);
     segment.ip.next_hop = burst.ip.next_hop;
+    if (!is_metered && !MeterPacket(core_, segment)) continue;
     IsIrregular(port, segment.ip) ? slow_path_.ProcessIrregular(port, segment.ip) : ForwardPacket(segment);
   }
 }

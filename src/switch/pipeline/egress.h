@@ -27,8 +27,8 @@ class Egress {
   Egress(Core& core, Ingress& ingress)
       : core_(core), table_(core.context.table), ingress_(ingress), slow_path_(core, *this, ingress) {}
 
-  // At most kBatchSize frames.
-  void ProcessBatch(std::span<const Datagram> frames);
+  // At most kBatchSize frames. `is_metered` is for one that was held after MeterPacket.
+  void ProcessBatch(std::span<const Datagram> frames, bool is_metered = false);
   // `ip.tuple` is complete.
   void ProcessPacket(LocalPort& port, const IpPacket& ip);
   // The last stage, which the slow path shares. Completes `header` with the source's fields.

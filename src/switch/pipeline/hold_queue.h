@@ -22,6 +22,9 @@ struct HeldPacket {
     kInbound,
   };
 
+  // A frame that was held after its packet had been parsed and metered names its port in the header too.
+  bool IsMeteredFrame() const { return header.source_port != PortId{}; }
+
   Stage stage{};
   PacketHeader header;
   uint64_t flow_hash = 0;  // For kFrame, of the source address, or of the tuple of an ambiguous ICMP packet.

@@ -6,6 +6,7 @@
 #include "switch/pipeline/ethernet_ports.h"
 #include "switch/pipeline/icmp_queries.h"
 #include "switch/pipeline/lookup_stage.h"
+#include "switch/pipeline/metering.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -113,6 +114,7 @@ Slot Ingress::FindEstablishedEntry(const InboundPacket& packet) {
 // Every packet that reaches a VM from another VM passes here, under the lease that opened the delivery gate.
 void Ingress::DeliverPacket(const InboundPacket& packet, Orientations orientations, bool has_entry,
                             lease::Lease lease) {
+  if (!MeterPacket(core_, packet)) return;
   const LocalPort& port = *packet.port;
   if (port.redirect_order && !MayHaveUnsavedLocation(packet.header, port.binding)) [[unlikely]]
     port.redirect_order->RecordDelivery(packet.header, packet.ip, port.partition->usage.entry_count);

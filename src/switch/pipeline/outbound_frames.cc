@@ -26,7 +26,7 @@ bool Outbound::AdmitFrame(PortId id, const LocalPort* port, const Datagram& fram
     return false;
   }
   if (port == nullptr || port->udp_address == GetVmAddress(frame.source)) ExtendTimeouts(id, frame);
-  if (!TryHoldFrame(id, frame, disposition)) core_.drops.Record(disposition, {port, id});
+  if (!TryHoldFrame(id, frame, /*is_metered=*/false, disposition)) core_.drops.Record(disposition, {port, id});
   return false;
 }
 
@@ -43,8 +43,10 @@ PacketDisposition Outbound::CheckFrame(PortId id, const LocalPort* port, Endpoin
   return wait && !wait->may_be_overtaken ? *wait : kForward;
 }
 
-bool Outbound::TryHoldFrame(PortId id, const Datagram& frame, PacketDisposition& disposition) {
-  const HeldPacket held{HeldPacket::Stage::kFrame, {.sender = frame.source}, HashSource(frame.source)};
+bool Outbound::TryHoldFrame(PortId id, const Datagram& frame, bool is_metered, PacketDisposition& disposition) {
+  const HeldPacket held{HeldPacket::Stage::kFrame,
+                        {.source_port = is_metered ? id : PortId{}, .sender = frame.source},
+                        HashSource(frame.source)};
   return core_.held.TryHold(id, core_.ports.GetTenant(core_.ports.Find(id)).id, held, frame.bytes, disposition);
 }
 
@@ -78,7 +80,7 @@ void Outbound::ProcessIrregular(LocalPort& port, IpPacket ip) {
         disposition.timeout != Duration() &&
         TryHoldFrame(port.id,
                      {port.udp_address, core_.context.worker->CopyBytes(packet::BuildVmFrame(port.id, ip.bytes))},
-                     disposition);
+                     /*is_metered=*/true, disposition);
     if (!is_held) DropPacket(port, ip, disposition);
     return;
   }
@@ -98,7 +100,7 @@ bool Outbound::TryResolveIcmpFlow(LocalPort& port, IpPacket& ip) {
     ip.tuple.ports = ResolveIcmpPorts(core_, port, ip.tuple, GetUnsolicitedPorts(ip), VerdictUse::kPacket);
     return true;
   }
-  const HeldPacket held{HeldPacket::Stage::kFrame, {.sender = port.udp_address}, hash};
+  const HeldPacket held{HeldPacket::Stage::kFrame, {.source_port = port.id, .sender = port.udp_address}, hash};
   if (!core_.held.TryHold(port.id, port.tenant->id, held, packet::BuildVmFrame(port.id, ip.bytes), disposition))
     DropPacket(port, ip, disposition);
   return false;

@@ -55,6 +55,7 @@ enum class DropReason : uint8_t {
   kSnatPortsExhausted,
   kOutsideOpenLimit,
   kTupleInUse,
+  kQosLimit,
   kTunnelLoss,
 };
 inline constexpr size_t kDropReasonCount = static_cast<size_t>(DropReason::kTunnelLoss) + 1;
@@ -215,6 +216,41 @@ struct RuleHits {
   TenantId tenant{};
   RuleId rule{};
   uint64_t count = 0;
+};
+
+// Of IP packets, with their headers.
+struct TrafficCounts {
+  void Add(const TrafficCounts& other) {
+    packets += other.packets;
+    bytes += other.bytes;
+    limited_packets += other.limited_packets;
+    limited_bytes += other.limited_bytes;
+  }
+
+  Relaxed<uint64_t> packets;
+  Relaxed<uint64_t> bytes;
+  Relaxed<uint64_t> limited_packets;  // Dropped by a QoS limit, and not part of the first two.
+  Relaxed<uint64_t> limited_bytes;
+};
+
+struct TrafficUsage {
+  void Add(const TrafficUsage& other) {
+    egress.Add(other.egress);
+    ingress.Add(other.ingress);
+  }
+  bool IsZero() const {
+    return (egress.packets | egress.limited_packets | ingress.packets | ingress.limited_packets) == 0;
+  }
+
+  TrafficCounts egress;  // From the VM.
+  TrafficCounts ingress;
+};
+
+// Of a port, or of all ports of a tenant.
+struct UsageView {
+  uint64_t number = 0;
+  uint64_t fingerprint = 0;
+  TrafficUsage usage;
 };
 
 // How the source's switch would pass a traced packet on.

@@ -32,8 +32,7 @@ void UpdateQosPolicy(Edit& edit, FieldReader& fields, Resource& resource) {
 void CreateQosPolicy(Edit& edit, FieldReader& fields, Resource& resource) {
   edit.RequireOperator("create a QoS policy");
   RequireFinishedUpgrade(edit, "A QoS policy");
-  ThrowBadRequest("QoS policies are not supported");  // Until switches enforce them.
-  edit.GetStore().Lock(kClusterLock);                 // Excludes another write that adds a policy.
+  edit.GetStore().Lock(kClusterLock);  // Excludes another write that adds a policy.
   if (edit.List(Resource::kQosPolicy).size() >= kMaxPolicyCount)
     throw ApiError(409, "OverQuota", fmt::format("There are at most {} QoS policies.", kMaxPolicyCount));
   UpdateQosPolicy(edit, fields, resource);

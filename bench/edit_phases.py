@@ -85,7 +85,8 @@ def extract_machine(options: argparse.Namespace, enforcement: Json, edits: list[
                          if (index := bisect.bisect(pairs := trace[stage], (edit["epoch"], 0))) < len(pairs)]
                 if found:
                     edit_times[stage].append(round((clock.convert(min(found)) - submit_time) / 1e6, 2))
-    loaded = [sample for sample in samples if submit_times[0] <= clock.convert(sample["time_ns"]) <= submit_times[-1]]
+    end_times = [clock.convert(sample["time_ns"]) for sample in samples]
+    loaded = samples[bisect.bisect(end_times, submit_times[0]):bisect.bisect(end_times, submit_times[-1]) + 1]
     counters: Counter[str] = Counter()
     main_threads: dict[str, list[int]] = defaultdict(lambda: [0, 0, 0])
     for sample in loaded:

@@ -190,6 +190,28 @@ def test_leaves_a_running_cluster_as_it_found_it(tmp_path: Path, start_cluster: 
     assert cluster.admin.send("GET", "/v1/projects").body == projects
 
 
+def test_phases_of_an_edit_are_traced_in_order(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:
+    trace_directory, recording, machine = tmp_path / "trace", tmp_path / "recording", tmp_path / "machine.json"
+    trace_directory.mkdir()
+    cluster = start_cluster(4, environment={"EPOCHWALL_TRACE_DIRECTORY": str(trace_directory)})
+    address = cluster.manifest["nodes"][0]["address"]
+    with recording.open("w") as output:
+        with subprocess.Popen([REPOSITORY / "bench/machine_recorder.py", "--reference", address],
+                              stdout=output) as recorder:
+            try:
+                run_bench(tmp_path, {}, "--state-dir", cluster.directory)
+            finally:
+                recorder.terminate()
+    command = [str(REPOSITORY / "bench/edit_phases.py"), f"--report={tmp_path / 'report.json'}", "--min-hosts=1"]
+    machine.write_bytes(subprocess.check_output([*command, "extract", f"--trace-directory={trace_directory}",
+                                                 f"--recording={recording}"]))
+    table = subprocess.check_output([*command, "table", str(machine)], text=True)
+    phases = ("| sequencer reads", "| etcd write returns", "| switch has applied")
+    rows = [line.split(" | ") for line in table.splitlines() if line.startswith(phases)]
+    medians = [float(row[1].split(" / ")[0]) for row in rows]
+    assert len(medians) == 3 and medians == sorted(medians), table
+
+
 def test_fault_that_is_not_declared_violates_p2(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(4)
     start_time = time.time() + 12

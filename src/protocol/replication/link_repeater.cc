@@ -74,7 +74,11 @@ std::string_view LinkRepeater::AddMessage(LinkId link, std::string_view message)
     offer.AppendToString(&first_message_.assign(message));
     message = first_message_;
   }
-  state->stream.AddMessage(BootClock::now(), message);
+  const Instant now = BootClock::now();
+  state->stream.AddMessage(now, message);
+  // Only towards the switches, where an edit waits for it.
+  if (!state->is_connecting_end && sent_datagram_count_ < tick_datagram_count_ + kMaxDatagramsPerTick)
+    SendToPeer(*state, state->stream.TakeEarlyCopies(now));
   EnqueueLink(link, *state, kRepetitionDelay);
   return message;
 }
@@ -168,21 +172,24 @@ void LinkRepeater::SendDatagrams() {
     Link* const state = FindLink(link);
     if (state == nullptr) continue;
     if (state->stream.HasOverdueBytes(now)) state->stream.AcknowledgeBytes(state->tcp->GetAcknowledgedByteCount());
-    if (state->peer.port != 0) {
-      const Socket& socket = state->is_connecting_end ? *connecting_socket_ : *accepting_socket_;
-      const sockaddr_in address = state->peer.ToSocketAddress();
-      for (const RedundantStream::Datagram& datagram : state->stream.TakeDatagrams(now)) {
-        const std::string bytes = state->cipher->Encrypt(datagram);
-        // A failure counts as a loss.
-        sendto(socket.descriptor.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&address),
-               sizeof address);
-        ++sent_datagram_count_;
-      }
-    }
+    if (state->peer.port != 0) SendToPeer(*state, state->stream.TakeDatagrams(now));
     state->is_queued = state->stream.HasWork();
     if (state->is_queued) queue_.push_back(link);
   }
+  tick_datagram_count_ = sent_datagram_count_;
   if (!queue_.empty()) timer_.StartAt(now + kRepetitionInterval, [this] { SendDatagrams(); });
+}
+
+void LinkRepeater::SendToPeer(const Link& state, const std::vector<RedundantStream::Datagram>& datagrams) {
+  for (const RedundantStream::Datagram& datagram : datagrams) {
+    const Socket& socket = state.is_connecting_end ? *connecting_socket_ : *accepting_socket_;
+    const sockaddr_in address = state.peer.ToSocketAddress();
+    const std::string bytes = state.cipher->Encrypt(datagram);
+    // A failure counts as a loss.
+    sendto(socket.descriptor.get(), bytes.data(), bytes.size(), 0, reinterpret_cast<const sockaddr*>(&address),
+           sizeof address);
+    ++sent_datagram_count_;
+  }
 }
 
 }  // namespace epochwall::replication

@@ -56,6 +56,7 @@ class LinkRepeater {
   void DeliverRepeatedMessages(LinkId link);
   void EnqueueLink(LinkId link, Link& state, Duration delay);
   void SendDatagrams();
+  void SendToPeer(const Link& state, const std::vector<RedundantStream::Datagram>& datagrams);
 
   EventLoop& loop_;
   MessageHandler handle_message_;
@@ -67,6 +68,7 @@ class LinkRepeater {
   Timer timer_;
   std::string first_message_;
   uint64_t sent_datagram_count_ = 0;
+  uint64_t tick_datagram_count_ = 0;  // `sent_datagram_count_` after the last tick.
   uint64_t repeated_message_count_ = 0;
 };
 

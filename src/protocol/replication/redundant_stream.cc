@@ -23,6 +23,7 @@ constexpr uint64_t kDatagramsPerRateChange = 40;
 // A peer that has not answered for this long is cut off, behind a firewall, or of release 0.3.0. It gets only probes.
 constexpr Duration kAnswerTimeout = 2500ms;
 constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kEarlyCopyPeriod = 2s;
 
 }  // namespace
 
@@ -35,6 +36,7 @@ void RedundantStream::AddMessage(Instant now, std::string_view message) {
     pieces_.push_back({sent_offset_, size, now, message.size() > kMaxSmallMessageBytes});
     sent_offset_ += size;
   }
+  if (message.size() > kMaxSmallMessageBytes) large_message_end_offset_ = sent_offset_;
 }
 
 void RedundantStream::AcknowledgeBytes(uint64_t end_offset) {
@@ -47,6 +49,22 @@ void RedundantStream::AcknowledgeBytes(uint64_t end_offset) {
     unacknowledged_bytes_.shrink_to_fit();
 }
 
+std::vector<RedundantStream::Datagram> RedundantStream::TakeEarlyCopies(Instant now) {
+  std::vector<Datagram> datagrams;
+  if (now >= last_request_time_ + kEarlyCopyPeriod || !IsPeerAnswering(now) || rate_halving_count_ > 0 ||
+      pieces_.empty() || pieces_.front().offset < large_message_end_offset_) {
+    return datagrams;
+  }
+  auto piece = pieces_.end();
+  while (piece != pieces_.begin() && std::prev(piece)->added_at == now && std::prev(piece)->copy_count == 0) --piece;
+  for (; piece != pieces_.end(); ++piece) {
+    proto::LinkDatagram& content = AddDatagram(datagrams).content;
+    content.set_offset(piece->offset);
+    CopyPiece(*piece, content);
+  }
+  return datagrams;
+}
+
 std::vector<RedundantStream::Datagram> RedundantStream::TakeDatagrams(Instant now) {
   std::vector<Datagram> datagrams;
   if (HasOverdueBytes(now)) {
@@ -56,7 +74,7 @@ std::vector<RedundantStream::Datagram> RedundantStream::TakeDatagrams(Instant no
       rate_halving_count_ = 0;
       unanswered_since_.reset();
     }
-    if (!unanswered_since_ || now < *unanswered_since_ + kAnswerTimeout) AddCopies(now, datagrams);
+    if (IsPeerAnswering(now)) AddCopies(now, datagrams);
     if (datagrams.empty() && now >= last_request_time_ + kProbeInterval) AddDatagram(datagrams);
     for (Datagram& datagram : datagrams) datagram.content.set_needs_answer(true);
     if (!datagrams.empty()) {
@@ -74,6 +92,10 @@ RedundantStream::Datagram& RedundantStream::AddDatagram(std::vector<Datagram>& d
   datagram.content.set_highest_sequence_number(own_feedback_.highest_sequence_number);
   datagram.content.set_received_datagram_count(own_feedback_.received_count);
   return datagram;
+}
+
+bool RedundantStream::IsPeerAnswering(Instant now) const {
+  return !unanswered_since_ || now < *unanswered_since_ + kAnswerTimeout;
 }
 
 void RedundantStream::AddCopies(Instant now, std::vector<Datagram>& datagrams) {
@@ -98,11 +120,15 @@ void RedundantStream::AddCopies(Instant now, std::vector<Datagram>& datagrams) {
       content = &AddDatagram(datagrams).content;
       content->set_offset(piece.offset);
     }
-    content->mutable_data()->append(unacknowledged_bytes_, piece.offset - first_offset, piece.size);
+    CopyPiece(piece, *content);
     byte_budget_ -= static_cast<ptrdiff_t>(piece.size);
-    ++piece.copy_count;
-    piece.last_sequence_number = sent_datagram_count_;
   }
+}
+
+void RedundantStream::CopyPiece(Piece& piece, proto::LinkDatagram& content) {
+  content.mutable_data()->append(unacknowledged_bytes_, piece.offset - pieces_.front().offset, piece.size);
+  ++piece.copy_count;
+  piece.last_sequence_number = sent_datagram_count_;
 }
 
 bool RedundantStream::AcceptTcpMessage(std::string_view message) {

@@ -32,6 +32,9 @@ class RedundantStream {
   // Call for every message that is sent by TCP.
   void AddMessage(Instant now, std::string_view message);
   void AcknowledgeBytes(uint64_t end_offset);
+  // May be called after AddMessage. On a link that has just had overdue bytes, TCP is probably holding the message
+  // behind a loss or a closed window, so its first copy does not wait for kRepetitionDelay.
+  std::vector<Datagram> TakeEarlyCopies(Instant now);
   // Call every kRepetitionInterval while HasWork.
   std::vector<Datagram> TakeDatagrams(Instant now);
   bool HasWork() const { return !pieces_.empty() || owes_answer_; }
@@ -62,7 +65,9 @@ class RedundantStream {
 
   static bool IsOverdue(Instant now, const Piece& piece) { return now >= piece.added_at + kRepetitionDelay; }
   Datagram& AddDatagram(std::vector<Datagram>& datagrams);
+  bool IsPeerAnswering(Instant now) const;
   void AddCopies(Instant now, std::vector<Datagram>& datagrams);
+  void CopyPiece(Piece& piece, proto::LinkDatagram& content);
   void HandleFeedback(Feedback feedback);
   void StoreBytes(uint64_t offset, std::string_view data);
   void AdvanceWindow(uint64_t end_offset);
@@ -71,6 +76,7 @@ class RedundantStream {
   std::string unacknowledged_bytes_;
   std::deque<Piece> pieces_;  // They cover `unacknowledged_bytes_`.
   uint64_t sent_offset_ = 0;
+  uint64_t large_message_end_offset_ = 0;
   uint64_t sent_datagram_count_ = 0;
   Instant last_request_time_ = Instant::min();  // Of a datagram that needs an answer.
   std::optional<Instant> unanswered_since_;

@@ -21,6 +21,7 @@ class RedundantStreamTest : public ::testing::Test {
     sender_.AddMessage(now_, message);
     sent_.push_back(std::move(message));
     send_times_.push_back(now_);
+    Transmit(sender_.TakeEarlyCopies(now_), receiver_);
   }
 
   void DeliverByTcp(size_t message_count) {
@@ -38,14 +39,8 @@ class RedundantStreamTest : public ::testing::Test {
         in_flight_.begin()->second.first->HandleDatagram(in_flight_.begin()->second.second);
         TakeMessages();
       }
-      for (const auto& [source, destination] : {std::pair(&sender_, &receiver_), {&receiver_, &sender_}}) {
-        for (RedundantStream::Datagram& datagram : source->TakeDatagrams(now_)) {
-          data_byte_count_ += datagram.content.data().size();
-          if (std::bernoulli_distribution(loss_share_)(random_)) continue;
-          in_flight_.emplace(now_ + delay_ - Duration(random_() % (max_jitter_.count() + 1)),
-                             std::pair(destination, std::move(datagram)));
-        }
-      }
+      Transmit(sender_.TakeDatagrams(now_), receiver_);
+      Transmit(receiver_.TakeDatagrams(now_), sender_);
     }
   }
 
@@ -62,6 +57,14 @@ class RedundantStreamTest : public ::testing::Test {
   size_t data_byte_count_ = 0;
 
  private:
+  void Transmit(std::vector<RedundantStream::Datagram> datagrams, RedundantStream& destination) {
+    for (RedundantStream::Datagram& datagram : datagrams) {
+      data_byte_count_ += datagram.content.data().size();
+      if (std::bernoulli_distribution(loss_share_)(random_)) continue;
+      in_flight_.emplace(now_ + delay_ - Duration(random_() % (max_jitter_.count() + 1)),
+                         std::pair(&destination, std::move(datagram)));
+    }
+  }
   void TakeMessages() {
     while (std::optional<std::string> message = receiver_.TakeMessage()) NoteMessage(*std::move(message));
   }
@@ -81,6 +84,24 @@ TEST_F(RedundantStreamTest, NoMessageWaitsForARoundTripAt20PercentLoss) {
   EXPECT_TRUE(received_ == sent_);
   EXPECT_LE(max_latency_, delay_ + 250ms);
   EXPECT_FALSE(sender_.HasWork());
+}
+
+TEST_F(RedundantStreamTest, MessageOnASlowLinkTakesOnlyTheNetworksDelay) {
+  loss_share_ = 0;
+  RunFor(2s, 1500);
+  EXPECT_EQ(max_latency_, delay_ + kRepetitionDelay);
+  max_latency_ = {};
+  RunFor(2s, 1500);
+  EXPECT_EQ(max_latency_, delay_);
+}
+
+TEST_F(RedundantStreamTest, EarlyCopiesEndWhenTheLinkHasRecovered) {
+  loss_share_ = 0;
+  RunFor(1s, 100);
+  RunFor(4s);
+  const size_t byte_count = data_byte_count_;
+  SendMessage(100);
+  EXPECT_EQ(data_byte_count_, byte_count);
 }
 
 TEST_F(RedundantStreamTest, LargeMessageIsRepeatedOnALossyLink) {

@@ -50,6 +50,10 @@ class Region:
                 if role == "relay":
                     metrics = self.cluster.fetch_metrics(name)
                     counters["updates", str(process_id)] = metrics["epochwall_relay_updates_total"]
+                elif role == "controller":
+                    metrics = self.cluster.fetch_metrics(name)
+                    counters["takeovers", str(process_id)] = sum(
+                        value for key, value in metrics.items() if key.startswith("epochwall_controller_takeovers"))
         return counters
 
     def run_phase(self, label: str, action: Callable[[], object] | None = None, **fields: float) -> None:
@@ -70,16 +74,19 @@ class Region:
             return sum(rate for key, rate in rates.items() if key[0] == kind)
 
         sequencer_rate = max(rate for key, rate in rates.items() if key[0] == "controller")
-        print(f"{label} ({seconds:.0f} s; {result['failed_requests']} requests failed; "
-              f"the first was acknowledged after {result['first_acknowledgement_s']:.2f} s)")
-        for name, latency in result["latency_ms"].items():
+        if "loaded_s" in result:
+            print("{}: created after {created_s:.1f} s, on all hosts after {loaded_s:.1f} s".format(label, **result))
+        else:
+            print(f"{label} ({seconds:.0f} s; {result['failed_requests']} requests failed; the first was acknowledged "
+                  f"after {result['first_acknowledgement_s']:.2f} s; {result['undelivered_rules']} rules missed a host)")
+        for name, latency in result.get("latency_ms", {}).items():
             print("  {}: p50 {p50:.1f}, p99 {p99:.1f}, max {max:.1f} ms ({count} edits)".format(name, **latency))
-        print(f"  {sum_rates('updates'):.0f} updates/s; {result['undelivered_rules']} rules not seen on every host")
-        print("  cores: " + ", ".join(f"{role} {sum_rates(role):.2f}" for role in (*ROLES, "bench"))
+        print(f"  {sum_rates('updates'):.0f} updates/s; {sum_rates('takeovers') * seconds:.0f} takeovers; cores: "
+              + ", ".join(f"{role} {sum_rates(role):.2f}" for role in (*ROLES, "bench"))
               + f", busiest controller thread {sequencer_rate:.2f}")
         for zone, totals in result["zones"].items():
             print("  {}: {:.1f} MB, {snapshots} snapshots, {scope_lists} scope lists; {fenced_hosts} hosts fenced "
-                  "until {fenced_until_s:.1f} s, {still_fenced_hosts} at the end"
+                  "for up to {max_fenced_s:.1f} s, until {fenced_until_s:.1f} s, {still_fenced_hosts} at the end"
                   .format(zone, totals["received_bytes"] / 1e6, **totals), flush=True)
 
     def measure_restart(self, label: str, *roles: str) -> None:
@@ -111,6 +118,7 @@ class Region:
 
 
 SCENARIOS: dict[str, Callable[[Region], None]] = {
+    "bind-ports": lambda region: region.run_phase("binding all ports"),
     "steady": lambda region: region.run_phase("steady"),
     "ports-100": lambda region: region.measure_port_edits(100),
     "ports-1000": lambda region: region.measure_port_edits(1000),
@@ -126,19 +134,24 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenarios", nargs="+", choices=SCENARIOS, metavar="SCENARIO", help=" ".join(SCENARIOS))
     parser.add_argument("--hosts", type=int, default=REGION_HOST_COUNT, help="a multiple of 2,000")
+    parser.add_argument("--large-tenant-ports", type=int, help=f"default: {LARGE_TENANT_PORTS_PER_HOST} for each host")
     parser.add_argument("--relays", type=int, default=5)
     parser.add_argument("--threads", type=int, default=12, help="for the leaves and subscribers; 0 runs none")
     parser.add_argument("--seconds", type=float, default=10, help="of a phase")
     parser.add_argument("--cluster-build", type=Path, default=BUILD_DIRECTORY,
                         help="the build directory of the controllers and relays, such as another release's")
     options = parser.parse_args()
+    if "bind-ports" in options.scenarios[1:]:
+        parser.error("bind-ports must be the first scenario")
+    port_count = options.large_tenant_ports or round(LARGE_TENANT_PORTS_PER_HOST * options.hosts)
     with tempfile.TemporaryDirectory(prefix="epochwall-bench-") as directory:
         cluster = Cluster(Path(directory), options.cluster_build)
         try:
             cluster.start("--hosts", 0, "--relays", options.relays, "--leaves", 1)
             command = [BUILD_DIRECTORY / "bin" / "scale-bench", f"--state-dir={directory}", f"--hosts={options.hosts}",
-                       f"--large-tenant-ports={round(LARGE_TENANT_PORTS_PER_HOST * options.hosts)}",
-                       f"--threads={options.threads}"]
+                       f"--large-tenant-ports={port_count}", f"--threads={options.threads}"]
+            if options.scenarios[0] == "bind-ports":
+                command.append("--bind-in-first-phase")
             with subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True) as bench:
                 assert bench.stdout and bench.stdout.readline() == "ready\n", "scale-bench could not create the region"
                 print(f"{options.hosts} hosts; {find_active_controller(cluster)} is active", flush=True)

@@ -17,6 +17,9 @@ constexpr size_t kMaxPortCount = 8200;
 constexpr size_t kMaxHostDrawCount = 850;
 constexpr size_t kBulkSize = 200;
 constexpr size_t kConcurrency = 128;
+// As in the set-up of `epochwall bench`.
+constexpr size_t kPortBulkSize = 1000;
+constexpr size_t kPortBulkConcurrency = 4;
 
 std::vector<Tenant> PlanTenants(size_t host_count, size_t large_tenant_port_count) {
   std::mt19937_64 random(1);
@@ -47,29 +50,6 @@ void RegisterHosts(bench::ApiClient& api, const std::string& admin_token, size_t
     return std::pair(bench::ApiRequest{"POST", "/v1/hosts", {{"hosts", hosts}}}, admin_token);
   };
   api.SendAll(host_count / kBulkSize, 1, make_request, [](size_t, const json::value&) {});
-}
-
-void CreatePorts(bench::ApiClient& api, const std::string& admin_token, std::vector<Tenant>& tenants) {
-  std::vector<std::pair<Tenant*, std::span<const uint32_t>>> bulks;
-  for (Tenant& tenant : tenants) {
-    for (std::span<const uint32_t> rest = tenant.port_hosts; !rest.empty();
-         rest = rest.subspan(bulks.back().second.size())) {
-      bulks.emplace_back(&tenant, rest.first(std::min(rest.size(), kBulkSize)));
-    }
-  }
-  const auto make_request = [&](size_t index) {
-    const auto& [tenant, hosts] = bulks[index];
-    json::array ports;
-    for (const uint32_t host : hosts) {
-      ports.push_back(json::object{{"project_id", tenant->project_id},
-                                   {"network_id", tenant->network_id},
-                                   {"binding:host_id", FormatHostId(host)}});
-    }
-    return std::pair(bench::ApiRequest{"POST", "/v2.0/ports?fields=security_groups", {{"ports", ports}}}, admin_token);
-  };
-  api.SendAll(bulks.size(), kConcurrency, make_request, [&](size_t index, const json::value& body) {
-    bulks[index].first->security_group_id = body.at("ports").at(0).at("security_groups").at(0).as_string();
-  });
 }
 
 }  // namespace
@@ -109,8 +89,32 @@ std::vector<Tenant> CreateFleetPolicy(bench::ApiClient& api, const std::string& 
       [](size_t, const json::value&) {});
   const bench::ApiRequest quota{"PUT", "/v2.0/quotas/" + tenants[0].project_id, {{"quota", {{"port", -1}}}}};
   api.SendAll(1, 1, [&](size_t) { return std::pair(quota, admin_token); }, [](size_t, const json::value&) {});
-  CreatePorts(api, admin_token, tenants);
   return tenants;
+}
+
+void BindPorts(bench::ApiClient& api, const std::string& admin_token, std::vector<Tenant>& tenants) {
+  std::vector<std::pair<Tenant*, uint32_t>> ports;
+  for (Tenant& tenant : tenants) {
+    for (const uint32_t host : tenant.port_hosts) ports.emplace_back(&tenant, host);
+  }
+  const auto get_bulk = [&](size_t index) {
+    const std::span rest = std::span(ports).subspan(index * kPortBulkSize);
+    return rest.first(std::min(rest.size(), kPortBulkSize));
+  };
+  const auto make_request = [&](size_t index) {
+    json::array items;
+    for (const auto& [tenant, host] : get_bulk(index)) {
+      items.push_back(json::object{{"project_id", tenant->project_id},
+                                   {"network_id", tenant->network_id},
+                                   {"binding:host_id", FormatHostId(host)}});
+    }
+    return std::pair(bench::ApiRequest{"POST", "/v2.0/ports?fields=security_groups", {{"ports", items}}}, admin_token);
+  };
+  const auto handle_response = [&](size_t index, const json::value& body) {
+    for (size_t item = 0; const auto& [tenant, host] : get_bulk(index))
+      tenant->security_group_id = body.at("ports").at(item++).at("security_groups").at(0).as_string();
+  };
+  api.SendAll((ports.size() + kPortBulkSize - 1) / kPortBulkSize, kPortBulkConcurrency, make_request, handle_response);
 }
 
 }  // namespace epochwall::scale

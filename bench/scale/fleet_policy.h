@@ -29,5 +29,7 @@ struct Tenant {
 // Zipf sizes up to 8,200 ports on 700 hosts.
 std::vector<Tenant> CreateFleetPolicy(bench::ApiClient& api, const std::string& admin_token, size_t host_count,
                                       size_t large_tenant_port_count);
+// Creates the ports that CreateFleetPolicy has planned, in the order of `tenants`.
+void BindPorts(bench::ApiClient& api, const std::string& admin_token, std::vector<Tenant>& tenants);
 
 }  // namespace epochwall::scale

@@ -26,6 +26,7 @@ struct Options {
   size_t large_tenant_port_count = 64'000;
   size_t thread_count = 4;
   bool has_hedging = true;
+  bool binds_in_first_phase = false;
 };
 
 Phase ParsePhase(const json::value& fields) {
@@ -39,13 +40,24 @@ Phase ParsePhase(const json::value& fields) {
           .times_first_zone = fields.at("times_first_zone").as_bool()};
 }
 
+json::object MeasureBinding(bench::ApiClient& api, const std::string& admin_token, std::vector<Tenant>& tenants,
+                            std::optional<Swarm>& swarm) {
+  const Instant start_time = BootClock::now();
+  BindPorts(api, admin_token, tenants);
+  const Duration creation_time = BootClock::now() - start_time;
+  if (swarm) swarm->WaitUntilLoaded();
+  return {{"created_s", ToSeconds(creation_time)}, {"loaded_s", ToSeconds(BootClock::now() - start_time)}};
+}
+
 void RunBenchmark(const Options& options) {
   const auto directory = cluster::ClusterDirectory::Open(options.state_directory);
   EventLoop loop;
   bench::ApiClient api(loop, directory, {.connection_count = 300});
   const std::string admin_token = directory.ReadAdminToken();
-  const std::vector<Tenant> tenants =
+  std::vector<Tenant> tenants =
       CreateFleetPolicy(api, admin_token, options.host_count, options.large_tenant_port_count);
+  bool has_ports = !options.binds_in_first_phase;
+  if (has_ports) BindPorts(api, admin_token, tenants);
   EditLoad load(loop, api, admin_token, tenants);
   std::optional<Swarm> swarm;
   if (options.thread_count > 0)
@@ -59,7 +71,8 @@ void RunBenchmark(const Options& options) {
       swarm->TakeTotals();
       swarm->SetZoneRunning(fields.at("runs_first_zone").as_bool());
     }
-    json::object result = load.RunPhase(ParsePhase(fields));
+    json::object result = std::exchange(has_ports, true) ? load.RunPhase(ParsePhase(fields))
+                                                         : MeasureBinding(api, admin_token, tenants, swarm);
     result["zones"] = swarm ? swarm->TakeTotals() : json::object();
     std::cout << json::serialize(result) << '\n' << std::flush;
   }
@@ -78,6 +91,8 @@ int main(int argc, char** argv) try {
       ->check(CLI::Range(2000, 500'000));
   app.add_option("--threads", options.thread_count, "For the leaves and subscribers; 0 runs none");
   app.add_option("--hedging", options.has_hedging, "Whether leaves also take urgent edits from a second relay");
+  app.add_flag("--bind-in-first-phase", options.binds_in_first_phase,
+               "The first phase creates all ports, instead of its edits");
   CLI11_PARSE(app, argc, argv);
   if (options.host_count % epochwall::scale::kHostsPerUnit != 0) {
     throw std::invalid_argument(fmt::format("--hosts is {}, expected a multiple of 2000", options.host_count));

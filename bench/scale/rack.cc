@@ -8,6 +8,8 @@ namespace {
 
 using replication::LinkId;
 
+constexpr size_t kMinPreloadItemCount = 4096;  // A switch's default.
+
 // Returns the value of the first length-delimited field `number`, or an empty one.
 std::string_view FindField(std::string_view bytes, int number) {
   std::string_view value;
@@ -62,11 +64,15 @@ class Rack::Switch final : public replication::LinkTransport, public replication
       ++state.subscription_count;
       state.scopes.clear();
       for (const uint64_t scope : update.scope_list().scopes()) state.scopes.push_back(ScopeId{scope});
+      state.has_pending_scopes = !update.scope_list().pending_scopes().empty();
     }
+    state.has_lagging_tenant = subscriber.HasLaggingTenant();
     subscriber.FinishUpdate(now);
   }
-  void RunPreloadWork(Instant /*now*/, std::function<void()> /*work*/,
-                      std::function<void(Instant)> /*finish*/) override {}
+  // Nothing is built, so the update that installs a preload lacks its deltas.
+  void RunPreloadWork(Instant /*now*/, std::function<void()> /*work*/, std::function<void(Instant)> finish) override {
+    if (finish) rack_.finished_preloads_.push_back(std::move(finish));
+  }
   void AddLease(Instant now, lease::Lease lease) override { state.leases.Add(now, lease, lease::Grantor::kRelay); }
   void HandleQuery(Instant /*now*/, uint64_t /*query_id*/, std::string_view /*payload*/) override {}
   uint64_t GetConnectionCount() override { return 0; }
@@ -93,6 +99,8 @@ Rack::Rack(EventLoop& loop, const proto::NodeConfig& config, const std::string& 
     options.relays.emplace_back().set_name("leaf");
     options.min_deferring_port_count = replication::kMinDeferringPortCount;
     options.max_decoded_size = replication::kFragmentBytes;
+    options.min_preload_item_count = kMinPreloadItemCount;
+    options.min_lag_bytes = replication::kFragmentBytes;
     const Duration delay(seed % start_interval.count());
     switches_.push_back(std::make_unique<Switch>(*this, state, std::move(options), start_time + delay));
   }
@@ -114,6 +122,7 @@ Instant Rack::Poll(Instant now) {
     }
     if (events_.empty()) return deadline;
     for (; !events_.empty(); events_.pop_front()) HandleEvent(now, events_.front());
+    for (const auto& finish : std::exchange(finished_preloads_, {})) finish(now);
   }
 }
 

@@ -19,6 +19,8 @@ struct SwitchState {
   std::string host_id;
   replication::Position position;
   std::vector<ScopeId> scopes;
+  bool has_pending_scopes = false;
+  bool has_lagging_tenant = false;
   uint64_t received_byte_count = 0;
   uint64_t snapshot_count = 0;
   uint64_t subscription_count = 0;
@@ -63,6 +65,7 @@ class Rack final : private replication::LinkEndpoint, private replication::LinkT
   absl::flat_hash_map<replication::LinkId, Switch*> switches_by_link_;
   uint64_t last_link_number_ = uint64_t{1} << 62;  // Above the driver's.
   std::deque<Event> events_;
+  std::deque<std::function<void(Instant)>> finished_preloads_;
 };
 
 }  // namespace epochwall::scale

@@ -38,10 +38,11 @@ Swarm::Swarm(const cluster::ClusterDirectory& directory, size_t thread_count, bo
   const replication::Position position = FetchHead(leaf_);
   std::map<uint64_t, std::set<ScopeId>> scopes;
   for (const auto& [port, placement] : fleet.port_placements) {
-    scopes[placement.host()].insert({ScopeId::kCluster, ScopeId{placement.host()}, ScopeId{placement.tenant()}});
+    scopes[placement.host()].insert({ScopeId{placement.host()}, ScopeId{placement.tenant()}});
   }
   for (size_t index = 0; const auto& [number, host] : fleet.hosts) {
-    if (index++ % kHostsPerRack == 0) racks_.emplace_back().was_fenced.resize(kHostsPerRack);
+    if (index++ % kHostsPerRack == 0) racks_.emplace_back().fenced_times.resize(kHostsPerRack);
+    scopes[number].insert(ScopeId::kCluster);
     racks_.back().switches.push_back({host.host_id(), position, {scopes[number].begin(), scopes[number].end()}});
   }
   const Instant start_time = BootClock::now() + 8s;  // By then each leaf has its preferred upstream.
@@ -71,14 +72,29 @@ void Swarm::SetZoneRunning(bool is_running) {
   });
 }
 
+void Swarm::WaitUntilLoaded() {
+  const Epoch head_epoch = FetchHead(leaf_).epoch;
+  const auto is_loading = [&](const SwitchState& state) {
+    return state.position.epoch < head_epoch || state.has_pending_scopes || state.has_lagging_tenant;
+  };
+  for (size_t waiting_count = 1; waiting_count > 0;) {
+    std::this_thread::sleep_for(kLeaseCheckInterval);
+    waiting_count = 0;
+    VisitRacks([&](size_t index) {
+      waiting_count += CheckLeases(index) + std::ranges::count_if(racks_[index].switches, is_loading);
+    });
+  }
+}
+
 boost::json::object Swarm::TakeTotals() {
   std::map<std::string, Totals> totals_by_zone;
   VisitRacks([&](size_t index) {
     Totals& totals = totals_by_zone[IsRackInFirstZone(index) ? "first_zone" : "other_zones"];
     RackState& rack = racks_[index];
     totals.still_fenced_host_count += CheckLeases(index);
-    totals.fenced_host_count += std::ranges::count(rack.was_fenced, true);
-    rack.was_fenced.assign(kHostsPerRack, false);
+    totals.fenced_host_count += kHostsPerRack - std::ranges::count(rack.fenced_times, Duration::zero());
+    totals.max_fenced_time = std::max(totals.max_fenced_time, std::ranges::max(rack.fenced_times));
+    std::ranges::fill(rack.fenced_times, Duration::zero());
     totals.last_fenced_time = std::max(totals.last_fenced_time, rack.last_fenced_time);
     for (SwitchState& state : rack.switches) {
       totals.received_byte_count += std::exchange(state.received_byte_count, 0);
@@ -94,6 +110,7 @@ boost::json::object Swarm::TakeTotals() {
                     {"scope_lists", totals.subscription_count},
                     {"fenced_hosts", totals.fenced_host_count},
                     {"still_fenced_hosts", totals.still_fenced_host_count},
+                    {"max_fenced_s", ToSeconds(totals.max_fenced_time)},
                     {"fenced_until_s", ToSeconds(std::max(totals.last_fenced_time, start_time) - start_time)}};
   }
   return result;
@@ -108,10 +125,11 @@ void Swarm::StartRack(size_t index, Instant start_time, Duration start_interval)
 size_t Swarm::CheckLeases(size_t index) {
   const Instant now = BootClock::now();
   RackState& rack = racks_[index];
+  const Duration interval = now - std::exchange(rack.check_time, now);
   size_t fenced_count = 0;
   for (size_t member = 0; member < rack.switches.size(); ++member) {
     if (rack.switches[member].leases.CanAdmit(now, rack.switches[member].position.epoch)) continue;
-    rack.was_fenced[member] = true;
+    rack.fenced_times[member] += interval;
     rack.last_fenced_time = now;
     ++fenced_count;
   }

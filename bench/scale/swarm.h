@@ -20,6 +20,8 @@ class Swarm {
 
   // Stops the racks of zone 0, or starts them with the policy that they had.
   void SetZoneRunning(bool is_running);
+  // Returns once every host has a lease and all its tenants, at the current head or later.
+  void WaitUntilLoaded();
   // Returns the totals of zone 0 and of the other hosts since the previous call.
   boost::json::object TakeTotals();
 
@@ -30,11 +32,13 @@ class Swarm {
     uint64_t subscription_count = 0;
     uint64_t fenced_host_count = 0;        // Of hosts that were fenced at any time.
     uint64_t still_fenced_host_count = 0;  // At the last check.
+    Duration max_fenced_time{};
     Instant last_fenced_time = Instant::min();
   };
   struct RackState {
     std::vector<SwitchState> switches;
-    std::vector<bool> was_fenced;
+    std::vector<Duration> fenced_times;  // Of each switch.
+    Instant check_time = BootClock::now();
     std::unique_ptr<Rack> rack;
     Instant last_fenced_time = Instant::min();
   };

@@ -1,19 +1,19 @@
 // Lets the common bytes of many switches' large messages cross the link to their leaf once.
 //
 // Large updates, snapshots, preloads and queries are sent to each switch at its own pace, and the same bytes lie at
-// different offsets in them. The relay therefore cuts their fragments into chunks at boundaries that depend only on the
-// content, and sends a chunk that the leaf already has as an ID.
+// different offsets in them. But the messages are Cords, which share those bytes in chunks of 4 KiB, so the relay
+// sends a chunk that the leaf already has as an ID. See journal/relay-overload.md.
 #pragma once
 
 #include <deque>
 #include <optional>
 #include <string>
 #include <string_view>
-#include <vector>
 
 #include "absl/container/btree_map.h"
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_map.h"
+#include "absl/strings/cord.h"
 #include "proto/control.pb.h"
 
 namespace epochwall::relay {
@@ -27,16 +27,11 @@ class ChunkEncoder {
   explicit ChunkEncoder(size_t max_byte_count = size_t{32} << 20) : max_byte_count_(max_byte_count) {}
 
   // Updates `sent_ids`, which are the chunks that the receiving leaf holds.
-  proto::ChunkedMessage EncodeMessage(std::string_view message, ChunkIds& sent_ids);
+  proto::ChunkedMessage EncodeMessage(const absl::Cord& message, ChunkIds& sent_ids);
 
  private:
-  struct Chunk {
-    std::string_view data;
-    uint64_t id = 0;  // 0 unless it is cached.
-  };
-
-  std::vector<Chunk> SplitMessage(std::string_view message) const;
-  uint64_t AddChunk(std::string_view data);
+  // Returns the ID of `data`, which probably follows the chunk `previous_id`, and caches it if it is new.
+  uint64_t FindOrAddChunk(std::string_view data, uint64_t previous_id);
 
   size_t max_byte_count_;
   size_t byte_count_ = 0;

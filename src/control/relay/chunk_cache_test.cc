@@ -11,16 +11,18 @@ namespace {
 
 TEST(ChunkCacheTest, LeavesDecodeOverlappingMessagesWhileChunksAreEvicted) {
   std::mt19937_64 random(1);
-  std::string content(400'000, '\0');  // Its end stays uniform, and so has no boundary.
-  std::generate_n(content.begin(), 300'000, [&] { return static_cast<char>(random()); });
+  std::string bytes(400'000, '\0');  // Its end stays uniform, and so has equal chunks.
+  std::generate_n(bytes.begin(), 300'000, [&] { return static_cast<char>(random()); });
+  const absl::Cord content(bytes);
   ChunkEncoder encoder(150'000);
   std::array<std::pair<ChunkEncoder::ChunkIds, ChunkDecoder>, 3> links;
   for (int step = 0; step < 2000; ++step) {
     auto& [sent_ids, decoder] = links[random() % links.size()];
     const size_t offset = random() % content.size();
-    std::string message = content.substr(offset, random() % 70'000);
-    if (step % 10 == 0) message += message;
-    ASSERT_TRUE(decoder.DecodeMessage(encoder.EncodeMessage(message, sent_ids)) == message) << "step " << step;
+    absl::Cord message = content.Subcord(offset, random() % 70'000);
+    if (step % 10 == 0) message.Append(absl::Cord(message));
+    ASSERT_TRUE(decoder.DecodeMessage(encoder.EncodeMessage(message, sent_ids)) == std::string(message))
+        << "step " << step;
     ASSERT_LT(sent_ids.size(), 300);
   }
 }

@@ -21,6 +21,8 @@ constexpr int kTokensPerPoll = 3200;
 constexpr size_t kPortItemsPerUpdate = 500;
 // The first update of a switch that lacks more epochs takes a hundred times as long to build as a usual one.
 constexpr Epoch kMaxInlineCatchUpEpochCount = 8192;
+// As many bytes as the FragmentSender takes in a turn.
+constexpr size_t kMaxPiecesPerTurn = 8;
 
 }  // namespace
 
@@ -188,7 +190,8 @@ bool FanOut::ContinueSnapshots(Instant now) {
 }
 
 bool FanOut::ContinuePreloads() {
-  for (size_t count = preload_queue_.size(); count > 0; --count) {
+  size_t piece_count = 0;
+  for (size_t count = preload_queue_.size(); count > 0 && piece_count < kMaxPiecesPerTurn; --count) {
     Stream* const stream = FindStream(preload_queue_.front());
     preload_queue_.pop_front();
     if (stream == nullptr) continue;
@@ -198,10 +201,11 @@ bool FanOut::ContinuePreloads() {
     if (!stream->is_in_preload_queue) continue;
     preload_queue_.push_back(stream->link);
     absl::Cord piece = stream->state.preloader().BuildPiece(replica_.GetPolicy());
-    if (!piece.empty()) sender_.SendPreloadPiece(stream->link, std::move(piece));
-    return true;
+    if (piece.empty()) return true;  // It has exported a slice of the snapshot.
+    sender_.SendPreloadPiece(stream->link, std::move(piece));
+    ++piece_count;
   }
-  return false;
+  return piece_count > 0;
 }
 
 void FanOut::ResumePreload(LinkId link) {

@@ -35,9 +35,10 @@ class LaggingTenantTest : public VirtualCluster, public ::testing::WithParamInte
     network.GetNode("switch-1").is_behind_bottleneck = true;
   }
   // Returns the epoch of the edit.
-  Epoch StartLag() {
+  Epoch StartLag(std::vector<proto::ScopeDelta> deltas = {}) {
     LimitLink(kSlowTimePerByte);
-    const Epoch epoch = Append({AddAddresses(kTenant, 0, kLargeAddressCount)});
+    deltas.push_back(AddAddresses(kTenant, 0, kLargeAddressCount));
+    const Epoch epoch = Append(deltas);
     EXPECT_TRUE(RunUntil(100ms, [&] { return GetMaxEpoch(1) == epoch - 1; }));
     return epoch;
   }
@@ -97,7 +98,7 @@ TEST_P(LaggingTenantTest, WaitEndsOnceTheTenantHasCaughtUp) {
 TEST_P(LaggingTenantTest, ChangeOfWhatTheTenantDependsOnEndsTheLag) {
   for (const proto::ScopeDelta& delta :
        {PutPort(kTenant, kPort + 4, 1), AddAddresses(kSharedGroup, 10, 1), PutRule(kTenant, kRule, 1)}) {
-    StartLag();
+    StartLag({PutRule(kNeighbour, kRule + 1, etcd_log.size())});  // Repeated addresses would wait for a grant.
     const Epoch epoch = Append({delta});
     LimitLink({});
     ASSERT_TRUE(RunUntil(20s, [&] { return switches[1]->store.applied_epoch() == epoch; }));

@@ -9,12 +9,18 @@ namespace {
 
 using replication::LinkId;
 
-constexpr size_t kMinChunkedMessageBytes = 8192;
+constexpr size_t kMinChunkedMessageBytes = 2048;
 
 }  // namespace
 
-size_t LeafTransport::SendAndCountBytes(LinkId link, std::string_view message) {
-  if (!IsChannel(link)) return transport_.SendAndCountBytes(link, message);
+void LeafTransport::Send(LinkId link, std::string_view message) {
+  if (!IsChannel(link)) return transport_.Send(link, message);
+  const auto found = channels_.find(link);
+  if (found != channels_.end()) PrepareBatch(*found->second.leaf).AddMessage(found->second.number, message);
+}
+
+size_t LeafTransport::SendCord(LinkId link, const absl::Cord& message) {
+  if (!IsChannel(link)) return transport_.SendCord(link, message);
   const auto found = channels_.find(link);
   if (found == channels_.end()) return 0;
   LeafState& leaf = *found->second.leaf;
@@ -22,7 +28,7 @@ size_t LeafTransport::SendAndCountBytes(LinkId link, std::string_view message) {
   if (message.size() >= kMinChunkedMessageBytes) {
     return PrepareBatch(leaf).AddChunkedMessage(channel, chunk_encoder_.EncodeMessage(message, leaf.sent_chunk_ids));
   }
-  return PrepareBatch(leaf).AddMessage(channel, message).suffix().size();
+  return PrepareBatch(leaf).AddMessage(channel, std::string(message)).suffix().size();
 }
 
 void LeafTransport::SendUpdate(LinkId link, const replication::Replica& replica, const DeltaUpdate& update,

@@ -19,13 +19,13 @@ class LeafTransport final : public replication::LinkTransport {
   static bool IsChannel(replication::LinkId link) { return ToNumber(link) >= kFirstChannelLink; }
 
   replication::LinkId Connect(const proto::Relay& relay) override { return transport_.Connect(relay); }
-  void Send(replication::LinkId link, std::string_view message) override { SendAndCountBytes(link, message); }
-  size_t SendAndCountBytes(replication::LinkId link, std::string_view message) override;
+  void Send(replication::LinkId link, std::string_view message) override;
+  size_t SendCord(replication::LinkId link, const absl::Cord& message) override;
   void Close(replication::LinkId link) override;
   // For these two, `link` must be a channel.
   void SendUpdate(replication::LinkId link, const replication::Replica& replica, const DeltaUpdate& update,
                   const GrantMessage& grant);
-  // Must precede an update that is passed to Send.
+  // Must precede an update that is passed to SendCord.
   void AnnounceUpdate(replication::LinkId link);
   // Sends what the calls above have added for each leaf.
   void Flush();

@@ -5,10 +5,13 @@
 #include <ranges>
 #include <set>
 
+#include "protocol/replication/messages.h"
+
 namespace epochwall::relay {
 namespace {
 
 using replication::PolicyHistory;
+using replication::SerializeWithField;
 
 // An uncommitted rule may name a shared group that the host does not need at the relay's head.
 bool IsPublicScope(const policy::Store& store, ScopeId id) {
@@ -19,9 +22,10 @@ bool IsPublicScope(const policy::Store& store, ScopeId id) {
 
 }  // namespace
 
-std::optional<proto::PendingDeltas> CollectPendingDeltas(const PolicyHistory& policy, HostNumber host,
-                                                         const std::vector<ScopeId>& pending_scopes,
-                                                         Epoch committed_epoch, const proto::PendingDeltas& previous) {
+std::optional<proto::PendingDeltas> AppendPendingDeltas(const PolicyHistory& policy, HostNumber host,
+                                                        const std::vector<ScopeId>& pending_scopes,
+                                                        Epoch committed_epoch, const proto::PendingDeltas& previous,
+                                                        absl::Cord& message) {
   const Epoch head_epoch = policy.store().applied_epoch();
   Epoch base_epoch = std::max({committed_epoch, policy.GetBaseEpoch(), previous.base_epoch()});
   if (base_epoch >= head_epoch) return std::nullopt;
@@ -55,13 +59,21 @@ std::optional<proto::PendingDeltas> CollectPendingDeltas(const PolicyHistory& po
   pending.set_base_epoch(base_epoch);
   pending.set_epoch(head_epoch);
   pending.set_continues_previous(previous.scopes_size() > 0);
+  absl::Cord bytes = replication::SerializeToCord(pending);
   for (const auto& [scope, delta] : deltas) {
     if (delta->epoch <= base_epoch) continue;
-    proto::PendingDeltas::Delta& encoded = *pending.add_deltas();
-    encoded.set_epoch(delta->epoch);
-    encoded.set_scope(ToNumber(scope));
-    if (delta->epoch > last_omitted_epochs[scope]) absl::CopyCordToString(delta->message, encoded.mutable_message());
+    proto::PendingDeltas::Delta entry;
+    entry.set_epoch(delta->epoch);
+    entry.set_scope(ToNumber(scope));
+    const bool is_omitted = delta->epoch <= last_omitted_epochs[scope];
+    if (is_omitted) *pending.add_deltas() = entry;
+    bytes.Append(SerializeWithField(proto::PendingDeltas(), proto::PendingDeltas::kDeltasFieldNumber,
+                                    SerializeWithField(entry, proto::PendingDeltas::Delta::kMessageFieldNumber,
+                                                       is_omitted ? absl::Cord() : delta->message)));
   }
+  message.Append(SerializeWithField(
+      proto::ControlMessage(), proto::ControlMessage::kUpdateFieldNumber,
+      SerializeWithField(proto::PolicyUpdate(), proto::PolicyUpdate::kPendingDeltasFieldNumber, bytes)));
   return pending;
 }
 

@@ -16,10 +16,12 @@ namespace epochwall::relay {
 // Bounds the deltas of epochs at which the host did not need their scope, such as those that create a large tenant.
 inline constexpr size_t kMaxEarlyDeltaBytes = size_t{16} << 10;
 
-// Returns what follows `previous`, which the switch has, or nothing if no epoch is uncommitted.
-std::optional<proto::PendingDeltas> CollectPendingDeltas(const replication::PolicyHistory& policy, HostNumber host,
-                                                         const std::vector<ScopeId>& pending_scopes,
-                                                         Epoch committed_epoch, const proto::PendingDeltas& previous);
+// Returns what follows `previous`, which the switch has, or nothing if no epoch is uncommitted. It is appended
+// to the ControlMessage `message`, and the result has only the entries that mark omitted deltas.
+std::optional<proto::PendingDeltas> AppendPendingDeltas(const replication::PolicyHistory& policy, HostNumber host,
+                                                        const std::vector<ScopeId>& pending_scopes,
+                                                        Epoch committed_epoch, const proto::PendingDeltas& previous,
+                                                        absl::Cord& message);
 
 // Sorted. Those of `pending`.scopes that `policy` can complete, and that a host with `host_scopes` may read.
 std::vector<ScopeId> ListLoadableScopes(const replication::PolicyHistory& policy, const proto::PendingDeltas& pending,

@@ -256,26 +256,26 @@ absl::Cord Preloader::BuildPiece(replication::PolicyHistory& policy) {
   absl::Cord& unsent = transfers_.at(scope).unsent;
   if (unsent.size() <= kMaxLastPieceBytes) ExtendTransfer(policy, scope, transfers_.at(scope));
   const size_t byte_count = unsent.size() - (unsent.size() > kMaxLastPieceBytes ? 1 : 0);
-  proto::ControlMessage message;
-  proto::PreloadPiece& piece = *message.mutable_preload_piece();
+  proto::PreloadPiece piece;
   piece.set_preload_id(GetPreloadId(scope));
   for (const auto& [other_scope, transfer] : transfers_) {
     if (other_scope != scope) piece.add_suspended_ids(transfer.id);
   }
-  absl::CopyCordToString(unsent.Subcord(0, std::min(byte_count, kPieceBytes)), piece.mutable_data());
-  unsent.RemovePrefix(piece.data().size());
+  const absl::Cord data = replication::TakeLeadingChunks(unsent, std::min(byte_count, kPieceBytes));
   piece.set_is_first(is_first);
   piece.set_scope(ToNumber(scope));
   Transfer& transfer = transfers_.at(scope);
   piece.set_base_epoch(transfer.base_epoch);
   if (is_first) piece.set_kept_byte_count(transfer.sent_byte_count);
-  transfer.sent_byte_count += piece.data().size();
+  transfer.sent_byte_count += data.size();
   for (auto& points = transfer.resume_points; !points.empty() && points.front().offset <= transfer.sent_byte_count;
        points.pop_front()) {
     EncodeResumePoint(points.front(), *piece.mutable_resume_point());
   }
   piece.set_is_last(unsent.empty());
-  return replication::SerializeToCord(message);
+  return replication::SerializeWithField(
+      proto::ControlMessage(), proto::ControlMessage::kPreloadPieceFieldNumber,
+      replication::SerializeWithField(piece, proto::PreloadPiece::kDataFieldNumber, data));
 }
 
 bool Preloader::HandleReport(const proto::SwitchReport& report) {

@@ -71,7 +71,29 @@ TEST_F(RackTest, PreloadsFromDifferentEpochsCrossTheLinkFarLessThanOnceForEachSw
   const auto is_building = [](const auto& entry) { return entry.second->finish_preload != nullptr; };
   EXPECT_TRUE(RunUntil(20s, [&] { return !CanAllAdmit() || std::ranges::all_of(switches, is_building); }));
   EXPECT_TRUE(CanAllAdmit());
-  EXPECT_LT(network.bottleneck_byte_count - byte_count, kHostCount * kSnapshotBytes / 6);
+  EXPECT_LT(network.bottleneck_byte_count - byte_count, 3 * kSnapshotBytes);
+}
+
+TEST_F(RackTest, SnapshotCrossesTheLinkAboutOnce) {
+  constexpr size_t kAddressCount = 150'000;
+  constexpr size_t kSnapshotBytes = 7 * kAddressCount;
+  for (const auto& [number, node] : switches) node->is_preload_slow = true;
+  Append({AddAddresses(kLargeTenant, 0, kAddressCount)});
+  RunFor(1s);
+  const size_t byte_count = network.bottleneck_byte_count;
+  std::vector<proto::ScopeDelta> deltas;
+  deltas.reserve(kHostCount);
+  for (size_t host = 1; host <= kHostCount; ++host) deltas.push_back(PutPort(kLargeTenant, kFirstPort + host, host));
+  Append(deltas);
+  const auto is_building = [](const auto& entry) { return entry.second->finish_preload != nullptr; };
+  ASSERT_TRUE(RunUntil(20s, [&] { return std::ranges::all_of(switches, is_building); }));
+  EXPECT_LT(network.bottleneck_byte_count - byte_count, 2 * kSnapshotBytes);
+
+  // The preloading switches also get the uncommitted edit, with the update for the hosts.
+  const size_t loaded_byte_count = network.bottleneck_byte_count;
+  Append({AddAddresses(kLargeTenant, kAddressCount, kAddressCount), PutHosts(1)});
+  RunFor(500ms);
+  EXPECT_LT(network.bottleneck_byte_count - loaded_byte_count, 2 * kSnapshotBytes);
 }
 
 TEST_F(RackTest, SwitchesReturnToTheirLeafDuringAPreload) {

@@ -147,8 +147,8 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
     preloader_.SetPendingScopes(std::move(pending_scopes));
   }
   if (preloader_.IsIdle()) preloader_.DiscardResumePoint();  // The switch discards its bytes.
-  AddPendingDeltas(replica, committed_epoch, update);
-  update.set_needs_report(RecordUpdate(replica.head().epoch, message.size() + update.pending_deltas().ByteSizeLong()));
+  AddPendingDeltas(replica, committed_epoch, message);
+  update.set_needs_report(RecordUpdate(replica.head().epoch, message.size()));
   has_started_ = true;
   proto::ControlMessage trailer;
   *trailer.mutable_update() = std::move(update);
@@ -169,16 +169,13 @@ void SwitchStream::AppendPartialGroups(const PartialGroups& groups, absl::Cord& 
   }
 }
 
-void SwitchStream::AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch,
-                                    proto::PolicyUpdate& update) {
+void SwitchStream::AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch, absl::Cord& message) {
   const proto::PendingDeltas previous = std::exchange(pending_deltas_, {});
   if (preloader_.pending_scopes().size() == partial_groups_.size()) return;  // No port waits for those.
   const policy::Host* const host = replica.store().FindHostById(host_id_);
-  std::optional<proto::PendingDeltas> pending =
-      CollectPendingDeltas(replica.GetPolicy(), host->number, preloader_.pending_scopes(), committed_epoch, previous);
-  if (!pending) return;
-  pending_deltas_ = replication::CopyWithoutDeltas(*pending);
-  *update.mutable_pending_deltas() = *std::move(pending);
+  pending_deltas_ = AppendPendingDeltas(replica.GetPolicy(), host->number, preloader_.pending_scopes(), committed_epoch,
+                                        previous, message)
+                        .value_or(proto::PendingDeltas());
 }
 
 SwitchStream::Listing SwitchStream::ListDeltas(const replication::Replica& replica, bool sends_watermark,

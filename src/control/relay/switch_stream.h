@@ -64,7 +64,7 @@ class SwitchStream {
   void IndexScopes(const replication::Replica& replica);
   // Appends those of `groups` that differ from what the switch holds.
   void AppendPartialGroups(const PartialGroups& groups, absl::Cord& message) const;
-  void AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch, proto::PolicyUpdate& update);
+  void AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch, absl::Cord& message);
   // Returns whether the switch must report that update.
   bool RecordUpdate(Epoch epoch, size_t byte_count);
 

@@ -7,6 +7,7 @@
 #include <string_view>
 #include <vector>
 
+#include "absl/strings/cord.h"
 #include "common/clock.h"
 #include "common/roles.h"
 #include "common/tls_context.h"
@@ -26,8 +27,8 @@ class LinkTransport {
   virtual LinkId Connect(const proto::Relay& relay) = 0;
   virtual void Send(LinkId link, std::string_view message) = 0;
   // Returns how many bytes that puts on the network, which may be fewer if the receiver has some of them.
-  virtual size_t SendAndCountBytes(LinkId link, std::string_view message) {
-    Send(link, message);
+  virtual size_t SendCord(LinkId link, const absl::Cord& message) {
+    Send(link, std::string(message));
     return message.size();
   }
   // A transport that queues messages can keep one copy for all of `links`.

@@ -1,12 +1,13 @@
 #include "protocol/replication/messages.h"
 
 #include <algorithm>
+#include <array>
 #include <bit>
-#include <tuple>
 
 #include "common/crypto.h"
 #include "common/message_link.h"
 #include "protocol/policy/cluster_version.h"
+#include "protocol/policy/partial_parse.h"
 #include "protocol/replication/deferred_deltas.h"
 
 namespace epochwall::replication {
@@ -22,6 +23,8 @@ constexpr size_t kAcknowledgedBytesPerWindowByte = 4;
 constexpr size_t kMaxBackgroundWindowBytes = size_t{128} << 10;
 // Each fragment defers the switch's failover, so several must arrive while the window drains.
 constexpr size_t kFragmentsPerBackgroundWindow = 4;
+// A fragment of whole chunks is slightly smaller than its limit, which must not admit another one.
+constexpr size_t kFragmentShortfallBytes = 1024;
 // 384 KiB is 8 ms at 400 Mbit/s.
 constexpr size_t kSharedFragmentWindow = 6;
 // So slow or distant receivers cannot hold a sender below 25 MB/s.
@@ -32,9 +35,11 @@ constexpr Duration kBackgroundWindowTimeout = 200ms;
 // A leaf's link of 5 Mbit/s or more then queues at most 256 KiB, however many switches it serves.
 constexpr size_t kLeafFragmentWindow = 4;
 constexpr Duration kLeafWindowTimeout = 400ms;
-// Choosing a fragment visits every transfer, so with many of them one choice serves several fragments.
+// What a fragment that its leaf has cached counts in those windows. A leaf thus has at most 48 MiB to pass on.
+constexpr size_t kMinFragmentCostBytes = 256;
+// With many transfers, several fragments share a turn's writes.
 constexpr size_t kTransfersPerFragment = 64;
-constexpr size_t kMaxFragmentsPerPoll = 16;
+constexpr size_t kMaxFragmentsPerPoll = 32;
 // One turn of each round goes to links without an update, so that large edits cannot starve them.
 constexpr uint64_t kTurnsPerRound = 4;
 
@@ -79,10 +84,30 @@ void SortByPreference(const std::string& client_name, std::vector<proto::Relay>&
   });
 }
 
-absl::Cord SerializeToCord(const proto::ControlMessage& message) {
-  // Copied, because Clang and GCC mangle the overload that moves a string differently, and Debian's Abseil has GCC's.
-  const std::string bytes = message.SerializeAsString();
-  return absl::Cord(bytes);
+absl::Cord CopyToCord(std::string_view bytes) { return absl::Cord(absl::string_view(bytes.data(), bytes.size())); }
+
+absl::Cord SerializeToCord(const google::protobuf::MessageLite& message) {
+  return CopyToCord(message.SerializeAsString());
+}
+
+absl::Cord SerializeWithField(const google::protobuf::MessageLite& message, int number, const absl::Cord& value) {
+  std::string prefix = message.SerializeAsString();
+  policy::AppendFieldHeader(number, value.size(), prefix);
+  absl::Cord bytes = CopyToCord(prefix);
+  bytes.Append(value);
+  return bytes;
+}
+
+absl::Cord TakeLeadingChunks(absl::Cord& bytes, size_t max_size) {
+  if (bytes.size() <= max_size) return std::exchange(bytes, {});
+  size_t size = 0;
+  for (const absl::string_view chunk : bytes.Chunks()) {
+    if (size + chunk.size() > max_size) break;
+    size += chunk.size();
+  }
+  absl::Cord prefix = bytes.Subcord(0, size == 0 ? max_size : size);
+  bytes.RemovePrefix(prefix.size());
+  return prefix;
 }
 
 std::optional<proto::ControlMessage> MessageDecoder::Decode(LinkTransport& transport, LinkId link,
@@ -126,20 +151,17 @@ Instant FragmentSender::SharedWindow::ExpireFragments(Instant now) {
 }
 
 size_t FragmentSender::Transfer::GetNextFragmentSize() const {
-  const Message& message = messages.front();
-  // The chunks at a fragment's ends are rarely in a leaf's cache, and they are a third of the smallest fragment.
   const bool is_cheap = was_cached && round_trip_time < kMaxBackgroundDelay;
-  const size_t alignment =
+  const size_t max_size =
       update_count > 0 || is_cheap
           ? kFragmentBytes
           : std::max(std::bit_floor(background_window / kFragmentsPerBackgroundWindow), kMinFragmentBytes);
-  // Links with different windows then cut a message at common offsets, so a leaf's cache has more of their chunks.
-  return std::min(message.unsent.size(), alignment - message.sent_byte_count % alignment);
+  return std::min(messages.front().unsent.size(), max_size);
 }
 
 bool FragmentSender::Transfer::IsWindowOpen() const {
   if (update_count > 0) return unacknowledged.size() < kFragmentWindow;
-  return in_flight_byte_count < background_window &&
+  return in_flight_byte_count + kFragmentShortfallBytes < background_window &&
          in_flight_byte_count + GetNextFragmentSize() <= kMaxBackgroundWindowBytes;
 }
 
@@ -155,13 +177,33 @@ void FragmentSender::Enqueue(LinkId link, Message message, size_t max_unfragment
     if (hooks_.find_leaf) transfer.leaf = hooks_.find_leaf(link);
     transfer.update_count += message.is_update ? 1 : 0;
     const auto position = std::ranges::find_if(transfer.messages, [&](const Message& other) {
-      return message.is_update && !other.is_update && other.sent_byte_count == 0;
+      return message.is_update && !other.is_update && !other.has_started;
     });
     transfer.messages.insert(position, std::move(message));
-    return;
+    return UpdateRank(link, transfer);
   }
-  const absl::string_view bytes = message.unsent.Flatten();
-  transport_.Send(link, {bytes.data(), bytes.size()});
+  transport_.SendCord(link, message.unsent);
+}
+
+void FragmentSender::RemoveLink(LinkId link) {
+  if (auto entry = transfers_.extract(link)) RemoveRank(entry.mapped());
+}
+
+void FragmentSender::RemoveRank(Transfer& transfer) {
+  if (const std::optional<Rank> rank = std::exchange(transfer.rank, std::nullopt)) {
+    ready_updates_.erase(*rank);
+    ready_others_.erase(*rank);
+  }
+}
+
+void FragmentSender::UpdateRank(LinkId link, Transfer& transfer) {
+  RemoveRank(transfer);
+  if (transfer.messages.empty() || !transfer.IsWindowOpen()) return;
+  const size_t size = transfer.messages.front().unsent.size();
+  const bool has_update = transfer.update_count > 0;
+  // All preloads have pieces of about one size, and a few large ones must not keep the window from the others.
+  transfer.rank = has_update ? Rank(size, 0, link) : Rank(size / kFragmentBytes, transfer.last_turn, link);
+  (has_update ? ready_updates_ : ready_others_).insert(*transfer.rank);
 }
 
 void FragmentSender::HandleAck(Instant now, LinkId link) {
@@ -184,6 +226,7 @@ void FragmentSender::HandleAck(Instant now, LinkId link) {
                kMaxBackgroundWindowBytes);
   transfer.background_window = std::clamp<size_t>(fragment.in_flight_byte_count * kMaxBackgroundDelay / round_trip_time,
                                                   kMinFragmentBytes, max_window);
+  UpdateRank(link, transfer);
   if (transfer.unacknowledged.empty() && transfer.messages.empty()) transfers_.erase(found);
 }
 
@@ -196,27 +239,25 @@ Instant FragmentSender::GetReadyTime(Instant now, const Transfer& transfer) {
 
 Instant FragmentSender::Poll(Instant now) {
   if (const Instant ready_time = shared_window_.ExpireFragments(now); ready_time > now) return ready_time;
-  background_window_.ExpireFragments(now);
+  const Instant background_time = background_window_.ExpireFragments(now);
   for (auto& [leaf, window] : leaf_windows_) window.ExpireFragments(now);
   std::erase_if(leaf_windows_, [](const auto& entry) { return entry.second.empty(); });
-  const bool prefers_updates = fragment_count_ % kTurnsPerRound != 0;
-  const auto get_rank = [&](const Transfer& transfer) {
-    const size_t size = transfer.messages.front().unsent.size();
-    if (transfer.update_count > 0) return std::tuple(!prefers_updates, size, uint64_t{0});
-    // All preloads have pieces of about one size, and a few large ones must not keep the window from the others.
-    return std::tuple(prefers_updates, size / kFragmentBytes, transfer.last_turn);
-  };
-  std::vector<std::pair<std::tuple<bool, size_t, uint64_t>, LinkId>> ranks;
-  Instant next_time = Instant::max();
-  for (const auto& [link, transfer] : transfers_) {
-    if (transfer.messages.empty() || !transfer.IsWindowOpen()) continue;
-    const Instant ready_time = GetReadyTime(now, transfer);
-    next_time = std::min(next_time, ready_time);
-    if (ready_time == now) ranks.emplace_back(get_rank(transfer), link);
+  std::array sets = {&ready_updates_, &ready_others_};
+  if (turn_count_ % kTurnsPerRound == 0) std::ranges::reverse(sets);
+  const size_t max_count = std::min(1 + transfers_.size() / kTransfersPerFragment, kMaxFragmentsPerPoll);
+  std::vector<LinkId> links;
+  Instant next_time = ready_others_.empty() || background_time == now ? Instant::max() : background_time;
+  for (const absl::btree_set<Rank>* const ranks : sets) {
+    if (ranks == &ready_others_ && background_time > now) continue;
+    for (auto rank = ranks->begin(); rank != ranks->end() && links.size() < max_count; ++rank) {
+      const LinkId link = std::get<LinkId>(*rank);
+      const Instant ready_time = GetReadyTime(now, transfers_.at(link));
+      next_time = std::min(next_time, ready_time);
+      if (ready_time == now) links.push_back(link);
+    }
   }
-  const size_t count = std::min({ranks.size(), 1 + transfers_.size() / kTransfersPerFragment, kMaxFragmentsPerPoll});
-  std::ranges::partial_sort(ranks, ranks.begin() + static_cast<ptrdiff_t>(count));
-  for (const auto& [rank, link] : std::span(ranks).first(count)) {
+  turn_count_ += links.empty() ? 0 : 1;
+  for (const LinkId link : links) {
     if (Transfer& transfer = transfers_.at(link); GetReadyTime(now, transfer) == now) SendFragment(now, link, transfer);
   }
   return next_time;
@@ -225,20 +266,22 @@ Instant FragmentSender::Poll(Instant now) {
 void FragmentSender::SendFragment(Instant now, LinkId link, Transfer& transfer) {
   transfer.last_turn = ++fragment_count_;
   const bool has_update = transfer.update_count > 0;
-  const size_t byte_count = transfer.GetNextFragmentSize();
-  transfer.messages.front().sent_byte_count += byte_count;
-  absl::Cord& remaining = transfer.messages.front().unsent;
-  proto::ControlMessage message;
-  absl::CopyCordToString(remaining.Subcord(0, byte_count), message.mutable_fragment()->mutable_data());
-  remaining.RemovePrefix(byte_count);
-  message.mutable_fragment()->set_is_last(remaining.empty());
-  if (remaining.empty()) {
-    transfer.update_count -= transfer.messages.front().is_update ? 1 : 0;
+  Message& message = transfer.messages.front();
+  message.has_started = true;
+  const absl::Cord data = TakeLeadingChunks(message.unsent, transfer.GetNextFragmentSize());
+  const size_t byte_count = data.size();
+  proto::Fragment fragment;
+  fragment.set_is_last(message.unsent.empty());
+  if (fragment.is_last()) {
+    transfer.update_count -= message.is_update ? 1 : 0;
     transfer.messages.pop_front();
   }
   transfer.in_flight_byte_count += byte_count;
   transfer.unacknowledged.push_back({now, byte_count, transfer.in_flight_byte_count});
-  const size_t sent_byte_count = std::min(byte_count, transport_.SendAndCountBytes(link, message.SerializeAsString()));
+  const absl::Cord bytes = SerializeWithField(proto::ControlMessage(), proto::ControlMessage::kFragmentFieldNumber,
+                                              SerializeWithField(fragment, proto::Fragment::kDataFieldNumber, data));
+  const size_t sent_byte_count =
+      std::min(byte_count, std::max(transport_.SendCord(link, bytes), kMinFragmentCostBytes));
   shared_window_.AddFragment(now, link, sent_byte_count);
   background_window_.AddFragment(now, link, has_update ? 0 : sent_byte_count);
   transfer.was_cached = 2 * sent_byte_count < byte_count;
@@ -246,6 +289,7 @@ void FragmentSender::SendFragment(Instant now, LinkId link, Transfer& transfer) 
     leaf_windows_.try_emplace(transfer.leaf, kLeafFragmentWindow * kFragmentBytes, kLeafWindowTimeout)
         .first->second.AddFragment(now, link, sent_byte_count);
   }
+  UpdateRank(link, transfer);
   if (transfer.messages.empty() && hooks_.handle_drain) hooks_.handle_drain(link);
 }
 

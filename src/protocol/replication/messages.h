@@ -7,7 +7,9 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <tuple>
 
+#include "absl/container/btree_set.h"
 #include "absl/strings/cord.h"
 #include "proto/control.pb.h"
 #include "protocol/replication/link.h"
@@ -38,7 +40,14 @@ bool ContainsRelay(std::span<const proto::Relay> relays, const proto::Relay& rel
 void SortByPreference(const std::string& client_name, std::vector<proto::Relay>& relays,
                       const std::vector<std::string>& near_relays = {});
 
-absl::Cord SerializeToCord(const proto::ControlMessage& message);
+// A leaf caches the chunks of Cords (control/relay/chunk_cache.h). So bytes that many switches get must stay in the
+// chunks that they share, which the last two functions ensure.
+absl::Cord CopyToCord(std::string_view bytes);
+absl::Cord SerializeToCord(const google::protobuf::MessageLite& message);
+// Serializes `message` with `value` in its length-delimited field `number`.
+absl::Cord SerializeWithField(const google::protobuf::MessageLite& message, int number, const absl::Cord& value);
+// Removes and returns at most `max_size` bytes. They end with a whole chunk, unless the first one is larger.
+absl::Cord TakeLeadingChunks(absl::Cord& bytes, size_t max_size);
 
 inline void SendMessage(LinkTransport& transport, LinkId link, const proto::ControlMessage& message) {
   transport.Send(link, message.SerializeAsString());
@@ -82,7 +91,7 @@ class FragmentSender {
     Enqueue(link, {std::move(message), false}, kMinFragmentBytes);
   }
   void HandleAck(Instant now, LinkId link);
-  void RemoveLink(LinkId link) { transfers_.erase(link); }
+  void RemoveLink(LinkId link);
   // Sends one fragment of the message that is closest to completion, or of the first few among many, if a window is
   // open. Links with an update get three of four turns. Returns when to call again.
   Instant Poll(Instant now);
@@ -93,8 +102,10 @@ class FragmentSender {
   struct Message {
     absl::Cord unsent;
     bool is_update = false;
-    size_t sent_byte_count = 0;
+    bool has_started = false;
   };
+  // The lowest goes first: the message's size, in units that depend on its kind, and the link's last turn.
+  using Rank = std::tuple<size_t, uint64_t, LinkId>;
   struct UnacknowledgedFragment {
     Instant send_time;
     size_t byte_count;
@@ -118,6 +129,7 @@ class FragmentSender {
     bool was_cached = false;     // The leaf had most of the last fragment.
     Duration round_trip_time{};  // Of the last acknowledged one.
     uint64_t last_turn = 0;      // `fragment_count_` after the link's last fragment.
+    std::optional<Rank> rank;    // Its entry in `ready_updates_` or `ready_others_`.
   };
   // The unacknowledged bytes of all links. A fragment stops counting after a timeout, since its receiver may be down.
   class SharedWindow {
@@ -145,6 +157,9 @@ class FragmentSender {
   };
 
   void Enqueue(LinkId link, Message message, size_t max_unfragmented_size = kFragmentBytes);
+  void RemoveRank(Transfer& transfer);
+  // Call after each change of `transfer`.
+  void UpdateRank(LinkId link, Transfer& transfer);
   // Returns `now` if the windows that `transfer` shares are open, and otherwise when to call again.
   Instant GetReadyTime(Instant now, const Transfer& transfer);
   void SendFragment(Instant now, LinkId link, Transfer& transfer);
@@ -152,7 +167,11 @@ class FragmentSender {
   LinkTransport& transport_;
   Hooks hooks_;
   std::map<LinkId, Transfer> transfers_;
+  // The transfers that have a message and an open window of their own, with and without an update.
+  absl::btree_set<Rank> ready_updates_;
+  absl::btree_set<Rank> ready_others_;
   uint64_t fragment_count_ = 0;
+  uint64_t turn_count_ = 0;  // Of the calls of Poll that sent a fragment.
   SharedWindow shared_window_;
   SharedWindow background_window_;  // The fragments of a link with an update count as empty here.
   std::map<LinkId, SharedWindow> leaf_windows_;

@@ -24,7 +24,7 @@ constexpr size_t kClusterSnapshotBytes = size_t{512} << 10;
 constexpr Epoch kExportedEpochCount = 16'384;
 
 // A ControlMessage whose update has only `delta`.
-std::string EncodeAsMessage(const proto::ScopeDelta& delta) {
+absl::Cord EncodeAsMessage(const proto::ScopeDelta& delta) {
   const size_t size = policy::GetEncodedSize(delta);
   std::string delta_header;
   policy::AppendFieldHeader(proto::PolicyUpdate::kDeltasFieldNumber, size, delta_header);
@@ -32,7 +32,7 @@ std::string EncodeAsMessage(const proto::ScopeDelta& delta) {
   policy::AppendFieldHeader(proto::ControlMessage::kUpdateFieldNumber, delta_header.size() + size, message);
   message.reserve(message.size() + delta_header.size() + size);
   policy::AppendDeltaField(proto::PolicyUpdate::kDeltasFieldNumber, delta, message);
-  return message;
+  return CopyToCord(message);
 }
 
 // Searches from the end in doubling steps, since most switches lack only the last deltas.
@@ -79,7 +79,7 @@ policy::CommitResult PolicyHistory::Append(Epoch epoch, const policy::Deltas& de
     }
   }
   for (const proto::ScopeDelta& delta : deltas) {
-    AddDelta(epoch, ScopeId{delta.scope()}, absl::Cord(EncodeAsMessage(delta)));
+    AddDelta(epoch, ScopeId{delta.scope()}, EncodeAsMessage(delta));
     entry.scopes.push_back(ScopeId{delta.scope()});
     if (!delta.is_placement()) entry.enforced_scopes.push_back(entry.scopes.back());
   }
@@ -305,7 +305,7 @@ size_t PolicyHistory::CacheNextSnapshots(std::span<const ScopeId> scopes) {
     Snapshot& snapshot = cached ? *cached : cached.emplace(Snapshot{});
     if (snapshot.cursor.section != policy::ExportCursor::Section::kStart)
       snapshot.slice_starts.push_back({snapshot.message.size(), store_.applied_epoch(), snapshot.cursor});
-    const std::string slice =
+    const absl::Cord slice =
         EncodeAsMessage(store_.ExportSlice(scope, snapshot.cursor, kSnapshotSliceBytes - byte_count));
     snapshot.message.Append(slice);
     const size_t size = snapshot.message.size();

@@ -78,7 +78,8 @@ class Region:
             print("{}: created after {created_s:.1f} s, on all hosts after {loaded_s:.1f} s".format(label, **result))
         else:
             print(f"{label} ({seconds:.0f} s; {result['failed_requests']} requests failed; the first was acknowledged "
-                  f"after {result['first_acknowledgement_s']:.2f} s; {result['undelivered_rules']} rules missed a host)")
+                  f"after {result['first_acknowledgement_s']:.2f} s; "
+                  f"{result['undelivered_rules']} rules were not seen on every host)")
         for name, latency in result.get("latency_ms", {}).items():
             print("  {}: p50 {p50:.1f}, p99 {p99:.1f}, max {max:.1f} ms ({count} edits)".format(name, **latency))
         print(f"  {sum_rates('updates'):.0f} updates/s; {sum_rates('takeovers') * seconds:.0f} takeovers; cores: "

@@ -21,6 +21,10 @@ constexpr size_t kMaxSwitchMessageBytes = kMaxLinkMessageBytes - 16 * replicatio
 // Over two intervals between pings. A link's longest recent round trip is added.
 constexpr Duration kMaxPongAge = 500ms;
 
+bool MayAnswerLeaf(const proto::ChannelFrame& frame) {
+  return frame.has_chunked_message() || !frame.shared_update().grant().empty();
+}
+
 }  // namespace
 
 Leaf::Leaf(const Options& options, replication::LinkTransport& transport)
@@ -192,8 +196,11 @@ void Leaf::AddRenewalsToBatch(Instant now) {
 
 void Leaf::HandleRelayMessage(Instant now, LinkId link, const proto::ControlMessage& message) {
   probe_.HandleMessage(link);
-  // A busy relay answers pings late, and moving its leaves would only overload the next one.
-  if (const auto sender = candidates_.find(link); sender != candidates_.end() && !message.frames().empty()) {
+  // A busy relay answers pings late, and moving its leaves would only overload the next one. But a relay that does not
+  // hear the leaf also goes on sending edits, while its bulk transfers stop for lack of acknowledgements.
+  if (const auto sender = candidates_.find(link);
+      sender != candidates_.end() && !message.frames().empty() &&
+      (now < pings_[link].pong_time + kMaxPongAge || std::ranges::any_of(message.frames(), MayAnswerLeaf))) {
     sender->second.unanswered_ping_count = 0;
   }
   if (!message.frames().empty() && !QueueFrames(link, message) && link == upstream_) RestartSessions();

@@ -165,6 +165,14 @@ TEST_P(OneLeafTest, SwitchesBypassLeafThatIsCutOffFromRelays) {
   WaitUntilBalanced();
 }
 
+TEST_P(OneLeafTest, LeavesAnUpstreamThatSendsEditsButDoesNotHearIt) {
+  network.CutOneWay("leaf-0", GetServingRelay());
+  for (int step = 0; step < 60; ++step) {
+    AppendEdit();
+    ASSERT_TRUE(RunWithoutLapse(50ms)) << "step " << step;
+  }
+}
+
 TEST_P(OneLeafTest, StalledLeafKeepsItsUpstream) {
   const std::string relay = GetServingRelay();
   network.GetNode("leaf-0").is_paused = true;

@@ -17,6 +17,13 @@ struct Kind {
   Fields dropped_fields;  // The resource is imported without these.
 };
 
+struct QosBinding {
+  std::string kind;  // "network" or "port".
+  std::string id;
+  std::string policy_id;
+  bool is_interface = false;
+};
+
 std::vector<Kind> ListKinds() {
   return {
       {"address_group", {"name", "addresses"}},
@@ -28,7 +35,7 @@ std::vector<Kind> ListKinds() {
       {"network",
        {"name", "admin_state_up", "port_security_enabled"},
        {},
-       {"shared", "qos_policy_id", "dns_domain", "vlan_transparent"}},
+       {"shared", "dns_domain", "vlan_transparent"}},
       {"subnet",
        {"name", "cidr", "ip_version", "gateway_ip", "allocation_pools", "enable_dhcp", "dns_nameservers", "host_routes",
         "ipv6_address_mode", "ipv6_ra_mode"},
@@ -39,7 +46,7 @@ std::vector<Kind> ListKinds() {
        {"name", "admin_state_up", "port_security_enabled", "mac_address", "fixed_ips", "allowed_address_pairs",
         "device_id", "device_owner", "extra_dhcp_opts"},
        {"network_id", "security_groups"},
-       {"qos_policy_id", "dns_name", "trunk_details"}},
+       {"dns_name", "trunk_details"}},
       {"floatingip",
        {"floating_network_id", "floating_ip_address"},
        {},
@@ -78,6 +85,8 @@ class Converter {
   NeutronConversion Convert() && {
     for (const Kind& kind : ListKinds()) ConvertCollection(kind);
     ConvertRoutes();
+    ConvertQosPolicies();
+    ConvertQosBindings();
     ConvertQuotas();
     for (const auto& [path, plural] :
          std::map<std::string, std::string>{{"trunks", "trunks"}, {"rbac-policies", "rbac_policies"}}) {
@@ -101,6 +110,7 @@ class Converter {
       if (IsSet(resource, "router:external")) external_networks_.insert(GetText(resource, "id"));
       if (IsSet(resource, "external_gateway_info"))
         gateways_[GetText(resource, "id")] = resource.at("external_gateway_info");
+      if (IsSet(resource, "qos_policy_id")) limited_ids_.insert(GetText(resource, "id"));
       if (is_default_group(resource)) default_groups[GetText(resource, "project_id")] = GetText(resource, "id");
     }
     for (const json::value& resource : read_source_(path, plural)) {
@@ -108,6 +118,9 @@ class Converter {
       // The ports of Neutron's gateways and DHCP servers have no counterpart.
       const bool is_interface = IsRouterInterface(resource);
       if (IsSet(resource, "external_gateway_info")) source_gateways_[id] = resource.at("external_gateway_info");
+      if (IsSet(resource, "qos_policy_id") && (kind.singular == "network" || kind.singular == "port")) {
+        qos_bindings_.push_back({kind.singular, id, GetText(resource, "qos_policy_id"), is_interface});
+      }
       if (projects_.contains(id) || external_networks_.contains(GetText(resource, "network_id")) ||
           (!is_interface && GetText(resource, "device_owner").starts_with("network:")))
         continue;
@@ -198,6 +211,54 @@ class Converter {
     }
   }
 
+  // After the networks, which would otherwise all get their project's default policy.
+  void ConvertQosPolicies() {
+    const std::string path = "qos/policies";
+    for (const json::value& policy : read_destination_(path, "policies"))
+      projects_[GetText(policy, "id")] = GetText(policy, "project_id");
+    for (const json::value& policy : read_source_(path, "policies")) {
+      const std::string id = GetText(policy, "id");
+      if (!projects_.try_emplace(id, GetText(policy, "project_id")).second) continue;
+      const std::string subject = "QoS policy " + id;
+      std::vector<NeutronOperation>& operations = result_.operations[projects_.at(id)];
+      const auto add_create = [&](std::string name, const std::string& target, const Kind& kind,
+                                  const json::value& resource) {
+        operations.push_back({std::move(name),
+                              {{"method", "POST"},
+                               {"path", fmt::format("/v2.0/{}?fields=id", target)},
+                               {"body", json::object{{kind.singular, ConvertFields(kind, resource, subject)}}}}});
+      };
+      add_create(subject, path, {"policy", {"name", "shared", "is_default"}}, policy);
+      // The API refuses the types that it does not support, which makes them omissions.
+      for (const json::value& rule : policy.at("rules").as_array()) {
+        const std::string singular = GetText(rule, "type") + "_rule";
+        add_create(fmt::format("{} {} of {}", singular, GetText(rule, "id"), subject),
+                   fmt::format("{}/{}/{}s", path, id, singular),
+                   {singular, {"direction", "max_kbps", "max_burst_kbps", "max_kpps", "max_burst_kpps"}}, rule);
+      }
+    }
+  }
+
+  void ConvertQosBindings() {
+    for (const auto& [kind, id, policy_id, is_interface] : qos_bindings_) {
+      if (!projects_.contains(id) || limited_ids_.contains(id)) continue;
+      const auto policy = projects_.find(policy_id);
+      if (policy == projects_.end() || is_interface || external_networks_.contains(id)) {
+        result_.omissions.push_back(
+            fmt::format("{} {} loses qos_policy_id ({}): {}", kind, id, policy_id,
+                        policy == projects_.end() ? "that policy is not imported" : "it has no VM to limit"));
+        continue;
+      }
+      result_.operations[projects_.at(id)].push_back(
+          {.subject = fmt::format("the QoS policy of {} {}", kind, id),
+           .request = {{"method", "PUT"},
+                       {"path", fmt::format("/v2.0/{}s/{}?fields=id", kind, id)},
+                       {"body", json::object{{kind, json::object{{"qos_policy_id", policy_id}}}}}},
+           .is_deferred = true,
+           .needs_other_project = policy->second != projects_.at(id)});
+    }
+  }
+
   std::string FindBrokenReference(const Kind& kind, const json::value& resource) const {
     for (const std::string_view field : kind.references) {
       if (!IsSet(resource, field)) continue;
@@ -265,6 +326,8 @@ class Converter {
   std::set<std::string> external_networks_;                 // The destination's.
   std::map<std::string, json::value> source_gateways_;      // These two by router ID.
   std::map<std::string, json::value> gateways_;
+  std::vector<QosBinding> qos_bindings_;  // The source's.
+  std::set<std::string> limited_ids_;     // The destination's networks and ports that have a QoS policy.
   NeutronConversion result_;
 };
 

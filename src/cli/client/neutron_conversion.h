@@ -11,9 +11,10 @@
 namespace epochwall::client {
 
 struct NeutronOperation {
-  std::string subject;       // Such as "port ID".
-  json::object request;      // An operation of a transaction.
-  bool is_deferred = false;  // It may allocate public addresses, so every project's floating IPs go first.
+  std::string subject;               // Such as "port ID".
+  json::object request;              // An operation of a transaction.
+  bool is_deferred = false;          // It may allocate public addresses, so every project's floating IPs go first.
+  bool needs_other_project = false;  // It is deferred, and would fail in the dry run of its project alone.
 };
 
 struct NeutronConversion {

@@ -53,6 +53,7 @@ NeutronConversion ReadClouds(ApiClient& client, const ImportOptions& options) {
                                                                  {"fields", "project_id"},
                                                                  {"fields", "name"},
                                                                  {"fields", "router:external"},
+                                                                 {"fields", "qos_policy_id"},
                                                                  {"fields", "external_gateway_info"}});
   };
   try {
@@ -151,10 +152,15 @@ void ImportNeutron(ApiClient& client, const ImportOptions& options) {
   Importer importer(client, conversion.omissions);
   size_t resource_count = 0;
   for (auto& [project, operations] : conversion.operations) {
+    const auto is_independent = std::not_fn(std::mem_fn(&NeutronOperation::needs_other_project));
+    const auto tail = std::ranges::stable_partition(operations, is_independent);
+    const std::vector dependent_operations(tail.begin(), tail.end());
+    operations.erase(tail.begin(), tail.end());
     if (!importer.TrySend(operations, /*is_dry_run=*/true))
       PrintWarning(
           fmt::format("project {} exceeds one transaction, so only its import shows what the API refuses", project));
     resource_count += Importer::CountCreates(operations);
+    std::ranges::copy(dependent_operations, std::back_inserter(operations));
   }
   const auto has_refused_omissions = [&] { return !conversion.omissions.empty() && !options.allows_omissions; };
   if (options.is_dry_run || has_refused_omissions()) {

@@ -309,7 +309,16 @@ def test_import_copies_from_neutron(cloud: Cloud, cluster: Cluster, member: User
         return json.loads(cluster.run_command("import", "neutron", tmp_path / "clouds.yaml", "--json", *options,
                                               check=bool(options)).stdout)
 
-    network_id = create("network", name="net")
+    def create_policy(rule_kind: str, rule: Json, **fields: Any) -> str:
+        policy_id = neutron.call("POST", "/v2.0/qos/policies", {"policy": fields})["policy"]["id"]
+        neutron.call("POST", f"/v2.0/qos/policies/{policy_id}/{rule_kind}s", {rule_kind: rule})
+        return policy_id
+
+    # The first belongs to the service's project.
+    policy_ids = [create_policy("bandwidth_limit_rule", {"max_kbps": 5, "direction": "ingress"}, shared=True),
+                  create_policy("packet_rate_limit_rule", {"max_kpps": 7}, project_id=member.project_id)]
+    dscp_policy_id = create_policy("dscp_marking_rule", {"dscp_mark": 8})
+    network_id = create("network", name="net", qos_policy_id=policy_ids[0])
     create("subnet", network_id=network_id, cidr="10.0.0.0/24", ip_version=4, gateway_ip=None)
     subnet_id = create("subnet", network_id=network_id, cidr="fd00::/64", ip_version=6, ipv6_address_mode="slaac",
                        ipv6_ra_mode="slaac")
@@ -329,13 +338,14 @@ def test_import_copies_from_neutron(cloud: Cloud, cluster: Cluster, member: User
     group_id = create("security_group", name="web")
     create("security_group_rule", security_group_id=group_id, direction="ingress", protocol="tcp", port_range_min=22,
            port_range_max=22, remote_address_group_id=create("address_group", addresses=["10.8.0.0/16"]))
-    create("port", network_id=network_id, extra_dhcp_opts=[{"opt_name": "bootfile-name", "opt_value": "boot"}])
+    create("port", network_id=network_id, extra_dhcp_opts=[{"opt_name": "bootfile-name", "opt_value": "boot"}],
+           qos_policy_id=policy_ids[1])
     create("port", network_id=network_id, security_groups=[group_id], **{"binding:host_id": HOST_IDS[0]},
            allowed_address_pairs=[{"ip_address": "10.0.0.250"}])
     stateless_id = create("security_group", stateful=False)
     skipped_ids = [stateless_id, create("port", network_id=network_id, security_groups=[stateless_id]),
                    create("security_group_rule", security_group_id=group_id, direction="ingress", ethertype="IPv6",
-                          protocol="ipv6-frag")]
+                          protocol="ipv6-frag"), dscp_policy_id]
     neutron.call("PUT", f"/v2.0/quotas/{member.project_id}", {"quota": {"port": 1}})
 
     plan = run_import("--dry-run")
@@ -348,16 +358,20 @@ def test_import_copies_from_neutron(cloud: Cloud, cluster: Cluster, member: User
 
     api = connect(cluster, member.token)
     for kind, fields in {
-        "address_group": "addresses", "security_group": "name", "network": "name",
+        "address_group": "addresses", "security_group": "name", "network": "name qos_policy_id",
         "subnet": "cidr gateway_ip allocation_pools ipv6_address_mode", "router": "name routes",
         "floatingip": "floating_ip_address floating_network_id port_id fixed_ip_address router_id",
         "security_group_rule": "direction ethertype protocol port_range_max remote_group_id remote_address_group_id",
-        "port": "mac_address fixed_ips security_groups allowed_address_pairs binding:host_id extra_dhcp_opts device_id",
+        "port": "mac_address fixed_ips security_groups allowed_address_pairs binding:host_id extra_dhcp_opts device_id "
+                "qos_policy_id",
     }.items():
         path = f"{get_path(kind)}?project_id={member.project_id}"
         source, copy = ({item["id"]: [item[field] for field in fields.split()] for item in body[kind + "s"]}
                         for body in (neutron.call("GET", path), api.call("GET", path)))
         assert copy and copy == {key: item for key, item in source.items() if f"{key} is skipped" not in str(plan)}
+    for policy_id in policy_ids:
+        source, copy = (call("GET", f"/v2.0/qos/policies/{policy_id}")["policy"] for call in (neutron.call, api.call))
+        assert all(copy[field] == source[field] for field in ("project_id", "shared", "rules"))
     gateways = [call("GET", router_path)["router"]["external_gateway_info"] for call in (neutron.call, api.call)]
     assert len({(each["enable_snat"], each["external_fixed_ips"][0]["ip_address"]) for each in gateways}) == 1
     assert api.call("GET", f"/v2.0/quotas/{member.project_id}")["quota"]["port"] == 1

@@ -21,11 +21,11 @@ class Neutron:
         self.cloud = cloud
         self.url = f"http://{cloud.address}:9696"
         cloud.write_config("neutron", {
-            "DEFAULT": {"bind_host": cloud.address, "core_plugin": "ml2", "service_plugins": "router",
+            "DEFAULT": {"bind_host": cloud.address, "core_plugin": "ml2", "service_plugins": "router,qos",
                         "transport_url": "fake:/", "api_workers": 0, "rpc_workers": 0, "state_path": cloud.directory,
                         "notify_nova_on_port_status_changes": False, "notify_nova_on_port_data_changes": False,
                         "api_paste_config": next(UNPACKED_ROOT.glob("**/neutron*/api-paste.ini"))},
-            "ml2": {"extension_drivers": "port_security"},
+            "ml2": {"extension_drivers": "port_security,qos", "mechanism_drivers": "openvswitch"},
             "oslo_concurrency": {"lock_path": cloud.directory / "locks"},
             "database": {"connection": cloud.create_database("neutron")},
             "keystone_authtoken": {"interface": "public", "auth_type": "password", **cloud.get_service_auth()}})

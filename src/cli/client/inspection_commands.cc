@@ -82,6 +82,13 @@ void TracePacket(ApiClient& client, const InspectionOptions& options) {
     for (const json::value& host : trace.at("hosts").as_array())
       PrintHostTrace(host, trace.at("rules").as_object(), names);
     if (GetText(trace, "is_logged") == "true") fmt::print("As a new connection, it gets a flow record.\n");
+    if (const json::value* const limits = trace.as_object().if_contains("limits")) {
+      for (const json::value& limit : limits->as_array()) {
+        fmt::print("The {} is limited to {} {}/s, with a burst of {}.\n",
+                   limit.at("direction") == "egress" ? "source's egress" : "destination's ingress",
+                   GetText(limit, "rate"), GetText(limit, "unit"), GetText(limit, "burst"));
+      }
+    }
   }
   WarnOfUnansweredHosts(trace);
   if (trace.at("hosts").as_array().empty())

@@ -121,10 +121,28 @@ class TraceRenderer {
     body["hosts"] = std::move(hosts);
     body["rules"] = std::move(rules_);
     AddLogging(query.source_port(), destination_port, answers, body);
+    json::array& limits = body["limits"].emplace_array();
+    AddLimits(query.header().is_from_outside() ? 0 : query.source_port(), /*is_egress=*/true, limits);
+    AddLimits(destination_port, /*is_egress=*/false, limits);
     return body;
   }
 
  private:
+  void AddLimits(uint64_t port_number, bool is_egress, json::array& rendered) const {
+    const policy::Store& store = inspection_.replicator().store();
+    const policy::Port* const port = store.FindPort(PortId{port_number});
+    if (port == nullptr) return;
+    const policy::QosLimits port_limits = store.FindQosLimits(*port->tenant, *port).value_or(policy::QosLimits());
+    const policy::DirectionLimits& limits = is_egress ? port_limits.egress : port_limits.ingress;
+    for (const auto& [unit, limit] : {std::pair("bits", limits.bandwidth), {"packets", limits.packet_rate}}) {
+      if (limit.thousands_per_second == 0) continue;
+      rendered.push_back(json::object{{"direction", is_egress ? "egress" : "ingress"},
+                                      {"unit", unit},
+                                      {"rate", uint64_t{1000} * limit.thousands_per_second},
+                                      {"burst", limit.burst}});
+    }
+  }
+
   // Whether the packet, as a new connection, would get a flow record.
   void AddLogging(uint64_t source_port, uint64_t destination_port, const Answers& answers, json::object& body) const {
     policy::LogEvents events = 0;

@@ -84,6 +84,8 @@ def test_the_stock_client_sets_and_removes_limits(cluster: Cluster, tenant: Tena
     wait_until_enforced()
     assert_limited(tenant, connection, "egress", rate=1, burst=100)
     assert "qos_limit" in cli.run("drops")
+    trace = cli.run("trace", connection.client.id, connection.server.id, "--dst-port", 80)
+    assert trace.endswith("The source's egress is limited to 1000 bits/s, with a burst of 100000.\n")
 
     rules, = operator.run(f"network qos rule set --ingress --max-burst-kbits 200 slow {rule['id']}",
                           "network qos rule list slow -f json", f"port unset --qos-policy {connection.client.id}",
@@ -109,6 +111,9 @@ def test_a_packet_rate_limit_applies_once_it_is_reported_as_enforced(tenant: Ten
                   {"packet_rate_limit_rule": {"max_kpps": 1, "direction": direction}})
     operator.wait_until_enforced()
     assert_limited(tenant, connection, direction, rate=1000, burst=800)
+    trace = tenant.api.call(
+        "GET", f"/v1/trace?port={connection.client.id}&destination={connection.server.id}&dst_port=80")
+    assert trace["limits"] == [{"direction": direction, "unit": "packets", "rate": 1000, "burst": 800}]
 
 
 @pytest.mark.parametrize("direction", ["egress", "ingress"])

@@ -12,6 +12,7 @@ import pytest
 from support.cluster import Cluster
 from support.connection import Connection
 from support.programs import REPOSITORY
+from support.qos import create_bandwidth_policy
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -48,6 +49,7 @@ def test_every_panel_shows_data(cluster: Cluster, prometheus_url: str) -> None:
     group_id = tenant.create_security_group()
     tenant.create_rule(group_id, protocol="tcp")
     client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])
+    limited_vm = tenant.create_vm(2, [group_id], qos_policy_id=create_bandwidth_policy(cluster.admin, max_kbps=1))
     ports = iter(range(1000, 2000))
 
     def is_complete() -> bool:
@@ -55,6 +57,7 @@ def test_every_panel_shows_data(cluster: Cluster, prometheus_url: str) -> None:
         tenant.create_rule(group_id, protocol="udp", port_range_min=(port := next(ports)), port_range_max=port)
         Connection(client, server).open()
         Connection(client, server, "udp").assert_refused()
+        limited_vm.send_burst([Connection(limited_vm, server, "udp").build_packet(True)] * 10)
         expressions[:] = [expression for expression in expressions if not has_values(prometheus_url, expression)]
         print(expressions)
         return not expressions

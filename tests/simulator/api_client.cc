@@ -24,7 +24,7 @@ void ApiClient::Send(const std::string& method, const std::string& path, const b
                      Callback callback) {
   HttpRequest request{method, path, {{"x-auth-token", kAdminToken}}};
   if (method != "GET") {
-    request.headers["idempotency-key"] = fmt::format("call-{}", ++call_count_);
+    request.headers["idempotency-key"] = fmt::format("{}-{}", key_prefix_, ++call_count_);
     request.body = boost::json::serialize(body);
   }
   ++pending_count_;

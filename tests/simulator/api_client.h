@@ -13,7 +13,9 @@ class ApiClient {
   // `epoch` is 0 for a read.
   using Callback = std::function<void(Epoch epoch, const boost::json::value& body)>;
 
-  explicit ApiClient(Fleet& fleet) : fleet_(fleet), world_(fleet.network.world()) {}
+  // Each client of a fleet needs its own `key_prefix`.
+  explicit ApiClient(Fleet& fleet, const char* key_prefix = "call")
+      : fleet_(fleet), world_(fleet.network.world()), key_prefix_(key_prefix) {}
 
   void Send(const std::string& method, const std::string& path, const boost::json::value& body, Callback callback);
 
@@ -34,6 +36,7 @@ class ApiClient {
 
   Fleet& fleet_;
   World& world_;
+  const char* key_prefix_;
   uint64_t call_count_ = 0;
   size_t pending_count_ = 0;
   size_t controller_index_ = 0;

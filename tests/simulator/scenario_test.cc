@@ -1,8 +1,11 @@
 // Scripted runs of the whole fleet. Each once broke a promise (journal/simulator.md). The oracle checks them too.
 #include <gmock/gmock.h>
 
+#include <boost/json/parse.hpp>
+
 #include "common/logging.h"
 #include "simulation.h"
+#include "switch/pipeline/usage_store.h"
 
 namespace epochwall::simulator {
 namespace {
@@ -130,6 +133,76 @@ class ScenarioTest : public testing::TestWithParam<uint64_t>, protected Simulati
 };
 
 INSTANTIATE_TEST_SUITE_P(Seeds, ScenarioTest, testing::Range<uint64_t>(0, 4));
+
+class LimitScenarioTest : public ScenarioTest {
+ protected:
+  static constexpr size_t kBurst = 1000;
+
+  boost::json::value CallApi(const std::string& method, const std::string& path, std::string_view body = "{}") {
+    boost::json::value response;
+    client_.Send(method, path, boost::json::parse(body), [&](Epoch, const auto& value) { response = value; });
+    while (!client_.IsIdle()) world.RunFor(10ms);
+    return response;
+  }
+  // Imposes 1,000 packets a second on every network. Returns the rule's path.
+  std::string LimitNetworks() {
+    const std::string id(
+        CallApi("POST", "/v2.0/qos/policies", R"({"policy": {}})").at_pointer("/policy/id").as_string());
+    const std::string path = fmt::format("/v2.0/qos/policies/{}/packet_rate_limit_rules", id);
+    const auto rule = CallApi("POST", path, R"({"packet_rate_limit_rule": {"max_kpps": 1, "max_burst_kpps": 1}})");
+    const auto networks = CallApi("GET", "/v2.0/networks");
+    for (const auto& network : networks.at("networks").as_array()) {
+      CallApi("PUT", "/v2.0/networks/" + std::string(network.at("id").as_string()),
+              fmt::format(R"({{"network": {{"qos_policy_id": "{}"}}}})", id));
+    }
+    return path + "/" + std::string(rule.at_pointer("/packet_rate_limit_rule/id").as_string());
+  }
+  // The client sends twice the burst at one instant, after the time in which an edit is enforced.
+  size_t CountFloodDeliveries(size_t flow) {
+    world.RunFor(kDeadline);
+    const size_t initial_count = vms.record().delivery_count;
+    vms.Send(flow, kClient, 2 * kBurst);
+    world.RunFor(LivenessChecker::kMaxDeliveryTime);
+    return vms.record().delivery_count - initial_count;
+  }
+
+ private:
+  ApiClient client_{fleet, "limits"};
+};
+INSTANTIATE_TEST_SUITE_P(Seeds, LimitScenarioTest, testing::Range<uint64_t>(0, 4));
+
+TEST_P(LimitScenarioTest, LimitsReachEverySwitchWhateverItHasLost) {
+  const size_t flow = Connect(Protocol::kUdp, 0, 1);
+  SaveOldPolicyCaches();
+  faults.CutFromRelays(fleet.switches[0], 1s);
+  const std::string rule_path = LimitNetworks();
+  EXPECT_EQ(CountFloodDeliveries(flow), kBurst);
+  for (const Damage damage : {Damage::kOldPolicyCache, Damage::kEmptyStateDirectory}) {
+    DamageSwitches({0}, damage);
+    EXPECT_EQ(CountFloodDeliveries(flow), kBurst);
+  }
+  Migrate(0, 2);
+  EXPECT_EQ(CountFloodDeliveries(flow), kBurst);
+  CallApi("PUT", rule_path, R"({"packet_rate_limit_rule": {"max_burst_kpps": 2}})");
+  EXPECT_EQ(CountFloodDeliveries(flow), 2 * kBurst);
+}
+
+TEST_P(LimitScenarioTest, UsageEqualsTheDeliveriesAcrossCrashesAndMigrations) {
+  const size_t flow = Connect(Protocol::kUdp, 0, 1);
+  LimitNetworks();
+  for (const size_t host : {2, 0, 1}) {
+    CountFloodDeliveries(flow);
+    DamageSwitches({0, 1, 2}, Damage::kTruncatedPolicyCache);
+    Migrate(1, host);
+  }
+  datapath::TrafficUsage sum;
+  for (const SwitchNode& node : fleet.switches) {
+    for (const auto& view : node.GetDatapath().GetUsage().ListTenants({}, TenantId{UINT64_MAX})) sum.Add(view.usage);
+  }
+  EXPECT_EQ(sum.ingress.packets, vms.record().delivery_count);
+  EXPECT_EQ(sum.egress.bytes, sum.ingress.bytes);
+  EXPECT_EQ(sum.egress.limited_packets, 3 * kBurst);
+}
 
 TEST_P(ScenarioTest, SurvivesWipeAfterManyMegabytesWereLost) {
   const size_t flow = Connect(Protocol::kTcp, 0, 1, kBulkTransfer);

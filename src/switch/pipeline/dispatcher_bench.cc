@@ -61,11 +61,14 @@ size_t ReplayTrace(Testbed& testbed, const WorkerTrace& trace, std::span<const D
   return count;
 }
 
-// Arguments: workers, busy VMs, whether an edit makes every entry stale before each of worker 0's replays.
+// Arguments: workers, busy VMs, whether an edit makes every entry stale before each of worker 0's replays, whether
+// the ports have QoS limits.
 void ForwardOnWorkers(benchmark::State& state) {
   const bool edits = state.range(2) != 0;
-  const Workload workload{
-      .connection_count = 50'000, .has_large_policy = edits, .worker_count = static_cast<size_t>(state.range(0))};
+  const Workload workload{.connection_count = 50'000,
+                          .has_large_policy = edits,
+                          .worker_count = static_cast<size_t>(state.range(0)),
+                          .has_limits = state.range(3) != 0};
   Testbed testbed(workload);
   std::deque<WorkerTrace> traces;
   std::deque<Resealer> resealers;
@@ -97,8 +100,9 @@ void ForwardOnWorkers(benchmark::State& state) {
   state.SetItemsProcessed(static_cast<int64_t>(forwarded_count));
 }
 BENCHMARK(ForwardOnWorkers)
-    ->ArgsProduct({{1, 2, 4, 8}, {kClientCount, 1}, {0}})
-    ->ArgsProduct({{1, 8}, {kClientCount}, {1}})
+    ->ArgsProduct({{1, 2, 4, 8}, {kClientCount, 1}, {0}, {0}})
+    ->ArgsProduct({{8}, {kClientCount, 1}, {0}, {1}})
+    ->ArgsProduct({{1, 8}, {kClientCount}, {1}, {0}})
     ->UseRealTime()
     ->Iterations(3);
 

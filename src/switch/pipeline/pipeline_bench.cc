@@ -9,6 +9,7 @@
 #include <numeric>
 
 #include "switch/packet/tunnel.h"
+#include "switch/pipeline/rule_hit_counts.h"
 #include "tests/fixtures/pipeline/bench_testbed.h"
 
 namespace epochwall::datapath::testing {
@@ -108,11 +109,12 @@ class Trace {
 };
 
 // Arguments: connections, TCP payload bytes, whether traffic is uniform.
-void MeasureForwarding(benchmark::State& state, Path path, bool has_flow_log = false) {
+void MeasureForwarding(benchmark::State& state, Path path, bool has_flow_log = false, bool has_limits = false) {
   const Workload workload{.connection_count = static_cast<size_t>(state.range(0)),
                           .payload_size = static_cast<size_t>(state.range(1)),
                           .path = path,
-                          .has_flow_log = has_flow_log};
+                          .has_flow_log = has_flow_log,
+                          .has_limits = has_limits};
   const size_t pair_count = workload.payload_size > 100 ? kTraceSize / 8 : kTraceSize;
   Testbed testbed(workload);
   Trace trace(testbed, workload, pair_count, state.range(2) != 0);
@@ -130,6 +132,10 @@ void ForwardFloatingIp(benchmark::State& state) { MeasureForwarding(state, Path:
 void ForwardSnat(benchmark::State& state) { MeasureForwarding(state, Path::kSnat); }
 void ForwardEstablished(benchmark::State& state) { MeasureForwarding(state, Path::kDirect); }
 void ForwardLogged(benchmark::State& state) { MeasureForwarding(state, Path::kDirect, /*has_flow_log=*/true); }
+void ForwardLimited(benchmark::State& state) {
+  MeasureForwarding(state, Path::kDirect, /*has_flow_log=*/false, /*has_limits=*/true);
+}
+BENCHMARK(ForwardLimited)->Args({500, 24, 0})->Args({50'000, 24, 0})->UseManualTime()->Iterations(10);
 BENCHMARK(ForwardLogged)
     ->Args({500, 24, 0})
     ->Args({50'000, 24, 0})
@@ -250,6 +256,17 @@ void AttachTable(benchmark::State& state) {
     state.SkipWithError("an entry was lost");
 }
 BENCHMARK(AttachTable)->Arg(0)->Arg(50'000)->Arg(250'000)->Unit(benchmark::kMillisecond)->Iterations(20);
+
+// What the rule hits of its predecessor add to a switch's start.
+void AttachRuleHits(benchmark::State& state) {
+  Testbed testbed({});
+  RuleHitPool pool(testbed.GetDatapath(0).GetPages(), conntrack::PageStore::kRuleHitTag, SIZE_MAX);
+  for (int64_t number = 1; number <= state.range(0); ++number)
+    pool.AddRecord({TenantId{1}, static_cast<RuleId>(number), 1});
+  for (auto _ : state) testbed.Start(0);
+  if (std::ssize(testbed.GetDatapath(0).ListRuleHits({})) != state.range(0)) state.SkipWithError("a count was lost");
+}
+BENCHMARK(AttachRuleHits)->Arg(0)->Arg(10'000)->Arg(349'000)->Unit(benchmark::kMillisecond)->Iterations(20);
 
 }  // namespace
 }  // namespace epochwall::datapath::testing

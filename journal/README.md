@@ -96,6 +96,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Restarting a switch without losing packets](switch-handover.md)
 - [Surviving the loss of a zone](zones.md)
 - [Restoring many ports](many-ports.md)
+- [Congestion control for replication](replication-congestion.md)
 
 ## Operations
 

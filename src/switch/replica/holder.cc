@@ -19,6 +19,8 @@ constexpr Duration kMinRefillRunInterval = 10ms;
 constexpr Duration kFillProgressTimeout = 1s;
 // If the port's host makes no progress, a refill starts within this time.
 constexpr Duration kHostProgressTimeout = kRefillDelay + kFillProgressTimeout;
+// A refill revokes the host's token. If the host is only slow, that starts its fill again, and adds to its congestion.
+constexpr Duration kSlowHostRefillDelay = 20s;
 constexpr size_t kMaxPagesPerMessage = 16;
 
 }  // namespace
@@ -74,8 +76,9 @@ void Holder::UpdateRefill(Replica& replica, const policy::Placement& placement) 
 void Holder::RequestFill(PortId port) {
   Replica& replica = replicas_.at(port);
   // A host that is filling other ports will get to this one. A refill, or many requests, would only compete with it.
-  const auto filled = fill_times_.find(replica.host);
-  const bool is_host_filling = filled != fill_times_.end() && context_.now < filled->second + kRefillDelay;
+  const HostState& host = hosts_[replica.host];
+  const bool is_host_slow = context_.now < host.slow_until && !IsEmptiedByWipe(replica);
+  const bool is_host_filling = context_.now < host.fill_time + (is_host_slow ? kSlowHostRefillDelay : kRefillDelay);
   if (is_host_filling) refills_.erase(port);
   if (!replica.silence_start) {
     replica.silence_start = context_.now;
@@ -262,9 +265,9 @@ bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t n
   }
   if (binding != replica.binding || listing != replica.listing || context_.now < silent_until_) return true;
   const Partition& partition = *replica.partition;
-  refills_.erase(port);
+  if (refills_.erase(port) != 0) hosts_[replica.host].slow_until = context_.now + 3 * kSlowHostRefillDelay;
   if (std::exchange(replica.nonce, nonce) != nonce) {
-    if (unfilled_ports_.contains(port)) fill_times_[replica.host] = context_.now;
+    if (unfilled_ports_.contains(port)) hosts_[replica.host].fill_time = context_.now;
     replica.token = context_.GenerateNonzero();
     replica.writer = writer;
     replica.next_sequence = 0;
@@ -312,9 +315,11 @@ bool Holder::ApplyPush(Replica& replica, const Push& push) {
   }
   ++replica.next_sequence;
   if (!push.records.empty()) RecordFillProgress(replica, kHostProgressTimeout);
-  if (push.filled_version == 0) return true;
   conntrack::PartitionHeader& header = *replica.partition->header;
-  if (unfilled_ports_.erase(header.port) != 0) fill_times_[replica.host] = context_.now;
+  if (unfilled_ports_.contains(header.port) && (!push.records.empty() || push.filled_version != 0))
+    hosts_[replica.host].fill_time = context_.now;
+  if (push.filled_version == 0) return true;
+  unfilled_ports_.erase(header.port);
   if (push.known_listing > policy::kInitialBinding) AllowCopies(header, push.known_listing);
   // An earlier writer never returns, so it does not matter that its version changes first.
   conntrack::OrderStores();
@@ -338,12 +343,15 @@ bool Holder::WriteRecord(MessageWriter& message, Slot slot) const {
 bool Holder::HandleRead(Endpoint peer, const Partition& partition, uint64_t token, packet::Reader body) {
   auto [round, cursor] = ReadFields<2>(body);
   if (!body.is_valid()) return false;
-  for (size_t count = 1; count <= kMaxMessagesPerRound && cursor < Table::kScanEnd; ++count) {
+  // Release 0.3.0 names no limit.
+  const size_t max_count =
+      body.rest().empty() ? kMaxMessagesPerRound : std::clamp<uint64_t>(body.Read<uint64_t>(), 1, kMaxMessagesPerRound);
+  for (size_t count = 1; count <= max_count && cursor < Table::kScanEnd; ++count) {
     MessageWriter answer(MessageType::kReadAnswer, {ToNumber(partition.header->port), token, round, cursor, 0, 0});
     cursor = context_.table.Scan(partition, cursor, kMaxPagesPerMessage,
                                  [&](Slot slot) { return WriteRecord(answer, slot); });
     answer.SetField(4, cursor);
-    answer.SetField(5, count == kMaxMessagesPerRound || cursor == Table::kScanEnd);
+    answer.SetField(5, count == max_count || cursor == Table::kScanEnd);
     context_.outbox.Add(peer, answer);
   }
   return true;

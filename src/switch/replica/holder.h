@@ -57,6 +57,11 @@ class Holder {
     std::optional<Instant> silence_start;
   };
 
+  // Of a host that has unfilled replicas here.
+  struct HostState {
+    Instant fill_time = Instant::min();   // When it last opened or wrote to one.
+    Instant slow_until = Instant::min();  // It has opened one whose refill had begun.
+  };
   struct Push;
 
   bool CanServe(PortId port, Epoch binding) const;
@@ -90,7 +95,7 @@ class Holder {
   Instant next_refill_run_ = Instant::max();
   std::optional<PortId> refill_cursor_;  // The next port of an unfinished run.
   Instant next_refill_slice_;
-  absl::flat_hash_map<HostNumber, Instant> fill_times_;  // When each host last opened or completed an unfilled replica.
+  absl::flat_hash_map<HostNumber, HostState> hosts_;
   Instant fill_progress_deadline_ = Instant::min();
   // The bindings of opens that came before this switch could serve them. It asks for them again when it can.
   std::map<PortId, Epoch> early_opens_;

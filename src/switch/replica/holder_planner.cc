@@ -41,6 +41,9 @@ constexpr Duration kPingInterval = 1s;
 constexpr Duration kAvoidanceTime = 3s;
 // A host with one slow pong in this time is chosen last: it would fail again as soon as a packet waited for it.
 constexpr Duration kSlowHostTime = 10s;
+// A slow host replaces only a holder that has been silent for this many of its round trips. Otherwise the cause may be
+// this switch's own congested machine, to which the fill would add.
+constexpr int kMinSilentRoundTripCount = 4;
 constexpr size_t kMaxDelistingsPerRequest = 256;
 
 // Whether the rules for a holder that a restore has yet to read apply to the holder of `stream`.
@@ -74,7 +77,8 @@ void HolderPlanner::HandlePong(HostNumber host, std::optional<Instant> ping_time
   if (std::ranges::count(candidates_, host) == 0) return;
   Probe& probe = probes_[host];
   probe.usable_until = context_.now + kPingInterval;
-  if (ping_time && *ping_time <= context_.now - lease::kSlowRoundTrip) probe.slow_until = context_.now + kSlowHostTime;
+  probe.round_trip = ping_time ? context_.now - std::clamp(*ping_time, context_.now - kMaxSilence, context_.now) : 0s;
+  if (probe.round_trip >= lease::kSlowRoundTrip) probe.slow_until = context_.now + kSlowHostTime;
   // The host's fault affected pings too, so the pong shows that it has ended.
   if (std::exchange(probe.unanswered_ping_count, 0) > kQuickPingCount) probe.avoided_until = Instant::min();
   for (auto& [id, port] : ports_) port.HandleContact();
@@ -163,6 +167,7 @@ HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPl
       const Stream& stream = found->second;
       state.has_failed |= HasFailed(stream);
       state.is_overdue |= IsOverdue(stream);
+      state.silence = std::max(state.silence, stream.GetSilence());
       state.needs_delisting |= HasFailed(stream) && !PrefersRenewal(port, stream);
       state.is_filled &= CountsAsFilled(port, stream);
       if (stream.listing.is_exception && CountsAsUnread(port, stream)) continue;
@@ -198,6 +203,12 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
   });
   const policy::Host* const owner = context_.store.FindHost(context_.host);
   HolderSelector selector(owner != nullptr ? *owner : policy::Host(), hosts);
+  Duration max_silence{};
+  for (const HolderState& state : listed | std::views::values) max_silence = std::max(max_silence, state.silence);
+  const auto is_too_slow = [&](const Probe& probe) {
+    return probe.round_trip >= lease::kSlowRoundTrip && max_silence > 0s &&
+           max_silence < kMinSilentRoundTripCount * probe.round_trip;
+  };
   const auto choose_host = [&](HostNumber host) {
     chosen.push_back(host);
     selector.AcceptHost();
@@ -207,7 +218,8 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
     Probe& probe = probes_[host];
     const auto found = listed.find(host);
     if (found == listed.end()) {
-      const bool is_usable = is_first_choice || (probe.avoided_until <= now && now < probe.usable_until);
+      const bool is_usable =
+          is_first_choice || (probe.avoided_until <= now && now < probe.usable_until && !is_too_slow(probe));
       if (is_usable) choose_host(host);
       has_unlisted_choice |= is_usable;
       // It must stay usable for as long as the request waits for a controller.
@@ -219,7 +231,7 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
       if (std::exchange(probe.avoided_until, now + kAvoidanceTime) > now) continue;
       probe.unanswered_ping_count = 0;
       ping_count_ = 0;
-      next_ping_ = now;
+      next_ping_ = ping_limiter_.GetReadyTime(now);
     }
   }
   if (unproven.empty()) {
@@ -233,7 +245,8 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
     ping_count_ = std::min(ping_count_ + 1, kQuickPingCount);
     const Duration interval =
         chosen.size() < kHolderCount || has_unlisted_choice ? kShortagePingInterval : kPingInterval;
-    next_ping_ = now + (ping_count_ < kQuickPingCount ? kQuickPingInterval : interval);
+    ping_limiter_.TakeToken(now, static_cast<int>(unproven.size()));
+    next_ping_ = ping_limiter_.GetReadyTime(now + (ping_count_ < kQuickPingCount ? kQuickPingInterval : interval));
     for (const HostNumber host : unproven) {
       ++probes_[host].unanswered_ping_count;
       SendPing(context_, host);

@@ -14,6 +14,7 @@
 #include <set>
 #include <vector>
 
+#include "protocol/replication/rate_limiter.h"
 #include "switch/replica/replicated_port.h"
 
 namespace epochwall::replica {
@@ -46,6 +47,7 @@ class HolderPlanner {
     bool is_dispensable = false;   // For any port.
     bool needs_delisting = false;  // It has failed for a port that cannot renew its listing instead.
     bool is_filled = true;
+    Duration silence{};                   // The longest of any port.
     bool blocks_restore = false;          // It has failed unread, for a port that can do without it.
     bool blocks_other_port = false;       // It has failed for a port that can do without it.
     std::vector<PortId> dependent_ports;  // These have too few other replicas.
@@ -55,6 +57,7 @@ class HolderPlanner {
     Instant usable_until = Instant::min();
     Instant avoided_until = Instant::min();
     Instant slow_until = Instant::min();
+    Duration round_trip{};  // Of the last pong.
     int unanswered_ping_count = 0;
   };
 
@@ -90,6 +93,8 @@ class HolderPlanner {
   PortId last_outdated_port_{};  // HasOutdatedReplica starts here, so that polling costs little while replicas fill.
   int ping_count_ = 0;           // Rounds since a holder last failed.
   Instant next_ping_ = Instant::min();
+  // Lets a failure have its quick rounds, but not a switch whose own machine loses datagrams repeat them.
+  replication::RateLimiter ping_limiter_{80ms, 100};
   Instant next_commit_ping_ = Instant::min();
   size_t commit_ping_count_ = 0;
   Instant earliest_plan_ = Instant::min();

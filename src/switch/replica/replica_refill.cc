@@ -19,6 +19,7 @@ void ReplicaRefill::SetPlacement(const policy::Placement& placement) {
     streams_.try_emplace(listing.host, context_, window_, partition_, lookups_, placement.binding, listing,
                          /*needs_read=*/true);
   }
+  for (auto& [host, stream] : streams_) stream.refills_bound_port = is_bound_;
 }
 
 bool ReplicaRefill::HandleMessage(Endpoint peer, MessageType type, packet::Reader body) {

@@ -345,6 +345,7 @@ bool Replicator::HandleMessage(Endpoint peer, MessageType type, packet::Reader b
 
 void Replicator::RunStreams(size_t shard_index) {
   Scheduler& scheduler = shards_[shard_index].scheduler;
+  const Instant now = shards_[shard_index].context.now;
   context_.table.TakeChangedPorts(shard_index, [&](PortId id) {
     if (ReplicatedPort* const port = FindPort(id)) port->HandleChange();
   });
@@ -355,12 +356,11 @@ void Replicator::RunStreams(size_t shard_index) {
     if (port != nullptr) port->RunAfterWindowWait();
   }
   for (size_t count = 0; count < kMaxPortsPerSlice; ++count) {
-    const std::optional<PortId> id = scheduler.window.FindAdmissiblePort();
+    const std::optional<PortId> id = scheduler.window.FindAdmissiblePort(now);
     if (!id) break;
     FindPort(*id)->Run();
   }
   const auto& due_ports = scheduler.due_ports;
-  const Instant now = shards_[shard_index].context.now;
   for (size_t count = 0; count < kMaxPortsPerSlice && !due_ports.empty() && due_ports.begin()->first <= now; ++count) {
     FindPort(due_ports.begin()->second)->Run();
   }
@@ -386,7 +386,7 @@ Instant Replicator::GetShardDeadline(size_t shard_index) const {
   const Context& context = shards_[shard_index].context;
   const Scheduler& scheduler = shards_[shard_index].scheduler;
   if (!scheduler.window_waiters.empty() && scheduler.window.HasRoomForLargeRound()) return context.now;
-  if (scheduler.window.FindAdmissiblePort()) return context.now;
+  if (scheduler.window.FindAdmissiblePort(context.now)) return context.now;
   return std::min(scheduler.due_ports.empty() ? Instant::max() : scheduler.due_ports.begin()->first,
                   shards_[shard_index].holder.GetNextDeadline());
 }

@@ -7,9 +7,11 @@ namespace {
 
 // The fifth attempt is made after 240 ms. Counting attempts, not time, keeps a paused switch from blaming its holders.
 constexpr int kSilentAttemptCount = 5;
+// See IsTimeoutCongestion.
+constexpr int kCongestedAttemptCount = 3;
 // After these, about 2.3 s, attempts become rarer, and the stream no longer holds back the partition's log.
 constexpr int kFrequentAttemptCount = 25;
-constexpr Duration kMaxRoundTripEstimate = 2s;
+constexpr Duration kMaxRoundTripEstimate = 10s;
 // Limits the attempts at a silent holder to 10,000 a second.
 constexpr Duration kSilentAttemptInterval = 100us;
 // A holder that has answered no stream for this long is silent for all of them. It is less than five attempts take.
@@ -27,11 +29,18 @@ constexpr size_t kSmallRoundMessageCount = 2;
 constexpr size_t kSmallRoundRecordCount = 46;
 constexpr size_t kPrefetchDistance = 12;
 constexpr size_t kMaxLookupsPerRound = 512;
+constexpr size_t kLookupsPerDatagram = 22;
 constexpr size_t kMaxScannedPagesPerMessage = 16;
 
 Duration GetRetryTimeout(int attempt_count) {
   if (attempt_count <= 3) return 10ms * (1 << attempt_count);
   return attempt_count <= kFrequentAttemptCount ? Duration(100ms) : Duration(500ms);
+}
+
+// Holders ignore the open of a bound port's refill until its host has announced its listing, which a congested host
+// does late.
+Duration GetRefillOpenTimeout(int attempt_count) {
+  return 125ms * (1 << std::min(attempt_count - kSilentAttemptCount, 5));
 }
 
 // The next multiple of `interval`, so that all streams act together. Switches that share a clock differ in phase.
@@ -47,7 +56,7 @@ Stream::Stream(Context& context, StreamWindow& window, Partition& partition, con
     : listing(listing),
       context_(context),
       window_(window),
-      link_(window.links[listing.host]),
+      link_(window.GetOrAddLink(listing.host)),
       partition_(partition),
       lookups_(lookups),
       binding_(binding),
@@ -70,7 +79,8 @@ bool Stream::HasExhaustedAttempts() const {
   const bool is_link_busy = link_.stream_count * context_.table.shard_count() >= kBusyLinkStreamCount ||
                             (!link_.waiters.empty() && !link_.silence_start);
   if (is_link_busy && GetSilence() < kBusyLinkSilenceTime) return false;
-  return (IsSilent() && recent_attempt_count_ >= kSilentAttemptCount) || AwaitsSilentLink();
+  return (IsSilent() && recent_attempt_count_ >= kSilentAttemptCount) ||
+         (AwaitsSilentLink() && link_.owed_attempt_count == 0);
 }
 
 Duration Stream::GetSilence() const {
@@ -82,6 +92,7 @@ bool Stream::IsLagging() const { return partition_.header->version - sent_versio
 
 void Stream::RestartAttempts() {
   recent_attempt_count_ = 0;
+  link_.owed_attempt_count = kSilentAttemptCount;
   deadline_ = context_.now;
 }
 
@@ -89,22 +100,29 @@ bool Stream::Run(bool may_scan, Duration probe_interval) {
   StopWaiting();
   const bool has_room = Advance(may_scan, probe_interval);
   // Ports that the holder never answers must not keep the window from the others.
-  SetLinkState(round_ != Round::kNone && attempt_count_ <= kFrequentAttemptCount, round_ != Round::kNone && IsSilent());
+  const bool is_sending = round_ != Round::kNone && !waiter_;
+  SetLinkState(is_sending && attempt_count_ <= kFrequentAttemptCount, is_sending && IsSilent());
   return has_room;
 }
 
 bool Stream::TryAdmit() {
-  if (counts_as_active_ || !partition_.IsTable()) return true;
+  // An open is small, and a holder ignores it until it has the listing. So it is no part of congestion control.
+  const bool has_room = token_ == 0 || link_.congestion.HasRoom(context_.now);
+  if (!partition_.IsTable() || (counts_as_active_ && has_room && !IsSilent())) return has_room;
   const bool has_lookups = !partition_.header->is_restored && lookups_.GetEnd() > 0;
   const HolderLink::Waiter waiter{!has_lookups && std::max(awaited_until, expedited_until) <= context_.now,
                                   wait_start_.value_or(context_.now), partition_.header->port};
-  if (link_.active_count < window_.max_active_count && (link_.waiters.empty() || waiter < *link_.waiters.begin()))
+  if (has_room && (counts_as_active_ || link_.active_count < window_.max_active_count) &&
+      (link_.waiters.empty() || waiter < *link_.waiters.begin())) {
     return true;
+  }
   link_.waiters.insert(waiter_.emplace(waiter));
   ++window_.waiter_count;
   wait_start_ = waiter.since;
   return false;
 }
+
+void Stream::EndAttempt() { link_.congestion.RemoveInFlight(std::exchange(in_flight_size_, 0)); }
 
 void Stream::StopWaiting() {
   if (!waiter_) return;
@@ -118,8 +136,11 @@ void Stream::SetLinkState(bool is_active, bool is_silent) {
 }
 
 Duration Stream::GetTimeout() const {
-  const Duration timeout = GetRetryTimeout(recent_attempt_count_) +
-                           (recent_attempt_count_ == 1 ? std::ranges::min(answer_delays_) : Duration());
+  if (round_ == Round::kOpen && refills_bound_port && IsSilent()) return GetRefillOpenTimeout(attempt_count_);
+  // A repetition within a round trip helps only against losses, and lengthens a queue.
+  const bool awaits_round_trip = recent_attempt_count_ == 1 || link_.congestion.HasQueueingDelay();
+  const Duration timeout =
+      GetRetryTimeout(recent_attempt_count_) + (awaits_round_trip ? link_.congestion.GetRoundTrip() : Duration());
   return IsSilent()
              ? std::max<Duration>(timeout, kSilentAttemptInterval * link_.silent_count * context_.table.shard_count())
              : timeout;
@@ -132,6 +153,30 @@ bool Stream::PostponeRetry() {
   return context_.now < deadline_;
 }
 
+bool Stream::IsTimeoutCongestion() const {
+  // In a queue, a first attempt is probably just late, unless a later one has been answered.
+  if (link_.congestion.HasQueueingDelay())
+    return attempt_count_ > 1 || link_.answered_request_time > last_attempt_time_;
+  // Packets wait for a restore, which must therefore stay fast on a link that merely loses datagrams.
+  return round_ == Round::kPush || !partition_.IsTable() || attempt_count_ >= kCongestedAttemptCount;
+}
+
+bool Stream::RepeatRound() {
+  if (in_flight_size_ > 0) {
+    if (IsTimeoutCongestion()) link_.congestion.Reduce(context_.now, last_attempt_time_);
+    EndAttempt();
+    // A port that the holder never answers takes turns with the others.
+    if (IsSilent()) wait_start_ = context_.now;
+  }
+  if (round_ == Round::kOpen || TryAdmit()) {
+    SendRequests();
+    return true;
+  }
+  ReleaseWindow();
+  if (AwaitsSilentLink() && IsLagging()) Close();  // As in Advance.
+  return partition_.IsTable();
+}
+
 bool Stream::Advance(bool may_scan, Duration probe_interval) {
   if (round_ != Round::kNone) {
     if (context_.now < deadline_ || PostponeRetry()) return true;
@@ -139,8 +184,7 @@ bool Stream::Advance(bool may_scan, Duration probe_interval) {
     const bool is_answered_absence = round_ == Round::kOpen && is_round_answered_;
     if (!is_answered_absence &&
         (attempt_count_ < kFrequentAttemptCount || GetSentVersion() >= partition_.header->version)) {
-      SendRequests();
-      return true;
+      return RepeatRound();
     }
     // The log must not grow while a holder is silent. After the next open, the scan sends what it missed.
     Close();
@@ -167,7 +211,7 @@ bool Stream::Advance(bool may_scan, Duration probe_interval) {
   const bool can_scan = needs_scan && (window_.HasRoomForLargeRound() || partition_.pages.size() <= 1);
   if ((has_lookups || has_changes || can_scan || can_read || needs_probe_) && !TryAdmit()) {
     if (AwaitsSilentLink() && IsLagging()) Close();  // As above.
-    return true;
+    return partition_.IsTable();
   }
   // The three kinds take turns, so that no traffic keeps a restore from ending.
   for (int count = 0; count < 3 && round_ == Round::kNone; ++count) {
@@ -190,7 +234,8 @@ void Stream::StartOpen() {
 
 void Stream::StartLookup() {
   answered_lookup_end_ = std::max(answered_lookup_end_, lookups_.begin());
-  const size_t count = std::min(lookups_.GetEnd() - answered_lookup_end_, kMaxLookupsPerRound);
+  const size_t count = std::min({lookups_.GetEnd() - answered_lookup_end_, kMaxLookupsPerRound,
+                                 link_.congestion.CountAllowedDatagrams() * kLookupsPerDatagram});
   ++round_number_;
   for (size_t index = 0; index < count; ++index) {
     MessageWriter request(MessageType::kLookup, {GetPortNumber(), token_, round_number_, index});
@@ -210,17 +255,22 @@ void Stream::StartProbe() {
 void Stream::StartRead() {
   ++round_number_;
   round_end_cursor_ = 0;
-  SetReadRequest();
   BeginRound(Round::kRead, replica_entry_count_ > kSmallRoundRecordCount);
 }
 
-void Stream::SetReadRequest() {
+size_t Stream::SetReadRequest() {
+  const size_t max_message_count = std::min(link_.congestion.CountAllowedDatagrams(), kMaxMessagesPerRound);
   requests_.clear();
-  AddRequest(MessageWriter(MessageType::kRead, {GetPortNumber(), token_, round_number_, read_cursor_}));
+  AddRequest(
+      MessageWriter(MessageType::kRead, {GetPortNumber(), token_, round_number_, read_cursor_, max_message_count}));
+  return std::min<uint64_t>(max_message_count * packet::kMaxMessageBodySize,
+                            (std::min<uint64_t>(replica_entry_count_, UINT32_MAX) + 1) * Record::kMaxSize);
 }
 
 void Stream::StartPush(bool scans) {
-  const size_t max_message_count = window_.HasRoomForLargeRound() ? kMaxMessagesPerRound : kSmallRoundMessageCount;
+  const size_t max_message_count =
+      std::min(window_.HasRoomForLargeRound() ? kMaxMessagesPerRound : kSmallRoundMessageCount,
+               link_.congestion.CountAllowedDatagrams());
   needs_probe_ = false;
   for (bool is_last = false; !is_last;) {
     MessageWriter request(MessageType::kPush, {GetPortNumber(), token_, next_sequence_++, 0, 0});
@@ -281,27 +331,49 @@ void Stream::SendRequests() {
                                                            : context_.now + GetTimeout();
   if (IsSilent() && link_.answer_time <= context_.now - kLinkSilenceTime && !link_.silence_start)
     link_.silence_start = std::max(first_attempt_time_, link_.answer_time);
+  if (link_.owed_attempt_count > 0 && context_.now >= link_.next_owed_attempt) {
+    --link_.owed_attempt_count;
+    link_.next_owed_attempt = context_.now + kLinkSilenceTime / (kSilentAttemptCount - 1);
+  }
   // A silent holder must not delay other streams. The first request advances the round, and the last is answered.
   if (IsSilent()) ReleaseWindow();
+  EndAttempt();
+  const size_t max_size = IsSilent() ? 1 : link_.congestion.CountAllowedDatagrams() * packet::kMaxMessageBodySize;
+  const size_t answer_size = round_ == Round::kRead ? SetReadRequest() : 0;
   const Endpoint peer = context_.FindTunnel(listing.host);
-  bool is_first = true;
+  size_t sent_size = 0;
   for (const packet::Bytes& request : requests_) {
-    if (request.empty()) continue;
-    if (std::exchange(is_first, false) || !IsSilent() || &request == &requests_.back())
-      context_.outbox.Add(peer, request);
+    if (request.empty() || (sent_size >= max_size && &request != &requests_.back())) continue;
+    context_.outbox.Add(peer, request);
+    sent_size += request.size();
   }
+  if (round_ != Round::kOpen) in_flight_size_ = link_.congestion.AddInFlight(context_.now, sent_size + answer_size);
 }
 
 void Stream::RecordAnswer() {
+  // One sample in a round trip, so that an outage lengthens only one.
+  if (!std::exchange(is_round_answered_, true) && first_attempt_time_ >= link_.sample_time) {
+    link_.sample_time = context_.now;
+    // Time beyond `deadline()` was a pause of this switch.
+    const Instant time = std::min(context_.now, deadline());
+    link_.congestion.AddRoundTrip(time - last_attempt_time_,
+                                  std::min(time - first_attempt_time_, kMaxRoundTripEstimate));
+  }
+  StopWaiting();
   link_.answer_time = context_.now;
   link_.answered_request_time = std::max(link_.answered_request_time, first_attempt_time_);
   link_.silence_start.reset();
+  link_.owed_attempt_count = 0;
   wait_start_.reset();
   attempt_count_ = 0;
-  if (std::exchange(is_round_answered_, true)) return;
-  std::shift_right(answer_delays_.begin(), answer_delays_.end(), 1);
-  // Time beyond `deadline_` was a pause of this switch.
-  answer_delays_.front() = std::min(std::min(context_.now, deadline_) - first_attempt_time_, kMaxRoundTripEstimate);
+}
+
+// The holder has answered, but a part of the round is lost or overtaken.
+void Stream::RepeatRest() {
+  if (link_.congestion.HasQueueingDelay()) link_.congestion.Reduce(context_.now, last_attempt_time_);
+  EndAttempt();
+  if (link_.congestion.HasRoom(context_.now)) return SendRequests();
+  deadline_ = context_.now;
 }
 
 void Stream::ReleaseWindow() {
@@ -311,6 +383,7 @@ void Stream::ReleaseWindow() {
 void Stream::EndRound() {
   round_ = Round::kNone;
   requests_.clear();
+  EndAttempt();
   ReleaseWindow();
   deadline_ = Instant::max();
 }
@@ -318,6 +391,7 @@ void Stream::EndRound() {
 // Not for an open: `context_.now` may precede a pause, during which the holder lost a replica that another had copied.
 void Stream::EndAnsweredRound() {
   answered_round_time_ = round_time_;
+  link_.congestion.RecordDelivery(in_flight_size_);
   EndRound();
 }
 
@@ -333,7 +407,8 @@ bool Stream::HandleMessage(MessageType type, packet::Reader body) {
   if (type == MessageType::kFillRequest) {
     // The request may be an old duplicate, so a push finds out whether the holder has really lost its replica.
     needs_probe_ = true;
-    // The holder may have been unable to answer the outstanding round.
+    // The holder may have been unable to answer the outstanding round. In a queue, that is probably still on its way.
+    if (waiter_ || link_.congestion.HasQueueingDelay()) return true;
     const auto request = std::ranges::find_if_not(requests_, &packet::Bytes::empty);
     if (request != requests_.end()) context_.outbox.Add(context_.FindTunnel(listing.host), *request);
     return true;
@@ -346,6 +421,7 @@ bool Stream::HandleMessage(MessageType type, packet::Reader body) {
   if (type == MessageType::kLookupAnswer && round_ == Round::kProbe) return HandleProbeAnswer(body);
   if (type == MessageType::kLookupAnswer) return round_ != Round::kLookup || HandleLookupAnswer(body);
   attempt_count_ = 0;
+  StopWaiting();
   Close();
   return true;
 }
@@ -397,7 +473,7 @@ bool Stream::HandlePushAck(packet::Reader body) {
   RecordAnswer();
   if (missing_count > 0) {
     requests_.erase(requests_.begin(), requests_.end() - static_cast<ptrdiff_t>(missing_count));
-    SendRequests();
+    RepeatRest();
     return true;
   }
   EndAnsweredRound();
@@ -447,9 +523,7 @@ bool Stream::HandleReadAnswer(packet::Reader body) {
   if (is_last != 0 && round_end_cursor_ == 0) round_end_cursor_ = next_cursor;
   if (!IsRead() && (round_end_cursor_ == 0 || read_cursor_ < round_end_cursor_)) {
     if (is_last == 0) return true;
-    // An answer is lost or overtaken. The round keeps its number, so that a late one still counts.
-    SetReadRequest();
-    SendRequests();
+    RepeatRest();  // The round keeps its number, so that a late answer still counts.
     return true;
   }
   EndAnsweredRound();

@@ -15,7 +15,6 @@
 // replicas.
 #pragma once
 
-#include <array>
 #include <map>
 #include <vector>
 
@@ -104,13 +103,18 @@ class Stream {
   // The listing is renewed, and this table has neither opened the replica nor let it be copied to. So no restore counts
   // it as complete, and a new connection need not wait for it.
   bool is_suspended = false;
+  bool refills_bound_port = false;
 
  private:
   enum class Round : uint8_t { kNone, kOpen, kLookup, kProbe, kRead, kPush };
 
   bool Advance(bool may_scan, Duration probe_interval);
-  // Returns true if the link has room for a stream that is idle. Otherwise the stream waits.
+  bool IsTimeoutCongestion() const;
+  // Returns false as Run does.
+  bool RepeatRound();
+  // Returns true if the link has room for the stream's next attempt. Otherwise the stream waits.
   bool TryAdmit();
+  void EndAttempt();
   bool AwaitsSilentLink() const { return wait_start_ && link_.silence_start; }
   void StopWaiting();
   void SetLinkState(bool is_active, bool is_silent);
@@ -121,13 +125,15 @@ class Stream {
   void StartLookup();
   void StartProbe();
   void StartRead();
-  void SetReadRequest();
+  // Returns the expected size of the answers.
+  size_t SetReadRequest();
   void StartPush(bool scans);
   void WriteChanges(MessageWriter& message, bool scans);
   void AddRequest(const MessageWriter& message);
   void BeginRound(Round round, bool uses_window);
   void SendRequests();
   void RecordAnswer();
+  void RepeatRest();
   void ReleaseWindow();
   void EndRound();
   void EndAnsweredRound();
@@ -177,8 +183,7 @@ class Stream {
   Instant min_answered_round_time_ = Instant::min();
   bool is_absent_ = false;  // Since the last open that succeeded.
   bool is_round_answered_ = false;
-  // Of the last rounds. A loss or an outage lengthens single ones, so their minimum estimates the round trip.
-  std::array<Duration, 3> answer_delays_{};
+  size_t in_flight_size_ = 0;  // Of the last attempt and its answers, until it is answered or has timed out.
 
   uint32_t read_cursor_;
   std::map<uint64_t, uint64_t> merged_ranges_;  // Start and end cursors of the answers beyond `read_cursor_`.

@@ -9,6 +9,7 @@
 #include "absl/container/btree_set.h"
 #include "common/clock.h"
 #include "common/ids.h"
+#include "switch/replica/congestion_window.h"
 
 namespace epochwall::replica {
 
@@ -22,15 +23,22 @@ struct HolderLink {
     PortId port{};  // So all holders serve the same ports at about the same time.
   };
 
+  HolderLink(size_t window_size, Duration& min_round_trip) : congestion(window_size, min_round_trip) {}
+
+  CongestionWindow congestion;
   size_t stream_count = 0;
   // These have a round outstanding. A silent one counts for 2 s, or the retries to a slow holder would keep it slow.
   size_t active_count = 0;
   size_t silent_count = 0;  // These repeat a round.
   absl::btree_set<Waiter> waiters;
   Instant answer_time = Instant::min();
+  Instant sample_time = Instant::min();            // Of the last round trip that `congestion` got.
   Instant answered_request_time = Instant::min();  // The latest first attempt of any answered round.
   // Set while a stream is silent and no stream gets answers. The waiters then count as silent too.
   std::optional<Instant> silence_start;
+  // After Stream::RestartAttempts, the waiters have failed only once the link has had this many further attempts.
+  int owed_attempt_count = 0;
+  Instant next_owed_attempt = Instant::min();  // Earlier ones, by other streams, do not count.
 };
 
 struct StreamWindow {
@@ -44,11 +52,18 @@ struct StreamWindow {
     return std::ranges::any_of(
         links, [](const auto& item) { return item.second.silent_count > 0 || item.second.silence_start; });
   }
+  // If every link is congested, this switch's machine probably is, so a new link starts no faster than the others.
+  HolderLink& GetOrAddLink(HostNumber host) {
+    size_t window_size = links.empty() ? CongestionWindow::kInitialSize : 0;
+    for (const auto& [other_host, link] : links) window_size = std::max(window_size, link.congestion.size());
+    return links.try_emplace(host, std::min(window_size, CongestionWindow::kInitialSize), min_round_trip).first->second;
+  }
   // A waiting port that would be admitted now.
-  std::optional<PortId> FindAdmissiblePort() const {
+  std::optional<PortId> FindAdmissiblePort(Instant now) const {
     if (waiter_count == 0) return std::nullopt;
     for (const auto& [host, link] : links) {
-      if (!link.waiters.empty() && link.active_count < max_active_count) return link.waiters.begin()->port;
+      if (!link.waiters.empty() && link.active_count < max_active_count && link.congestion.HasRoom(now))
+        return link.waiters.begin()->port;
     }
     return std::nullopt;
   }
@@ -57,6 +72,7 @@ struct StreamWindow {
   size_t max_active_count;
   size_t large_round_count = 0;  // Outstanding rounds of many messages.
   size_t waiter_count = 0;
+  Duration min_round_trip = Duration::max();
   std::map<HostNumber, HolderLink> links;
 };
 

@@ -1,0 +1,53 @@
+// Congestion control for the requests to one holder. See journal/replication-congestion.md.
+//
+// As in TCP, a window limits the bytes in flight, repetitions included, and a loss halves it. The switches of a machine
+// share its interface, so the window must be able to fall to one datagram in a round trip.
+#pragma once
+
+#include <array>
+
+#include "common/clock.h"
+#include "switch/replica/messages.h"
+
+namespace epochwall::replica {
+
+class CongestionWindow {
+ public:
+  static constexpr size_t kMinSize = packet::kMaxMessageBodySize;
+  static constexpr size_t kInitialSize = 24 * kMinSize;
+
+  // All links share `min_round_trip`, because one that is added during congestion never sees an empty queue.
+  CongestionWindow(size_t size, Duration& min_round_trip) : size_(size), min_round_trip_(min_round_trip) {}
+
+  bool HasRoom(Instant now) const { return in_flight_size_ < size_ + (now == send_time_ ? kMinSize : 0); }
+  // In full datagrams, and at least one.
+  size_t CountAllowedDatagrams() const;
+  // Returns the cost, for RemoveInFlight. A network's limit is often in datagrams, and the requests of one instant
+  // share them. So the first of those costs a datagram more, and the others may fill it.
+  size_t AddInFlight(Instant now, size_t byte_count);
+  void RemoveInFlight(size_t byte_count) { in_flight_size_ -= byte_count; }
+
+  // An answer does not name its attempt, so its round trip lies between the times since the last and the first one.
+  void AddRoundTrip(Duration lower_bound, Duration upper_bound);
+  void RecordDelivery(size_t byte_count);
+  // Does nothing for a request that was sent before the previous reduction.
+  void Reduce(Instant now, Instant request_time);
+
+  Duration GetRoundTrip() const;
+  bool HasQueueingDelay() const;
+  size_t size() const { return size_; }
+
+ private:
+  // A loss or an outage lengthens single samples, so the minimum of the last ones is used.
+  using Samples = std::array<Duration, 3>;
+
+  size_t size_;
+  size_t in_flight_size_ = 0;
+  Instant send_time_ = Instant::min();
+  Instant reduction_time_ = Instant::min();
+  Samples lower_bounds_{};
+  Samples upper_bounds_{};
+  Duration& min_round_trip_;
+};
+
+}  // namespace epochwall::replica

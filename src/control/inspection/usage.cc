@@ -88,11 +88,6 @@ class UsageReport : public std::enable_shared_from_this<UsageReport> {
   const Items& GetPage() const { return tenant_ == TenantId{} ? projects_ : ports_; }
 
   void AddItem(uint64_t number) {
-    if (TenantId{number} == api::kOperatorTenant) {  // It has no resource.
-      const std::string id(api::kOperatorProjectId);
-      projects_[number] = {id, "", api::ComputeProjectFingerprint(id)};
-      return;
-    }
     const std::optional<proto::Resource> resource = inspection_.catalog().FindResource(inspection_.caller(), number);
     if (resource && resource->has_project_settings()) {
       projects_[number] = {resource->id(), resource->name(), api::ComputeProjectFingerprint(resource->id())};

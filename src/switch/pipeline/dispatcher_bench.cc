@@ -61,14 +61,12 @@ size_t ReplayTrace(Testbed& testbed, const WorkerTrace& trace, std::span<const D
   return count;
 }
 
-// Arguments: workers, busy VMs, whether an edit makes every entry stale before each of worker 0's replays, whether
-// the ports have QoS limits.
+// Arguments: workers, busy VMs, whether an edit makes every entry stale before each of worker 0's replays, QoS
+// limits (0: none, 1: above the rate, 2: only the first packet of each VM and direction passes).
 void ForwardOnWorkers(benchmark::State& state) {
   const bool edits = state.range(2) != 0;
-  const Workload workload{.connection_count = 50'000,
-                          .has_large_policy = edits,
-                          .worker_count = static_cast<size_t>(state.range(0)),
-                          .has_limits = state.range(3) != 0};
+  const Workload workload{
+      .connection_count = 50'000, .has_large_policy = edits, .worker_count = static_cast<size_t>(state.range(0))};
   Testbed testbed(workload);
   std::deque<WorkerTrace> traces;
   std::deque<Resealer> resealers;
@@ -78,6 +76,8 @@ void ForwardOnWorkers(benchmark::State& state) {
     resealers.emplace_back(index);
     resealed.emplace_back(kReplayCount * kPairsPerWorker * 144);
   }
+  const bool exceeds_limits = state.range(3) == 2;
+  if (state.range(3) != 0) exceeds_limits ? testbed.LimitPorts({1, 1}) : testbed.LimitPorts();
   std::atomic<size_t> forwarded_count = 0;
   const auto run_worker = [&](size_t index) {
     for (size_t replay = 0; replay < kReplayCount; ++replay) {
@@ -95,13 +95,14 @@ void ForwardOnWorkers(benchmark::State& state) {
     for (size_t index = 1; index < workload.worker_count; ++index) threads.emplace_back(run_worker, index);
     run_worker(0);
   }
-  if (forwarded_count != state.iterations() * workload.worker_count * kReplayCount * 2 * kPairsPerWorker)
+  const size_t packet_count = state.iterations() * workload.worker_count * kReplayCount * 2 * kPairsPerWorker;
+  if (forwarded_count != (exceeds_limits ? 2 * static_cast<size_t>(state.range(1)) : packet_count))
     state.SkipWithError("a packet got the wrong verdict");
-  state.SetItemsProcessed(static_cast<int64_t>(forwarded_count));
+  state.SetItemsProcessed(static_cast<int64_t>(packet_count));
 }
 BENCHMARK(ForwardOnWorkers)
     ->ArgsProduct({{1, 2, 4, 8}, {kClientCount, 1}, {0}, {0}})
-    ->ArgsProduct({{8}, {kClientCount, 1}, {0}, {1}})
+    ->ArgsProduct({{1, 8}, {kClientCount, 1}, {0}, {1, 2}})
     ->ArgsProduct({{1, 8}, {kClientCount}, {1}, {0}})
     ->UseRealTime()
     ->Iterations(3);

@@ -113,11 +113,11 @@ void MeasureForwarding(benchmark::State& state, Path path, bool has_flow_log = f
   const Workload workload{.connection_count = static_cast<size_t>(state.range(0)),
                           .payload_size = static_cast<size_t>(state.range(1)),
                           .path = path,
-                          .has_flow_log = has_flow_log,
-                          .has_limits = has_limits};
+                          .has_flow_log = has_flow_log};
   const size_t pair_count = workload.payload_size > 100 ? kTraceSize / 8 : kTraceSize;
   Testbed testbed(workload);
   Trace trace(testbed, workload, pair_count, state.range(2) != 0);
+  if (has_limits) testbed.LimitPorts();
   trace.Replay(state);
   for (auto _ : state) {
     testbed.TakeMeasuredSeconds();

@@ -36,8 +36,7 @@ void DropLog::Record(const PacketDisposition& drop, const DroppedPacket& packet)
 void DropLog::AddSample(Tenant& tenant, const DropSample& sample) {
   if (sample.reason == DropReason::kTableFull) last_table_full_time_ = context_.now;
   TenantShard& shard = tenant.shards[context_.shard_index];
-  counts_[static_cast<size_t>(sample.reason)] += sample.packet_count;
-  shard.drop_counts[static_cast<size_t>(sample.reason)] += sample.packet_count;
+  AddToCounts(shard, sample.reason, sample.packet_count);
   if (shard.drop_samples.size() < kSamplesPerTenant) shard.drop_samples.emplace_back();
   DropSample& added = shard.drop_samples[shard.drop_sample_count++ % kSamplesPerTenant] = sample;
   added.sequence = ports_.TakeDropSequence();

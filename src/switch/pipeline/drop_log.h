@@ -31,6 +31,8 @@ class DropLog {
 
   void AddFormerPort(const LocalPort& port) { former_ports_.Add(port); }
   void Record(const PacketDisposition& drop, const DroppedPacket& packet = {});
+  // As Record, without a sample.
+  void CountDrop(DropReason reason, const LocalPort& port) { AddToCounts(*port.tenant_shard, reason, 1); }
   // Sets the sample's sequence, time and epoch. A tenant that has had no port here becomes 0.
   void RecordSample(const DropSample& sample) { AddSample(ports_.GetTenant(context_, sample.tenant), sample); }
 
@@ -42,6 +44,10 @@ class DropLog {
   static void KeepLatestSamples(std::vector<DropSample>& samples);
 
  private:
+  void AddToCounts(TenantShard& shard, DropReason reason, uint64_t packet_count) {
+    counts_[static_cast<size_t>(reason)] += packet_count;
+    shard.drop_counts[static_cast<size_t>(reason)] += packet_count;
+  }
   void AddSample(Tenant& tenant, const DropSample& sample);
 
   const Context& context_;

@@ -5,9 +5,17 @@
 namespace epochwall::datapath {
 namespace {
 
-void CountLimitedPacket(TrafficCounts& counts, const IpPacket& ip) {
+// For each port. Its drops would otherwise displace the tenant's other samples, and make the workers contend for the
+// samples' sequence number.
+constexpr Duration kSampleInterval = 1s;
+
+void RecordDrop(Core& core, const DroppedPacket& packet, size_t byte_count, TrafficCounts& counts) {
   ++counts.limited_packets;
-  counts.limited_bytes += ip.bytes.size();
+  counts.limited_bytes += byte_count;
+  Instant& sample_time = packet.port->policers->next_sample_time;
+  if (core.context.now < sample_time) return core.drops.CountDrop(DropReason::kQosLimit, *packet.port);
+  sample_time = core.context.now + kSampleInterval;
+  core.drops.Record({DropReason::kQosLimit}, packet);
 }
 
 }  // namespace
@@ -17,14 +25,13 @@ void DropLimitedPacket(Core& core, const OutboundPacket& packet) {
   // A busy VM must still be able to take over a shared address.
   if (packet::MayAnnounceAddresses(packet.ip.tuple))
     core.HandleAnnouncement(port, packet::ParseAddressAnnouncement(packet.ip));
-  CountLimitedPacket(port.usage->egress, packet.ip);
-  core.drops.Record({DropReason::kQosLimit}, {&port, port.id, {}, &packet.ip.tuple});
+  RecordDrop(core, {&port, port.id, {}, &packet.ip.tuple}, packet.ip.bytes.size(), port.usage->egress);
 }
 
 void DropLimitedPacket(Core& core, const InboundPacket& packet) {
   const LocalPort& port = *packet.port;
-  CountLimitedPacket(port.usage->ingress, packet.ip);
-  core.drops.Record({DropReason::kQosLimit}, {&port, packet.header.source_port, port.id, &packet.ip.tuple});
+  RecordDrop(core, {&port, packet.header.source_port, port.id, &packet.ip.tuple}, packet.ip.bytes.size(),
+             port.usage->ingress);
 }
 
 bool TryMeterBurst(const Context& context, const OutboundPacket& burst) {

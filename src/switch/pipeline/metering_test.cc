@@ -104,6 +104,16 @@ TEST_P(MeteringTest, LimitsFollowEditsOfThePolicyThePortAndTheNetwork) {
   EXPECT_EQ(CountPassingPackets(), 50);
 }
 
+TEST_P(MeteringTest, APortLeavesOneDropSampleASecond) {
+  ASSERT_TRUE(Connect());
+  PutPolicy({.egress = kPacketRateLimit});
+  BindPort(client);
+  for (size_t sample_count = 1; sample_count <= 2; ++sample_count, fleet.Run(1s)) {
+    EXPECT_EQ(CountPassingPackets(20), 30);
+    EXPECT_EQ(fleet.GetDatapath(client.host_index).ListDrops(TenantId{1}, 0).size(), sample_count);
+  }
+}
+
 TEST_P(MeteringTest, SwitchingPoliciesGainsNoTokens) {
   ASSERT_TRUE(Connect());
   PutPolicy({.egress = kPacketRateLimit});

@@ -76,6 +76,7 @@ class Policer {
 struct PortPolicers {
   Policer egress;
   Policer ingress;
+  Instant next_sample_time{};  // Of a dropped packet.
 };
 
 }  // namespace epochwall::datapath

@@ -68,6 +68,7 @@ def test_pages_cover_every_port_and_project(cluster: Cluster, tenant: Tenant, cl
         page = fetch_usage(cluster.admin, f"limit=1&marker={marker}")
         projects, marker = projects + page["projects"], page["next_marker"]
     assert projects == fetch_usage(cluster.admin)["projects"]
+    assert {"operator", tenant.api.project_id} <= {project["id"] for project in projects}
 
 
 def test_counts_survive_restarts_a_migration_and_a_deletion(start_cluster: Callable[..., Cluster]) -> None:

@@ -293,6 +293,18 @@ def test_short_kill_excuses_only_packets_that_were_read(kind: str, loss_time: fl
     assert list_violations(record) == ([] if is_excused else ["allowed_packet_lost"])
 
 
+@pytest.mark.parametrize("flow, relay_fault_end, is_required", [
+    (DENIED_FLOW, 10, False), (DENIED_FLOW, 9.4, True), (DENIED_FLOW, None, True), (STABLE_FLOW, 10, True)])
+def test_packet_that_waits_for_a_first_lease_may_meet_a_deny(flow: Flow, relay_fault_end: float | None,
+                                                             is_required: bool) -> None:
+    record = make_record()
+    record.faults.append(Fault("kill", [f"switch-{flow.pair.vms[SERVER].hosts[0]}"], 9, 9.2, slack=0.01))
+    if relay_fault_end:
+        record.faults.append(Fault("pause", ["relay-0"], 9, relay_fault_end))
+    add_packet(record, flow, 9.1, is_delivered=False)
+    assert list_violations(record) == ["allowed_packet_lost"] * is_required
+
+
 def add_deletion(record: Record, flow: Flow, time: float, is_complete: bool) -> None:
     record.calls.append(make_call("deletion", time, tenant=flow.pair.tenant, client_port=flow.client_port,
                                   response={"unanswered_hosts": [] if is_complete else [{"host_id": "host-0"}]}))

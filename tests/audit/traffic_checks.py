@@ -83,9 +83,11 @@ class FlowChecker:
         receive_times = {packet.marker: packet.time for packet in self._received}
         for packet, send_time in self._sent:
             side = packet.marker.side
-            latest_time = self._table.get_read_time(self._get_hosts(self._find_phase(send_time)), send_time)
+            hosts = self._get_hosts(self._find_phase(send_time))
+            latest_time = self._table.get_read_time(hosts, send_time)
             start_time = self._get_exchange_start(packet)
-            phase = self._find_phase(latest_time + QUEUE_SECONDS + self._error)
+            verdict_time = self._table.get_first_lease_time(hosts, latest_time)
+            phase = self._find_phase(verdict_time + QUEUE_SECONDS + self._error)
             if packet.host != self._get_host(phase, side):
                 self._report.counts["packets from a host that the port is not bound to"] += 1
             elif self._is_deleted(packet.time):

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <stdexcept>
+#include <utility>
 
 #include "common/crypto.h"
 #include "protocol/policy/cluster_version.h"
@@ -144,15 +145,19 @@ struct TunnelCodec::SealedDatagram {
     }
     payload = datagram.subspan(header_size, size);
     ciphertext = payload.first(prefix.protocol() == GenevePrefix::kOpaqueProtocol ? size : 0);
-    has_messages ? std::memcpy(header.data(), datagram.data(), kMessageHeaderSize)
-                 : std::memcpy(header.data(), datagram.data(), kPacketHeaderSize);
-    prefix.Write(header.data());
+    header = datagram.data();
+    // The cipher's wide loads would stall on the stores of a copy.
+    if (prefix.IsWrittenAt(header)) [[likely]]
+      return true;
+    header = header_copy.data();
+    std::memcpy(header_copy.data(), datagram.data(), header_size);
+    prefix.Write(header_copy.data());
     return true;
   }
 
   // On failure `output` holds the ciphertext, so that another key can be tried in place.
   bool TryDecrypt(AesGcm& cipher) {
-    const ByteSpan associated_data(header.data(), header_size - kTagSize);
+    const ByteSpan associated_data(header, header_size - kTagSize);
     const uint8_t* const tag = &header[associated_data.size()];
     const AesGcm::Tag expected = cipher.Decrypt(nonce, associated_data, ciphertext, output);
     tenant_bits = Load<uint32_t>(tag + kTenantOffsetInTag) ^ Load<uint32_t>(&expected[kTenantOffsetInTag]);
@@ -166,7 +171,8 @@ struct TunnelCodec::SealedDatagram {
   SessionName session;
   Endpoint receiver;
   bool checks_replay;
-  std::array<uint8_t, kPacketHeaderSize> header;  // Without the reserved bits.
+  const uint8_t* header;  // Without the reserved bits.
+  std::array<uint8_t, kPacketHeaderSize> header_copy;
   size_t header_size;
   ByteSpan payload;
   ByteSpan ciphertext;  // The payload, or none of it.
@@ -194,12 +200,13 @@ void TunnelCodec::SetKeys(std::span<const TunnelKey> keys) {
 }
 
 void TunnelCodec::EndSendSessions() {
+  FinishSealing();
   session_id_ += kMaxWorkerCount;
   own_session_ = {};
   redirect_sessions_.clear();
 }
 
-std::unique_ptr<AesGcm> TunnelCodec::DeriveCipher(const TunnelKey& key, const SessionName& session) const {
+[[gnu::noinline]] std::unique_ptr<AesGcm> TunnelCodec::DeriveCipher(const TunnelKey& key, const SessionName& session) const {
   std::array<uint8_t, 12> name;
   Store<uint32_t>(name.data(), session.outer_address);
   Store<uint64_t>(&name[4], session.id_and_port);
@@ -216,12 +223,12 @@ std::unique_ptr<AesGcm> TunnelCodec::DeriveCipher(const TunnelKey& key, const Se
 }
 
 // The outer source address is the sender's, except in a redirected packet, whose session ID starts with that address.
-AesGcm& TunnelCodec::WriteSessionFields(std::optional<Endpoint> redirected_sender, Endpoint peer, uint8_t* datagram) {
-  SendSession& session = redirected_sender ? redirect_sessions_[*redirected_sender] : own_session_;
+AesGcm& TunnelCodec::WriteSessionFields(const Endpoint* redirected_sender, Endpoint peer, uint8_t* datagram) {
+  SendSession& session = redirected_sender != nullptr ? redirect_sessions_[*redirected_sender] : own_session_;
   if (!session.cipher) [[unlikely]] {
     const uint64_t id =
-        redirected_sender ? uint64_t{redirected_sender->address} << 16 | (session_id_ & UINT16_MAX) : session_id_;
-    session.id_and_port = id << 16 | redirected_sender.value_or(options_.address).port;
+        redirected_sender != nullptr ? uint64_t{redirected_sender->address} << 16 | (session_id_ & UINT16_MAX) : session_id_;
+    session.id_and_port = id << 16 | (redirected_sender != nullptr ? *redirected_sender : options_.address).port;
     session.cipher = DeriveCipher(keys_.front(), {options_.address.address, session.id_and_port});
   }
   const auto [entry, is_new_peer] = session.next_sequences.try_emplace(peer);
@@ -237,7 +244,8 @@ AesGcm& TunnelCodec::WriteSessionFields(std::optional<Endpoint> redirected_sende
   return *session.cipher;
 }
 
-void TunnelCodec::SealPacket(const PacketHeader& header, Endpoint peer, ByteSpan ip_packet, uint8_t* datagram) {
+void TunnelCodec::StartSealing(const PacketHeader& header, Endpoint peer, ByteSpan ip_packet, uint8_t* datagram) {
+  if (pending_count_ == pending_packets_.size()) FinishSealing();
   // A redirected packet keeps its format, because this switch may no longer know its port's tenant or network.
   const bool is_redirected = header.Has(PacketHeader::kRedirected);
   const bool is_upgrading = state_->cluster_version() == policy::kPreviousClusterVersion;
@@ -255,16 +263,24 @@ void TunnelCodec::SealPacket(const PacketHeader& header, Endpoint peer, ByteSpan
   Store<uint16_t>(datagram + kPayloadSizeOffset,
                   static_cast<size_t>(GetEcn(ip_packet.data())) << kEcnShift | ip_packet.size());
   WritePacketFields(header, type, datagram);
-  AesGcm& cipher = WriteSessionFields(is_redirected ? std::optional(header.sender) : std::nullopt, peer, datagram);
+  AesGcm& cipher = WriteSessionFields(is_redirected ? &header.sender : nullptr, peer, datagram);
 
   uint8_t* const payload = datagram + kPacketHeaderSize;
-  uint8_t* const tag = payload - kTagSize;
   if (!encrypts && payload != ip_packet.data()) std::memcpy(payload, ip_packet.data(), ip_packet.size());
-  const AesGcm::Tag computed = cipher.Encrypt(MakeNonce(peer, datagram, kPacketHeaderSize), {datagram, tag},
-                                              ip_packet.first(encrypts ? ip_packet.size() : 0), payload);
-  std::memcpy(tag, computed.data(), kTenantOffsetInTag);
-  Store<uint32_t>(tag + kTenantOffsetInTag,
-                  Load<uint32_t>(&computed[kTenantOffsetInTag]) ^ ToNumber(header.tenant) >> kVniBitCount);
+  pending_packets_[pending_count_++] = {&cipher, ip_packet.first(encrypts ? ip_packet.size() : 0), datagram, peer,
+                                        header.tenant};
+}
+
+void TunnelCodec::FinishSealing() {
+  for (const PendingPacket& packet : std::span(pending_packets_).first(std::exchange(pending_count_, 0))) {
+    uint8_t* const payload = packet.datagram + kPacketHeaderSize;
+    uint8_t* const tag = payload - kTagSize;
+    const AesGcm::Tag computed = packet.cipher->Encrypt(MakeNonce(packet.peer, packet.datagram, kPacketHeaderSize),
+                                                        {packet.datagram, tag}, packet.plaintext, payload);
+    std::memcpy(tag, computed.data(), kTenantOffsetInTag);
+    Store<uint32_t>(tag + kTenantOffsetInTag,
+                    Load<uint32_t>(&computed[kTenantOffsetInTag]) ^ ToNumber(packet.tenant) >> kVniBitCount);
+  }
 }
 
 void TunnelCodec::SealMessages(Endpoint peer, ByteSpan body, uint8_t* datagram) {
@@ -274,13 +290,13 @@ void TunnelCodec::SealMessages(Endpoint peer, ByteSpan body, uint8_t* datagram) 
   GenevePrefix::ForMessages(OptionType::kMessages, kMessageHeaderSize).Write(datagram);
   Store<uint16_t>(datagram + kPayloadSizeOffset, body.size());
   Store<uint16_t>(datagram + kClusterVersionOffset, cluster_version);
-  AesGcm& cipher = WriteSessionFields(std::nullopt, peer, datagram);
+  AesGcm& cipher = WriteSessionFields(nullptr, peer, datagram);
   uint8_t* const tag = datagram + kMessageHeaderSize - kTagSize;
   std::ranges::copy(
       cipher.Encrypt(MakeNonce(peer, datagram, kMessageHeaderSize), {datagram, tag}, body, tag + kTagSize), tag);
 }
 
-void TunnelCodec::OpenDatagram(Endpoint outer_source, ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result) {
+[[gnu::flatten]] void TunnelCodec::OpenDatagram(Endpoint outer_source, ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result) {
   SealedDatagram sealed(outer_source, options_.address, /*checks_replay=*/true);
   OpenSealed(sealed, datagram, plaintext, result);
 }
@@ -335,11 +351,15 @@ void TunnelCodec::OpenSealed(SealedDatagram& sealed, ByteSpan datagram, uint8_t*
   if (!result.payload.empty() && GetIpPacketSize(result.payload) == result.payload.size()) result.kind = Kind::kPacket;
 }
 
-// A datagram does not name the cluster's key, so a session's first one tries each.
 TunnelCodec::ReceiveSession* TunnelCodec::DecryptDatagram(SealedDatagram& sealed) {
   const auto found = receive_sessions_.find(sealed.session);
   if (found != receive_sessions_.end() && sealed.TryDecrypt(*found->second.cipher)) [[likely]]
     return &found->second;
+  return DecryptWithNewSession(sealed);
+}
+
+// A datagram does not name the cluster's key, so a session's first one tries each.
+[[gnu::noinline]] TunnelCodec::ReceiveSession* TunnelCodec::DecryptWithNewSession(SealedDatagram& sealed) {
   for (const TunnelKey& key : keys_) {
     std::unique_ptr<AesGcm> cipher = DeriveCipher(key, sealed.session);
     if (sealed.TryDecrypt(*cipher)) return &(receive_sessions_[sealed.session] = {std::move(cipher)});
@@ -365,7 +385,7 @@ void TunnelCodec::SweepSessions(Instant now) {
 }
 
 void TunnelCodec::ListHotMemory(PrefetchList& list) const {
-  list.AddMembers(options_, receive_sessions_);
+  list.AddMembers(options_, pending_packets_.front());
   list.AddBytes(state_.get(), 1);
 }
 

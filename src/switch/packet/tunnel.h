@@ -6,7 +6,6 @@
 // session ID. Nonces thus depend on nothing stored, and a receiver opens any datagram without a handshake.
 #pragma once
 
-#include <optional>
 #include <random>
 #include <string>
 
@@ -61,7 +60,14 @@ class TunnelCodec {
 
   // Writes kPacketHeaderSize + ip_packet.size() bytes. `ip_packet` has at most kMaxOverlayMtu bytes, and may already be
   // at its position in `datagram`. If a number in `header` is no CompactNumber, the result is malformed.
-  void SealPacket(const PacketHeader& header, Endpoint peer, ByteSpan ip_packet, uint8_t* datagram);
+  void SealPacket(const PacketHeader& header, Endpoint peer, ByteSpan ip_packet, uint8_t* datagram) {
+    StartSealing(header, peer, ip_packet, datagram);
+    FinishSealing();
+  }
+  // The same for several packets, whose buffers must stay valid until FinishSealing. The cipher runs a few packets
+  // later, because its wide loads would stall on the stores of a header that has just been written.
+  void StartSealing(const PacketHeader& header, Endpoint peer, ByteSpan ip_packet, uint8_t* datagram);
+  void FinishSealing();
   // Writes kMessageHeaderSize + body.size() bytes. `body` has at most kMaxMessageBodySize bytes.
   void SealMessages(Endpoint peer, ByteSpan body, uint8_t* datagram);
   // `plaintext` has datagram.size() bytes, and may be datagram.data(). The result's payload is in it, at the same
@@ -93,15 +99,23 @@ class TunnelCodec {
     uint32_t page_index = 0;
     bool is_used = true;  // Since the last sweep.
   };
+  struct PendingPacket {
+    AesGcm* cipher = nullptr;
+    ByteSpan plaintext;
+    uint8_t* datagram = nullptr;
+    Endpoint peer;
+    TenantId tenant{};
+  };
   struct SealedDatagram;
 
   // Writes the session and the next sequence number for `peer`, and returns the session's cipher.
-  AesGcm& WriteSessionFields(std::optional<Endpoint> redirected_sender, Endpoint peer, uint8_t* datagram);
+  AesGcm& WriteSessionFields(const Endpoint* redirected_sender, Endpoint peer, uint8_t* datagram);
   void EndSendSessions();
   std::unique_ptr<AesGcm> DeriveCipher(const TunnelKey& key, const SessionName& session) const;
   void OpenSealed(SealedDatagram& sealed, ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result);
-  // Returns null if no key authenticates `sealed`.
+  // These two return null if no key authenticates `sealed`.
   ReceiveSession* DecryptDatagram(SealedDatagram& sealed);
+  ReceiveSession* DecryptWithNewSession(SealedDatagram& sealed);
   bool AcceptSequence(ReceiveSession& session, const SealedDatagram& sealed);
   void SweepSessions(Instant now);
 
@@ -110,6 +124,8 @@ class TunnelCodec {
   Instant sweep_time_{};
   SendSession own_session_;
   absl::flat_hash_map<SessionName, ReceiveSession> receive_sessions_;
+  size_t pending_count_ = 0;
+  std::array<PendingPacket, 8> pending_packets_;  // So few that full-sized ones stay in the L1 cache.
   absl::flat_hash_map<Endpoint, SendSession> redirect_sessions_;  // By the packets' original sender.
   uint64_t session_id_;
   std::vector<TunnelKey> keys_;

@@ -105,6 +105,10 @@ class GenevePrefix {
     Store<uint64_t>(datagram, geneve_);
     Store<uint32_t>(datagram + sizeof(geneve_), option_);
   }
+  // False if `datagram` also has a reserved bit set.
+  bool IsWrittenAt(const uint8_t* datagram) const {
+    return Load<uint64_t>(datagram) == geneve_ && Load<uint32_t>(datagram + sizeof(geneve_)) == option_;
+  }
   bool operator==(const GenevePrefix&) const = default;
 
  private:

@@ -130,9 +130,10 @@ void Worker::EncryptPackets() {
       continue;
     }
     const size_t size = packet::kPacketHeaderSize + packet.bytes.size();
-    codec.SealPacket(packet.header, packet.peer, packet.bytes,
+    codec.StartSealing(packet.header, packet.peer, packet.bytes,
                      output.ReserveTunnel(packet.tenant, packet.peer, size, packet.flow_hash));
   }
+  codec.FinishSealing();
   tunnel_packets_.clear();
 }
 
@@ -141,7 +142,7 @@ void Worker::EncryptBurst(const TunnelPacket& burst) {
   std::span<uint8_t> segment;
   const auto seal_segment = [&] {
     if (!segment.empty())
-      codec.SealPacket(burst.header, burst.peer, segment, segment.data() - packet::kPacketHeaderSize);
+      codec.StartSealing(burst.header, burst.peer, segment, segment.data() - packet::kPacketHeaderSize);
   };
   packet::SplitPlainBurst(burst.bytes, burst.gso_size, [&](size_t size) {
     seal_segment();

@@ -36,13 +36,13 @@ void Dispatcher::ProcessInboxes(Worker& worker, Time time) {
     const auto [shard, is_locked] = LockPendingShard(worker);
     worker.pending_shards &= ~shard->GetBit();
     Inbox& inbox = worker.inboxes[shard->index()];
-    if (is_locked) [[likely]] {
-      EnterShard(worker, *shard, time);
+    if (is_locked && EnterShard(worker, *shard, time)) [[likely]] {
       shard->ProcessInbox(inbox);
       // The control thread alone could not expire as many entries as all workers create.
       if (worker.index != 0 && shard->sweeper.IsOverdue()) shard->Tick();
       LeaveShard(worker, *shard);
     } else {
+      if (is_locked) LeaveShard(worker, *shard);
       FlushOutput(worker);
       AddToBacklog(worker, *shard, inbox);
       inbox.Clear();
@@ -67,16 +67,23 @@ std::pair<Shard*, bool> Dispatcher::LockPendingShard(const Worker& worker) {
   return {&first, first.lock.LockUnlessStalled()};
 }
 
-void Dispatcher::EnterShard(Worker& worker, Shard& shard, Time time) {
+bool Dispatcher::EnterShard(Worker& worker, Shard& shard, Time time) {
   shard.core.context.BeginCall(worker, time);
   shard.AdoptSnapshots();
   if (shard.backlog.IsEmpty()) [[likely]]
-    return;
-  for (const auto& chunk : shard.backlog.TakeChunks()) {
+    return true;
+  shard.backlog.CollectChunks();
+  // After a pause at any point here, at most one chunk is judged under a policy whose lease has expired.
+  while (!shard.lock.IsBlocked()) {
+    const std::unique_ptr<ShardBacklog::Chunk> chunk = shard.backlog.TakeChunk();
+    if (!chunk) return true;
+    if (chunk->time.now > shard.core.context.now) shard.core.context.BeginCall(worker, chunk->time);
+    shard.AdoptSnapshots();
     shard.ProcessInbox(chunk->inbox);
     FlushOutput(worker);
     shard.lock.ReportProgress();
   }
+  return false;
 }
 
 void Dispatcher::LeaveShard(Worker& worker, Shard& shard) {
@@ -111,7 +118,7 @@ void Dispatcher::FlushOutput(Worker& worker) {
 }
 
 void Dispatcher::AddToBacklog(Worker& worker, Shard& shard, const Inbox& inbox) {
-  shard.backlog.AddInbox(inbox, [&](PortId source_port, PortId destination_port) {
+  shard.backlog.AddInbox(inbox, worker.host_inbox.time, [&](PortId source_port, PortId destination_port) {
     worker.host_inbox.drops.push_back(
         {{.reason = DropReason::kReceiveOverflow, .source_port = source_port, .destination_port = destination_port}});
   });

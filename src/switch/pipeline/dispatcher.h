@@ -85,8 +85,9 @@ class Dispatcher final : private replica::Replicator::Listener {
   void ProcessInboxes(Worker& worker, Time time);
   // Returns one of the worker's pending shards, and whether it is locked. Otherwise it is stalled.
   std::pair<Shard*, bool> LockPendingShard(const Worker& worker);
-  // Work on a locked shard goes between these two. The second unlocks it.
-  void EnterShard(Worker& worker, Shard& shard, Time time);
+  // Work on a locked shard goes between these two. The first returns false if the shard has become outdated before its
+  // backlog was empty, which the control thread never sees. The second unlocks it.
+  bool EnterShard(Worker& worker, Shard& shard, Time time);
   void LeaveShard(Worker& worker, Shard& shard);
   void PublishShard(Worker& worker, Shard& shard);
   void FlushOutput(Worker& worker);

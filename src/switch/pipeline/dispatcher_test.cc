@@ -1,7 +1,7 @@
 // Workers on real threads. The other tests run several workers in turn on one thread.
 #include <gtest/gtest.h>
 
-#include <latch>
+#include <semaphore>
 #include <thread>
 
 #include "tests/fixtures/pipeline/test_fleet.h"
@@ -204,15 +204,12 @@ class StalledShardTest : public DispatcherTest {
     EXPECT_EQ(SendRound(workers[1], 0, false), kFlowsPerRound);
     fleet.Run(1s);
     now = fleet.now();
-    workers[0].on_delivery = [this] {
-      pause_.count_down();
-      resumption_.wait();
-    };
+    workers[0].on_delivery = [this] { PauseWorker(); };
     thread_ = std::jthread([this] {
       const Bytes frame = packet::BuildVmFrame(PortId{clients[0].port}, clients[0].BuildTo(servers[0]).BuildUdp(0, 0));
       resumed_count_ = workers[0].SendFrames({now}, 0, {frame});
     });
-    pause_.wait();
+    pause_.acquire();
     const auto is_stalled = [&](const Vm& vm) { return IsStalled(vm.port); };
     stalled_flow_count = std::ranges::count_if(servers, is_stalled) * kFlowsPerRound / kPairCount;
   }
@@ -222,9 +219,14 @@ class StalledShardTest : public DispatcherTest {
 
   // Returns the number of frames that the worker has delivered.
   size_t ResumeWorker() {
-    resumption_.count_down();
+    resumption_.release();
     thread_.join();
     return resumed_count_;
+  }
+  void PauseWorkerAtNextDelivery() {
+    workers[0].on_delivery = [this] { PauseWorker(); };
+    resumption_.release();
+    pause_.acquire();
   }
   bool IsStalled(uint64_t port) const {
     const size_t shard_count = fleet.config.GetShardCount();
@@ -254,8 +256,14 @@ class StalledShardTest : public DispatcherTest {
   size_t stalled_flow_count = 0;
 
  private:
-  std::latch pause_{1};
-  std::latch resumption_{1};
+  // On the worker's thread.
+  void PauseWorker() {
+    pause_.release();
+    resumption_.acquire();
+  }
+
+  std::binary_semaphore pause_{0};
+  std::binary_semaphore resumption_{0};
   size_t resumed_count_ = 0;
   std::jthread thread_;
 };
@@ -284,6 +292,30 @@ TEST_F(StalledShardTest, EditsApplyToOtherShardsAtOnceAndToTheBacklogLater) {
   }
   EXPECT_EQ(ResumeWorker(), 1);
   EXPECT_EQ(fleet.GetDatapath(1).GetMinShardEpoch(), stalled_epoch + 3);
+}
+
+// The worker is paused again in the first of three chunks.
+class PausedInBacklogTest : public StalledShardTest {
+ protected:
+  PausedInBacklogTest() {
+    for (int count = 0; count < 3; ++count) EXPECT_EQ(SendDatagram(clients[0], servers[0]), 0);
+    PauseWorkerAtNextDelivery();
+  }
+};
+
+TEST_F(PausedInBacklogTest, LaterChunksAreJudgedUnderAnEdit) {
+  SetAllowed(false);
+  RunFleet(3s);
+  EXPECT_EQ(ResumeWorker(), 2);
+}
+
+TEST_F(PausedInBacklogTest, LaterChunksWaitForAnUpdateOfThePorts) {
+  CreateServer(/*is_stalled=*/true);
+  RunFleet(3s);
+  EXPECT_EQ(SendDatagram(clients[0], servers[0]), 0);
+  EXPECT_EQ(ResumeWorker(), 2);
+  RunFleet(50ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 3);
 }
 
 TEST_F(StalledShardTest, NewPortWorksAtOnceInAnotherShardAndLaterInTheStalledOne) {
@@ -317,7 +349,9 @@ TEST_F(StalledShardTest, PortThatLeavesAndReturnsKeepsTheFlowsOfBothHosts) {
     server.host_index = host_index;
     fleet.Commit(1, {server.PutPort()});
     RunFleet(3s);
-    if (host_index == 2) EXPECT_EQ(SendDatagram(clients[1], server), 1);
+    if (host_index == 2) {
+      EXPECT_EQ(SendDatagram(clients[1], server), 1);
+    }
   }
   ResumeWorker();
   RunFleet(1s);

@@ -14,8 +14,9 @@ bool ShardBacklog::TryChargeBytes(PortId port, size_t byte_count) {
   return true;
 }
 
-void ShardBacklog::AddInbox(const Inbox& inbox, absl::FunctionRef<void(PortId, PortId)> on_overflow) {
+void ShardBacklog::AddInbox(const Inbox& inbox, Time time, absl::FunctionRef<void(PortId, PortId)> on_overflow) {
   auto chunk = std::make_unique<Chunk>();
+  chunk->time = time;
   chunk->inbox.min_arrival_time = inbox.min_arrival_time;
   const auto copy_bytes = [&](packet::ByteSpan bytes) {
     return std::span(chunk->buffers.emplace_back(bytes.begin(), bytes.end()));
@@ -45,13 +46,22 @@ void ShardBacklog::AddInbox(const Inbox& inbox, absl::FunctionRef<void(PortId, P
   }
 }
 
-std::vector<std::unique_ptr<ShardBacklog::Chunk>> ShardBacklog::TakeChunks() {
+void ShardBacklog::CollectChunks() {
   byte_count_ = 0;
   for (std::atomic<uint32_t>& count : port_byte_counts_) count.store(0, std::memory_order_relaxed);
   std::vector<std::unique_ptr<Chunk>> chunks;
   for (Chunk* chunk = newest_.exchange(nullptr); chunk != nullptr; chunk = chunk->previous) chunks.emplace_back(chunk);
-  std::ranges::reverse(chunks);
-  return chunks;
+  std::ranges::move(collected_chunks_, std::back_inserter(chunks));
+  collected_chunks_ = std::move(chunks);
+  has_collected_chunk_ = !collected_chunks_.empty();
+}
+
+std::unique_ptr<ShardBacklog::Chunk> ShardBacklog::TakeChunk() {
+  if (collected_chunks_.empty()) return nullptr;
+  std::unique_ptr<Chunk> chunk = std::move(collected_chunks_.back());
+  collected_chunks_.pop_back();
+  has_collected_chunk_ = !collected_chunks_.empty();
+  return chunk;
 }
 
 }  // namespace epochwall::datapath

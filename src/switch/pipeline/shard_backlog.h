@@ -20,23 +20,28 @@ class alignas(64) ShardBacklog {
     Inbox inbox;  // Refers to the next two.
     std::deque<packet::TunnelDatagram> datagrams;
     std::vector<packet::Bytes> buffers;
+    Time time;
     Chunk* previous = nullptr;
   };
 
-  ~ShardBacklog() { TakeChunks(); }
+  ~ShardBacklog() { CollectChunks(); }
 
   // Copies `inbox`, and calls `on_overflow` for each packet that does not fit. It is lock-free.
-  void AddInbox(const Inbox& inbox, absl::FunctionRef<void(PortId source_port, PortId destination_port)> on_overflow);
-  bool IsEmpty() const { return newest_.load() == nullptr; }
-  // For the owner of the shard's lock. Oldest first.
-  std::vector<std::unique_ptr<Chunk>> TakeChunks();
+  void AddInbox(const Inbox& inbox, Time time,
+                absl::FunctionRef<void(PortId source_port, PortId destination_port)> on_overflow);
+  bool IsEmpty() const { return newest_.load() == nullptr && !has_collected_chunk_.load(); }
+  // These two are for the owner of the shard's lock. The second returns the oldest collected chunk, or null.
+  void CollectChunks();
+  std::unique_ptr<Chunk> TakeChunk();
 
  private:
   bool TryChargeBytes(PortId port, size_t byte_count);
 
   std::atomic<Chunk*> newest_ = nullptr;
+  std::atomic<bool> has_collected_chunk_ = false;
   std::atomic<size_t> byte_count_ = 0;
   std::array<std::atomic<uint32_t>, 64> port_byte_counts_{};
+  std::vector<std::unique_ptr<Chunk>> collected_chunks_;  // Newest first.
 };
 
 }  // namespace epochwall::datapath

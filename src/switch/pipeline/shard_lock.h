@@ -38,13 +38,13 @@ class alignas(64) ShardLock {
   // A blocked lock stays stalled after its owner has unlocked it, and is for the thread that calls the next function.
   // One that has just seen it unblocked may still take it once.
   void SetBlocked(bool is_blocked) { is_blocked_ = is_blocked; }
+  bool IsBlocked() const { return is_blocked_.load(); }
   bool TryLockIgnoringReservation() {
     uint64_t sequence = sequence_.load(std::memory_order_relaxed);
     return sequence % 2 == 0 && sequence_.compare_exchange_strong(sequence, sequence + 1);
   }
 
  private:
-  bool IsBlocked() const { return is_blocked_.load(); }
   void AdvanceSequence(uint64_t step) {
     sequence_.store(sequence_.load(std::memory_order_relaxed) + step, std::memory_order_release);
   }

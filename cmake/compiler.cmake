@@ -22,6 +22,9 @@ add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fstack-protec
 if(CMAKE_CXX_COMPILER_ID STREQUAL "Clang" AND CMAKE_CXX_COMPILER_VERSION VERSION_GREATER_EQUAL 18)
   add_compile_options(-fclang-abi-compat=17)
 endif()
+# With the generic tuning, GCC clears and copies a packet's small structures with REP STOS and REP MOVS, which take
+# about 10 ns to start. This adds no instruction set. See journal/packet-costs.md.
+set(packet_path_options -mtune=skylake)
 add_link_options(-Wl,--as-needed)
 add_compile_definitions(EPOCHWALL_VERSION="${PROJECT_VERSION}")
 if(EPOCHWALL_SANITIZE)

@@ -56,7 +56,7 @@ uint32_t SendQueue::GetSocketKey(const Packet& packet) const {
   return key + (packet::HasInnerPacket(datagram) ? GetTunnelFlowClass(datagram) : 0);
 }
 
-void SendQueue::GroupPackets() {
+[[gnu::flatten]] void SendQueue::GroupPackets() {
   groups_.clear();
   sent_group_count_ = 0;
   // A small batch touches only the tables' first cache lines.
@@ -127,7 +127,7 @@ void SendQueue::SendGroup(const Group& group) {
   SendRun(group.destination);
 }
 
-void SendQueue::AddToRun(const Packet& packet) {
+inline void SendQueue::AddToRun(const Packet& packet) {
   const size_t segment_size = std::max<size_t>(run_segment_size_, packet.size);
   if (run_length_ >= sender_.max_segment_count() || segment_size > sender_.max_segment_size() ||
       segment_size * (run_length_ + 1) > UdpSender::kMaxMessageBytes || packet.ecn != run_ecn_) {

@@ -176,11 +176,7 @@ void IpPacket::SetInferredPorts(FlowPorts ports) {
 }
 
 bool ParseIpPacket(ByteSpan bytes, IpPacket& packet) {
-  // GCC would compile `packet = {}` to REP STOS, which takes as long as the rest of this function.
-  static constexpr IpPacket kEmptyPacket;
-  const IpPacket* empty = &kEmptyPacket;
-  asm("" : "+r"(empty));
-  packet = *empty;
+  packet = {};
   packet.bytes = bytes = bytes.first(GetIpPacketSize(bytes));
   const Layout layout = ParseNetworkHeader(bytes, packet);
   if (layout.transport == 0) return false;

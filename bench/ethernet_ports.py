@@ -8,7 +8,6 @@ The first needs tools/build_guest.sh. The variants take turns, and each run is p
 """
 
 import argparse
-import json
 import sys
 import tempfile
 import time
@@ -16,8 +15,10 @@ from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
 
-sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests/e2e"))
+sys.path[:0] = [str(Path(__file__).resolve().parents[1] / name) for name in ("tests/e2e", "bench/datapath")]
 
+from applications import measure_tcp_streams  # noqa: E402
+from guests import SERVICE_PORTS, Guest  # noqa: E402
 from support.attachment import wait_for_ping  # noqa: E402
 from support.cluster import Cluster  # noqa: E402
 from support.ethernet import EthernetGuest, create_bound_port, run_ip  # noqa: E402
@@ -137,12 +138,8 @@ class MigratingVm:
 
 
 def prepare_transfer(client: NamespaceVm, server: NamespaceVm, stream_count: int) -> Callable[[], str]:
-    def measure_transfer() -> str:
-        report = json.loads(client.run("iperf3", "--json", "-c", server.address, "-t", 3, "-P", stream_count).stdout)
-        return f"{report['end']['sum_received']['bits_per_second'] / 1e9:.2f} Gbit/s"
-
-    server.start_server(5201, "iperf3", "--server", "--logfile", "/dev/null")
-    return measure_transfer
+    pair = Guest(client, client.device, client.address), Guest(server, server.device, server.address)
+    return lambda: f"{measure_tcp_streams([pair], stream_count)['Gbit/s']:.2f} Gbit/s"
 
 
 def main() -> None:
@@ -150,7 +147,7 @@ def main() -> None:
     parser.add_argument("measurement", choices=["migration", "throughput"])
     parser.add_argument("--repeats", type=int, default=5)
     parser.add_argument("--workers", type=int, default=1)
-    parser.add_argument("--streams", type=int, default=1)
+    parser.add_argument("--streams", type=int, choices=range(1, len(SERVICE_PORTS) + 1), metavar="COUNT", default=1)
     arguments = parser.parse_args()
     PrivateNetwork()
     with ExitStack() as stack:

@@ -183,7 +183,9 @@ Instant IoWorker::ProcessDatagrams(Instant start_time, const FairScheduler::Turn
   tunnel_output_.SetHeavyTenant({});
   now = BootClock::now();
   scheduler_.ChargeTime(now, turn.account, now - start_time);
-  if (turn.source.link != Link::kTun) {
+  if (turn.source.link == Link::kTun) {
+    tun_reader_.RecordBusyTime(turn.source.index, now - start_time);
+  } else {
     const Duration flush_time = vm_output_.EstimateFlushTime() - earlier_flush_time;
     GetReader(turn.source.link).GetQueue(turn.source.index).FinishBatch(now - start_time + flush_time);
   }

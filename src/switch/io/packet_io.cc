@@ -114,13 +114,18 @@ void PacketIo::AssignQueues() {
 void PacketIo::BalanceQueues(Instant now) {
   std::vector<QueueLoad> loads;
   for (SocketGroup* link : {&tunnel_, &vm_link_}) link->TakeLoads(loads);
+  tun_ports_.TakeLoads(loads);
   const Duration interval = now - std::exchange(last_balance_time_, now);
   for (const QueueMove& move : PlanQueueMoves(std::move(loads), workers_.size(), interval)) {
-    SocketGroup& sockets = move.load.is_tunnel ? tunnel_ : vm_link_;
+    if (move.load.link == Link::kTun) {
+      tun_ports_.MoveQueue(move);
+      continue;
+    }
+    SocketGroup& sockets = move.load.link == Link::kTunnel ? tunnel_ : vm_link_;
     sockets.StartMove(move.load.queue_index);
     GetLoop(move.load.reader_index).Post([this, &sockets, move] {
       IoWorker& worker = *workers_[move.load.reader_index];
-      worker.GetReader(move.load.is_tunnel ? Link::kTunnel : Link::kVmLink).ReleaseQueue(move.load.queue_index);
+      worker.GetReader(move.load.link).ReleaseQueue(move.load.queue_index);
       worker.SendReserved();  // So that the next reader overtakes nothing.
       loop_.Post([this, &sockets, move] {
         sockets.FinishMove(move.load.queue_index, move.new_reader_index);

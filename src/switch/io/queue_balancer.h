@@ -1,19 +1,23 @@
-// Chooses receive queues to move from busy workers to others, because a queue's first reader is chosen without knowing
-// its load. See journal/worker-independence.md.
+// Chooses sockets and device queues to move from busy workers to others, because a queue's first reader is chosen
+// without knowing its load. See journal/worker-independence.md.
 #pragma once
 
 #include <vector>
 
-#include "common/clock.h"
+#include "switch/io/fair_scheduler.h"
 
 namespace epochwall::vswitch {
 
+// A batch that takes longer was paused, which is no load.
+inline constexpr Duration kMaxBatchBusyTime = 20ms;
+
 struct QueueLoad {
-  bool is_tunnel = false;
+  PacketSource::Link link{};
   uint32_t queue_index = 0;
   size_t reader_index = 0;  // From 1.
   Duration busy_time{};
   bool is_movable = false;
+  PortId device_port{};  // With Link::kTun.
 };
 
 struct QueueMove {

@@ -7,13 +7,17 @@
 namespace epochwall::vswitch {
 namespace {
 
+using Link = PacketSource::Link;
+
 constexpr size_t kThreadCount = 9;
 
 // Eight VM-link addresses, and one tenant's four tunnel queues with as many packets.
 std::vector<QueueLoad> MakeLoads(Duration address_time) {
   std::vector<QueueLoad> loads;
-  for (uint32_t index = 1; index < kThreadCount; ++index) loads.push_back({false, index, index, address_time, true});
-  for (uint32_t index = 5; index < kThreadCount; ++index) loads.push_back({true, index, index, 2 * address_time, true});
+  for (uint32_t index = 1; index < kThreadCount; ++index)
+    loads.push_back({Link::kVmLink, index, index, address_time, true});
+  for (uint32_t index = 5; index < kThreadCount; ++index)
+    loads.push_back({Link::kTunnel, index, index, 2 * address_time, true});
   return loads;
 }
 
@@ -21,7 +25,7 @@ TEST(QueueBalancerTest, BusyWorkersAreBalancedOnce) {
   std::vector<QueueLoad> loads = MakeLoads(20ms);
   for (const QueueMove& move : PlanQueueMoves(loads, kThreadCount, 100ms)) {
     for (QueueLoad& load : loads) {
-      if (load.is_tunnel == move.load.is_tunnel && load.queue_index == move.load.queue_index)
+      if (load.link == move.load.link && load.queue_index == move.load.queue_index)
         load.reader_index = move.new_reader_index;
     }
   }

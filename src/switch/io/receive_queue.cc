@@ -2,13 +2,14 @@
 
 #include <algorithm>
 
+#include "switch/io/queue_balancer.h"
+
 namespace epochwall::vswitch {
 namespace {
 
 using datapath::Datagram;
 
 constexpr Duration kMaxBatchTime = 500us;
-constexpr Duration kMaxBusyTime = 20ms;  // Of one batch. More is a pause.
 
 // `now` was read before the wall clock is, so a pause in between only lowers the bound. So does a step of that clock
 // to before the timestamp.
@@ -50,7 +51,7 @@ bool ReceiveQueue::Receive(Instant now, ReadContext& context, std::vector<Datagr
 }
 
 void ReceiveQueue::FinishBatch(Duration time) {
-  busy_time = Duration(busy_time) + std::min(time, kMaxBusyTime);
+  busy_time = Duration(busy_time) + std::min(time, kMaxBatchBusyTime);
   unprocessed_time = Instant::max();
   const size_t limit =
       time > kMaxBatchTime ? last_message_count_ * kMaxBatchTime.count() / time.count() : time_message_limit_ + 1;

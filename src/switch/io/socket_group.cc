@@ -362,7 +362,8 @@ void SocketGroup::TakeLoads(std::vector<QueueLoad>& loads) {
     const Duration total_time = queues_[index].busy_time;
     const Duration busy_time = total_time - std::exchange(taken_busy_times_[index], total_time);
     if (busy_time == Duration::zero() || GetReaderIndex(index) == 0) continue;
-    loads.push_back({is_tunnel_, index, GetReaderIndex(index), busy_time,
+    loads.push_back({is_tunnel_ ? PacketSource::Link::kTunnel : PacketSource::Link::kVmLink, index,
+                     GetReaderIndex(index), busy_time,
                      !split_indexes.contains(index) && !moving_indexes_.contains(index)});
   }
 }

@@ -24,9 +24,32 @@ void TunPorts::Attach(PortId port, std::vector<FileDescriptor> queues, Instant m
   ++home->device_count;
   attachment.home_index = home - readers_.begin();
   for (size_t index = 0; index < attachment.device->queues.size(); ++index) {
-    home->reader->AddQueue(
-        {attachment.device, index, home->reader, readers_[(attachment.home_index + index) % readers_.size()].reader});
+    attachment.device->queue_states[index].backlog_reader =
+        readers_[(attachment.home_index + index) % readers_.size()].reader;
+    home->reader->AddQueue({attachment.device, index, home->reader});
   }
+  attachment.taken_busy_times.resize(attachment.device->queues.size());
+}
+
+// Reader 0 is worker 1.
+void TunPorts::TakeLoads(std::vector<QueueLoad>& loads) {
+  for (auto& [port, attachment] : attachments_) {
+    for (uint32_t index = 0; index < attachment.taken_busy_times.size(); ++index) {
+      const DeviceQueueState& state = attachment.device->queue_states[index];
+      const Duration total_time = state.busy_time;
+      const Duration busy_time = total_time - std::exchange(attachment.taken_busy_times[index], total_time);
+      const TunReader* const reader = state.reader;
+      if (busy_time == Duration::zero() || reader == nullptr) continue;
+      const size_t reader_index = std::ranges::find(readers_, reader, &ReaderLoad::reader) - readers_.begin();
+      loads.push_back(
+          {PacketSource::Link::kTun, index, 1 + reader_index, busy_time, reader == state.backlog_reader, port});
+    }
+  }
+}
+
+void TunPorts::MoveQueue(const QueueMove& move) {
+  attachments_.at(move.load.device_port).device->queue_states[move.load.queue_index].backlog_reader =
+      readers_[move.new_reader_index - 1].reader;
 }
 
 void TunPorts::Detach(PortId port) {

@@ -14,12 +14,22 @@
 
 #include "common/adaptive_mutex.h"
 #include "common/files.h"
+#include "common/relaxed.h"
 #include "switch/io/arrival_bound.h"
 #include "switch/io/packet_socket.h"
+#include "switch/io/queue_balancer.h"
 #include "switch/io/slow_tun_writers.h"
 #include "switch/pipeline/io.h"
 
 namespace epochwall::vswitch {
+
+class TunReader;
+
+struct DeviceQueueState {
+  Relaxed<TunReader*> backlog_reader;  // The control thread writes it, and the queue's reader the other two.
+  Relaxed<TunReader*> reader;
+  Relaxed<Duration> busy_time;
+};
 
 struct AttachedDevice {
   const PortId port;
@@ -27,12 +37,11 @@ struct AttachedDevice {
   const bool is_ethernet = !queues.empty() && IsPacketSocket(queues.front());
   std::atomic<TenantId> tenant = datapath::kUnknownTenant;
   std::atomic<bool> is_detached = false;
+  mutable std::vector<DeviceQueueState> queue_states = std::vector<DeviceQueueState>(queues.size());
   // For each queue of the external device. Only its current reader uses one, or anybody while the workers are stopped.
   mutable std::vector<ArrivalBound> arrivals =
       std::vector<ArrivalBound>(port == datapath::kExternalPort ? queues.size() : 0);
 };
-
-class TunReader;
 
 // For worker 0's thread, except ShareDevice and slow_writers.
 class TunPorts {
@@ -59,6 +68,11 @@ class TunPorts {
   void SetLocal(PortId port, bool is_local);
   const std::set<PortId>& local_ports() const { return local_ports_; }
 
+  // These two are for a switch with several workers. The first appends the loads since its last call.
+  void TakeLoads(std::vector<QueueLoad>& loads);
+  // Takes effect after the queue's next Receive with a backlog.
+  void MoveQueue(const QueueMove& move);
+
   // Returns null without a device.
   std::shared_ptr<const AttachedDevice> ShareDevice(PortId port) const;
   // False if none is attached, or if it was deleted or is down.
@@ -75,6 +89,7 @@ class TunPorts {
   struct Attachment {
     std::shared_ptr<AttachedDevice> device;
     size_t home_index = 0;
+    std::vector<Duration> taken_busy_times;  // By queue.
   };
 
   Handlers handlers_;

@@ -146,6 +146,36 @@ TEST_F(TunPortsTest, ABusyHomeOffloadsOneQueueForEachRecentRequest) {
   EXPECT_EQ(readable_ids_[1].size() + readable_ids_[2].size(), 1);
 }
 
+TEST_F(TunPortsTest, BalancerMovesABusyQueueBetweenAnyReaders) {
+  constexpr size_t kSegmentCount = 20;
+  // Returns the worker that has read the queue.
+  const auto read_queue = [&] {
+    PollQueues();
+    const size_t index =
+        std::ranges::find_if(readable_ids_, [](const auto& ids) { return !ids.empty(); }) - readable_ids_.begin();
+    const uint64_t id = std::exchange(readable_ids_.at(index), {}).at(0);
+    EXPECT_FALSE(readers_[index].Receive(id, frames_));
+    readers_[index].RecordBusyTime(id, 3ms);
+    readers_[index].MoveQueues();
+    readers_[index].ResumeWatchers();
+    WriteBurst(vm_sockets_[0], kSegmentCount);
+    return 1 + index;
+  };
+  AttachDevice(PortId{1}, 1, kSegmentCount);
+  size_t worker_index = read_queue();
+  for (const size_t next_index : {3, 2, 1}) {
+    std::vector<QueueLoad> loads;
+    ports_.TakeLoads(loads);
+    ASSERT_THAT(loads, SizeIs(1));
+    EXPECT_EQ(loads[0].reader_index, worker_index);
+    EXPECT_EQ(loads[0].busy_time, worker_index == 1 ? 3ms : 6ms);
+    EXPECT_TRUE(loads[0].is_movable);
+    ports_.MoveQueue({loads[0], next_index});
+    EXPECT_EQ(read_queue(), worker_index);
+    EXPECT_EQ(worker_index = read_queue(), next_index);
+  }
+}
+
 // The second read returns a message's size and writes none of its bytes, as older kernels do for a header's padding.
 TEST(TunReaderTest, BytesThatTheKernelSkipsAreNotFromAnotherDevice) {
   constexpr size_t kMessageSize = 200;
@@ -168,7 +198,9 @@ TEST(TunReaderTest, BytesThatTheKernelSkipsAreNotFromAnotherDevice) {
     EXPECT_EQ(write(vm_socket.get(), &value, 1), 1);
     std::vector<FileDescriptor> queues;
     queues.emplace_back(descriptors[1]);
-    reader.AddQueue({std::make_shared<AttachedDevice>(port, std::move(queues)), 0, &reader, &reader});
+    const auto device = std::make_shared<AttachedDevice>(port, std::move(queues));
+    device->queue_states[0].backlog_reader = &reader;
+    reader.AddQueue({device, 0, &reader});
     EXPECT_TRUE(loop.RunUntil([&] { return !readable_ids.empty(); }, 30s));
     std::vector<datapath::Datagram> frames;
     reader.Receive(std::exchange(readable_ids, {}).at(0), frames);

@@ -40,6 +40,7 @@ void TunReader::AddQueue(Assignment assignment) {
     read_buffer_.resize(kMaxMessageSize);
     const uint64_t id = next_queue_id_++;
     Queue& queue = queues_[id] = {assignment, BootClock::now()};
+    queue.state().reader = this;
     queue.watcher = std::make_unique<ReadWatcher>(loop_, queue.device->queues[queue.index].get(), [this, &queue, id] {
       queue.watcher->Suspend();
       // Under that account, a backlog makes every tenant's packets wait for larger GSO messages.
@@ -99,10 +100,19 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
                : queue.arrivals().RecordReads(BootClock::now(), read_count);
   }
   has_read_home_queue_ |= this == queue.home_reader;
-  const bool is_moving = SelectReader(queue, packet_count_) != this && queue.pending_packets.empty();
-  if (!is_moving && !is_empty) return true;
-  (is_moving ? moving_queue_ids_ : emptied_queue_ids_).push_back(queue_id);
-  return false;
+  if (TunReader* const reader = SelectReader(queue, packet_count_); reader != this && queue.pending_packets.empty()) {
+    moving_queues_.emplace_back(queue_id, reader);
+    return false;
+  }
+  if (is_empty) emptied_queue_ids_.push_back(queue_id);
+  return !is_empty;
+}
+
+void TunReader::RecordBusyTime(uint64_t queue_id, Duration time) {
+  const auto found = queues_.find(queue_id);
+  if (found == queues_.end()) return;
+  Relaxed<Duration>& busy_time = found->second.state().busy_time;
+  busy_time = Duration(busy_time) + std::min(time, kMaxBatchBusyTime);
 }
 
 bool TunReader::AddMessage(Queue& queue, std::span<uint8_t> message, std::vector<datapath::Datagram>& frames) {
@@ -149,12 +159,13 @@ ssize_t TunReader::ReadMessage(uint64_t queue_id, const Queue& queue) {
 
 void TunReader::RequestOffload(Instant now) { offload_expiry_ = now + kOffloadTimeout; }
 
-const TunReader* TunReader::SelectReader(Queue& queue, size_t packet_count) {
+TunReader* TunReader::SelectReader(Queue& queue, size_t packet_count) {
+  TunReader* const backlog_reader = queue.state().backlog_reader;
   const bool has_backlog = packet_count >= kMinBacklogFrameCount;
   if (this == queue.home_reader) {
-    if (has_backlog) return queue.backlog_reader;
-    if (!offload_expiry_ || this == queue.backlog_reader) return this;
-    return BootClock::now() < std::exchange(offload_expiry_, std::nullopt) ? queue.backlog_reader : this;
+    if (has_backlog) return backlog_reader;
+    if (!offload_expiry_ || this == backlog_reader) return this;
+    return BootClock::now() < std::exchange(offload_expiry_, std::nullopt) ? backlog_reader : this;
   }
   const Instant now = BootClock::now();
   queue.packet_count += packet_count;
@@ -162,15 +173,12 @@ const TunReader* TunReader::SelectReader(Queue& queue, size_t packet_count) {
     queue.backlog_time = now;
     queue.packet_count = 0;
   }
-  return now < queue.backlog_time + kBacklogTimeout ? this : queue.home_reader;
+  return now < queue.backlog_time + kBacklogTimeout ? backlog_reader : queue.home_reader;
 }
 
 void TunReader::MoveQueues() {
-  for (const uint64_t id : std::exchange(moving_queue_ids_, {})) {
-    const auto removed = queues_.extract(id);
-    if (!removed) continue;
-    const Assignment& assignment = removed.mapped();
-    (this == assignment.home_reader ? assignment.backlog_reader : assignment.home_reader)->AddQueue(assignment);
+  for (const auto& [id, reader] : std::exchange(moving_queues_, {})) {
+    if (const auto removed = queues_.extract(id)) reader->AddQueue(removed.mapped());
   }
 }
 

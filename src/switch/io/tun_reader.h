@@ -1,8 +1,9 @@
 // Watches and reads one worker's queues of TUN devices, and turns their messages into VM-link frames.
 //
 // A wake-up costs more than a small packet, so a device's light queues share one reader, its home. A queue with a
-// backlog moves to a reader that none of the others would move to, and returns once it is light again. Requests and
-// replies build no backlog in any one queue, so queues also leave a busy home, one at a time.
+// backlog moves to a reader that none of the others would move to, or that the queue balancer has chosen, and
+// returns once it is light again. Requests and replies build no backlog in any one queue, so queues also leave a busy
+// home, one at a time.
 #pragma once
 
 #include <unistd.h>
@@ -21,7 +22,6 @@ class TunReader {
     std::shared_ptr<const AttachedDevice> device;
     size_t index = 0;  // In the device's queues.
     TunReader* home_reader = nullptr;
-    TunReader* backlog_reader = nullptr;
   };
   struct Handlers {
     // The owner then calls Receive until it returns false, and then MoveQueues and ResumeWatchers.
@@ -39,6 +39,8 @@ class TunReader {
 
   // Appends frames, which are valid until the next call. Returns true if this reader should read more.
   bool Receive(uint64_t queue_id, std::vector<datapath::Datagram>& frames);
+  // Adds the `time` that a Receive and its frames took to the queue's load.
+  void RecordBusyTime(uint64_t queue_id, Duration time);
   // As Receive, for any queue, but only with frames that have already left their device. Returns false if none has.
   bool ReceivePending(std::vector<datapath::Datagram>& frames);
   // Since the last ResumeWatchers.
@@ -47,13 +49,14 @@ class TunReader {
   void ResumeWatchers();
   // The next queue that is read at its home within a few milliseconds leaves it.
   void RequestOffload(Instant now);
-  bool HasMovingQueue() const { return !moving_queue_ids_.empty(); }
-  // Gives those queues to their other reader. Every received frame must have been sent, so that none is overtaken.
+  bool HasMovingQueue() const { return !moving_queues_.empty(); }
+  // Gives those queues to their next reader. Every received frame must have been sent, so that none is overtaken.
   void MoveQueues();
 
  private:
   struct Queue : Assignment {
     ArrivalBound& arrivals() const { return device->arrivals[index]; }
+    DeviceQueueState& state() const { return device->queue_states[index]; }
 
     Instant backlog_time{};   // When it last had a backlog or a high rate, or moved to this reader.
     size_t packet_count = 0;  // Since then.
@@ -62,7 +65,7 @@ class TunReader {
   };
 
   // Records a Receive of `packet_count` packets, and returns the reader for the next one.
-  const TunReader* SelectReader(Queue& queue, size_t packet_count);
+  TunReader* SelectReader(Queue& queue, size_t packet_count);
   // Keeps the ArrivalBounds of idle queues recent, while there is an external device.
   void ProbeExternalQueues();
   // Reads into `read_buffer_`, and returns as `read` does.
@@ -77,7 +80,7 @@ class TunReader {
   bool has_read_home_queue_ = false;
   std::optional<Instant> offload_expiry_;
   std::vector<uint64_t> emptied_queue_ids_;
-  std::vector<uint64_t> moving_queue_ids_;
+  std::vector<std::pair<uint64_t, TunReader*>> moving_queues_;  // IDs and next readers.
   EventLoop& loop_;
   Handlers handlers_;
   Timer probe_timer_{loop_};

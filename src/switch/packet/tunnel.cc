@@ -206,7 +206,8 @@ void TunnelCodec::EndSendSessions() {
   redirect_sessions_.clear();
 }
 
-[[gnu::noinline]] std::unique_ptr<AesGcm> TunnelCodec::DeriveCipher(const TunnelKey& key, const SessionName& session) const {
+[[gnu::noinline]] std::unique_ptr<AesGcm> TunnelCodec::DeriveCipher(const TunnelKey& key,
+                                                                    const SessionName& session) const {
   std::array<uint8_t, 12> name;
   Store<uint32_t>(name.data(), session.outer_address);
   Store<uint64_t>(&name[4], session.id_and_port);
@@ -226,8 +227,9 @@ void TunnelCodec::EndSendSessions() {
 AesGcm& TunnelCodec::WriteSessionFields(const Endpoint* redirected_sender, Endpoint peer, uint8_t* datagram) {
   SendSession& session = redirected_sender != nullptr ? redirect_sessions_[*redirected_sender] : own_session_;
   if (!session.cipher) [[unlikely]] {
-    const uint64_t id =
-        redirected_sender != nullptr ? uint64_t{redirected_sender->address} << 16 | (session_id_ & UINT16_MAX) : session_id_;
+    const uint64_t id = redirected_sender != nullptr
+                            ? uint64_t{redirected_sender->address} << 16 | (session_id_ & UINT16_MAX)
+                            : session_id_;
     session.id_and_port = id << 16 | (redirected_sender != nullptr ? *redirected_sender : options_.address).port;
     session.cipher = DeriveCipher(keys_.front(), {options_.address.address, session.id_and_port});
   }
@@ -296,7 +298,8 @@ void TunnelCodec::SealMessages(Endpoint peer, ByteSpan body, uint8_t* datagram) 
       cipher.Encrypt(MakeNonce(peer, datagram, kMessageHeaderSize), {datagram, tag}, body, tag + kTagSize), tag);
 }
 
-[[gnu::flatten]] void TunnelCodec::OpenDatagram(Endpoint outer_source, ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result) {
+[[gnu::flatten]] void TunnelCodec::OpenDatagram(Endpoint outer_source, ByteSpan datagram, uint8_t* plaintext,
+                                                TunnelDatagram& result) {
   SealedDatagram sealed(outer_source, options_.address, /*checks_replay=*/true);
   OpenSealed(sealed, datagram, plaintext, result);
 }

@@ -125,7 +125,7 @@ class TunnelCodec {
   SendSession own_session_;
   absl::flat_hash_map<SessionName, ReceiveSession> receive_sessions_;
   size_t pending_count_ = 0;
-  std::array<PendingPacket, 8> pending_packets_;  // So few that full-sized ones stay in the L1 cache.
+  std::array<PendingPacket, 8> pending_packets_;                  // So few that full-sized ones stay in the L1 cache.
   absl::flat_hash_map<Endpoint, SendSession> redirect_sessions_;  // By the packets' original sender.
   uint64_t session_id_;
   std::vector<TunnelKey> keys_;

@@ -228,6 +228,17 @@ TEST_F(TunnelTest, NoNonceRepeatsAcrossStartsWorkersPeersSessionsAndRotations) {
   }
 }
 
+TEST_F(TunnelTest, PendingPacketsAreSealedBeforeTheirSessionEnds) {
+  TunnelCodec codec({.cluster_id = "cluster", .address = kSender, .max_sequence = 20}, keys);
+  std::vector datagrams(100, Bytes(kPacketHeaderSize + inner.size()));
+  for (Bytes& datagram : datagrams) codec.StartSealing(header, kReceiver, inner, datagram.data());
+  codec.FinishSealing();
+  for (const Bytes& datagram : datagrams) {
+    ASSERT_EQ(OpenDatagram(datagram), Kind::kPacket);
+    EXPECT_TRUE(std::ranges::equal(opened.payload, inner));
+  }
+}
+
 TEST_F(TunnelTest, WorkersAcceptEachDatagramOnceInAnyOrder) {
   std::vector<Bytes> datagrams(20'000);
   std::ranges::generate(datagrams, [&] { return SealPacket(); });

@@ -131,7 +131,7 @@ void Worker::EncryptPackets() {
     }
     const size_t size = packet::kPacketHeaderSize + packet.bytes.size();
     codec.StartSealing(packet.header, packet.peer, packet.bytes,
-                     output.ReserveTunnel(packet.tenant, packet.peer, size, packet.flow_hash));
+                       output.ReserveTunnel(packet.tenant, packet.peer, size, packet.flow_hash));
   }
   codec.FinishSealing();
   tunnel_packets_.clear();

@@ -42,7 +42,8 @@ class alignas(64) Worker {
   // Only records what EncryptPackets will send, so that no shard is locked while the bytes are moved.
   void QueueTunnelPacket(TenantId tenant, Endpoint peer, const packet::PacketHeader& header, packet::ByteSpan ip_packet,
                          uint32_t flow_hash, uint16_t gso_size = 0) {
-    tunnel_packets_.emplace_back(header, tenant, peer, ip_packet, flow_hash, gso_size).header.flow_hash &= flow_hash_mask_;
+    tunnel_packets_.push_back({header, tenant, peer, ip_packet, flow_hash, gso_size});
+    tunnel_packets_.back().header.flow_hash &= flow_hash_mask_;
   }
   // Segments, encapsulates and encrypts those packets into the Output. It precedes ReleaseLocalCopies.
   void EncryptPackets();

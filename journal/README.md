@@ -80,6 +80,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Bounding the delay under overload](overload-control.md)
 - [Ethernet ports](ethernet-ports.md)
 - [Scaling the encrypted path](datapath-scaling.md)
+- [What a packet costs](packet-costs.md)
 - [The cost of opens and of revalidation](opens-and-revalidation.md)
 - [The kernel flow cache](kernel-flow-cache.md)
 - [External connections on the VM's host](translation.md)

@@ -127,6 +127,12 @@ The work was to find everything that the paused worker may be reading:
 | a departed tenant, and a tenant number that a restore has reused | erased or cleared when the shard is updated |
 | learned locations, peers' outages, the choice of holders | still need all shards. They wait, which delays no update. |
 
+### A pause before the backlog is taken
+
+A stress test that stops workers with `ptrace` lost 328 allowed packets in one run, the oldest of each flow. A worker that was paused between adopting its snapshots and taking the backlog later took all that had
+arrived meanwhile, and judged it at its old epoch, whose lease had expired. It now adopts the snapshots before each chunk, and leaves the rest to the control thread if the shard has become outdated.
+The same run then lost 14, which is about one batch in progress for each pause.
+
 ## What remains
 
 - A stalled shard delays the replacement of a failed holder, and the announcement of a migrated port, whose packets meanwhile pass its previous host.

@@ -118,7 +118,8 @@ def test_adoption_serves_novas_devices_and_leaves_the_others(tenant: Tenant, att
         wait_for_ping(guest, peer.address)
         assert "alias" not in run_ip("link", "show", unbound.host_device)
 
-        [holder] = set(list_device_holders("port\0adopt")) - {adopter.pid}
+        # The adopter forks only after the switch has accepted the device.
+        [holder] = wait_until(lambda: set(list_device_holders("port\0adopt")) - {adopter.pid}, "it has a holder")
         os.kill(holder, signal.SIGKILL)
         wait_until(lambda: set(list_device_holders("port\0adopt")) - {adopter.pid, holder}, "it has another holder")
         wait_for_ping(guest, peer.address)

@@ -43,3 +43,14 @@ Sockets for each worker doubled parallel TCP, and halved small packets, because 
 between workers undid that. Whole TCP bursts and in-place decryption show no gain beyond the noise here. `baseline` was not repeated after 86308b92.
 
 At 147a999f, small packets reached 10.3, 9.0 and 9.8 Mpps within a network, and 8.5, 9.8 and 9.0 across a router.
+
+## Routed packets, and 512 peers beside Open vSwitch (05e66285)
+
+8 workers or PMD threads, each system on 8.0 to 8.2 cores at 1 Mpps. Both have the same cheap peers.
+
+| | Epochwall | Open vSwitch |
+| --- | --- | --- |
+| small packets within a network; across a router, Mpps | 10.9, 11.2, 11.1; 10.8, 10.9, 11.9 | |
+| 512 peers, peak Mpps with p99 under 1 ms | 0.99, 0.99, 0.95 | 1.34, 1.53, 1.59 |
+| at 1 Mpps, p50 / p99 us | 131 / 590, 139 / 1,376, 139 / 786 | 47 / 262, 45 / 180, 39 / 148 |
+| at 0.1 Mpps | 29 / 393, 29 / 1,114, 26 / 221 | 18 / 148, 18 / 311, 17 / 102 |

@@ -92,3 +92,39 @@ The shorter queues also ended the drops of packets as stale under that overload.
 A gateway therefore cannot reach the small-packet rate of a switch whose VMs send GSO batches on the VM link. That would take AF_XDP on the uplink, and routing in the gateway.
 
 The run on idle cores stopped after that figure, because the load took the previous phase's late packets for wrong ones. It now waits until its queues are quiet.
+
+Before that, three shared cores gave 2.5 µs inbound and 5.3 outbound, against 2.8 and 5.1 for the VMs' switches. 250,000 to 300,000 SYNs a second at one gateway cost other ports none of 16,000 packets.
+
+## Peaks on an idle machine
+
+`bench/gateways.py --suite rates`, with one worker in each node and 64-byte packets. Cells are three runs, in thousands of packets a second, and then the gateways' CPU time for a packet in µs.
+The hypervisor withheld 1.5 to 3% of the CPU time in the first series, and 7% in the second run of the second.
+
+| | First series (05e66285) | The load polls (eb7988e5) |
+| --- | --- | --- |
+| one gateway, inbound | 350, 335, 416; 2.8, 2.8, 2.4 | 382, 225, 435; 2.6, 3.8, 2.3 |
+| three | 953, 962, 1,002; 2.9, 3.0, 2.9 | 1,051, 623, 922; 2.8, 4.3, 3.2 |
+| one gateway, outbound | 67, 77, 82; 14.3, 13.0, 12.0 | 168, 105, 145; 5.9, 8.5, 6.9 |
+| three | 186, 196, 212; 14.1, 14.2, 13.7 | 432, 392, 371; 6.8, 7.2, 7.7 |
+| one host behind three gateways, inbound | | 308, 303, 283; the host takes 3.4, 3.4, 3.7 |
+| the same, outbound | | 450, 455, 537; the host takes 2.3, 2.3, 1.9 |
+
+Half of the first outbound figure was the benchmark's. Its threads slept on the outside's device, so each of the gateway's writes woke an idle vCPU, which a NIC does not need. They now sleep on a timer.
+That is a correction of the measurement, and no gain for a user.
+
+**Outbound, the device is the bottleneck.** A saturated gateway on three shared cores takes 4.7 to 4.8 µs for a packet. 72% of it is `writev`, 10% `recvmmsg`, and 12% the gateway's own code.
+The write routes the packet in the gateway's namespace, and in this testbed also in the router's, which is 20 of the 72. Without any work in user space, a worker would gain only a fifth, and it needs three times its rate.
+
+| Attempt | Result |
+| --- | --- |
+| No early demultiplexing in the gateway's namespace, and no queueing discipline on the load's device | 4.55, 4.55, 4.59 µs against 4.69, 4.84, 4.81. Not kept: 5%, and part of it is the load's. |
+| Several packets for each write | The device takes one packet for each call, and only vhost-net can ask it to batch. Consecutive segments of one TCP stream are already joined. |
+| RPS or threaded NAPI on the device | Not built. It moves the routing to another core, as a second worker does. |
+| AF_XDP on the uplink | Not built. It is the one design that removes the write, and the gateway would then have to route and resolve neighbours itself. |
+
+**Three gateways carry 2.1 to 2.9 times one's inbound packets, and 2.5 to 2.8 times its outbound ones** (3.7 where the single gateway's run lost CPU time). Gateways share no state, and each saturates its core,
+so the ratio is 3 divided by the growth of a packet's CPU time, which is up to 40%. In this testbed they share one kernel, one router's namespace and 32 vCPUs with 8 switches and 16 threads of load. Which of these
+causes the growth was not separated, and gateways have not run on machines of their own.
+
+**The flood.** With 0.4M SYNs a second at one floating IP, the other ports lost nothing in six runs. With 2.0M to 2.4M, twice what the three gateways can read, they lost nothing in five runs, and 4,038 of 200,000 packets in the last run of the first series.
+The switches' counters explain at most 494 of those, and the gateways' do not separate them from the flood's. The load then did not report a loss's direction, as it now does. The first series also flooded just after an overload of SNAT opens.

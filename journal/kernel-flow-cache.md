@@ -35,13 +35,35 @@ that flow for as long as it is allowed. Its source port is the one that the swit
 
 ## Speed
 
-`docs/performance.md` has the figures, all from four busy cores. Streams match tuned VXLAN. HTTP (1.08x) and small packets (1.68x) miss the prototype's 1.33x and 2.7x.
+The first figures are from four busy cores, with one worker.
+
+| Case | With the cache | Tuned VXLAN |
+| --- | --- | --- |
+| 16 streams between 8 pairs, Gbit/s | 39.4, 33.7, 34.4 | 31.8, 26.8, 31.4 |
+| HTTP with 64 clients, thousands/s | 74, 77, 84 | 71, 78, 68 |
+| small packets, Mpps | 0.229, 0.225, 0.227 | 0.128, 0.135, 0.138 |
+
+With two workers the first two ratios were 1.01 and 0.77. Without the cache, those ports had 8.3 to 9.1 Gbit/s and 22,000 to 48,000 requests/s.
+
+Streams match tuned VXLAN. HTTP (1.08x) and small packets (1.68x) miss the prototype's 1.33x and 2.7x.
 
 - A small packet takes 8.8 us of the generator's cores against 14.8 us with VXLAN. Both include its send and receive on packet sockets, which the prototype's AF_XDP source and dropping sink made far cheaper. So the ratios are not comparable.
 - The profile is flat. The two programs have 6% and the hash lookups 5%. The device's packet sockets, which the prototype lacked, steer and filter every frame in both directions before they reject it.
-- At 0.1 Mpps each switch still uses 0.44 cores, for the flows below the threshold and for the refresh. Ten edits a second did not raise that, but raised the p99 latency from 5 or 6 ms to 9.
+- At 0.1 Mpps each switch still uses 0.44 cores, for the flows below the threshold and for the refresh. Ten edits a second lost and reordered no packet in three runs, and did not raise that, but raised the p99 latency from 5 or 6 ms to 9.
 - `bpf_redirect_peer` for delivery gave 0.224, 0.198, 0.276 Mpps, against 0.227: nothing that the noise lets one see. It also excludes TAP devices, so it is not used.
 - Not tried: `PACKET_FANOUT_FLAG_IGNORE_OUTGOING`, a lower threshold, and hundreds of peers. The kernel sends each packet alone, so their number should matter little.
+
+### On 32 idle vCPUs
+
+eb7988e5 with 8 workers. The hypervisor withheld 30% of the CPU time in the first run.
+
+| Case | With the cache | Tuned VXLAN | Ratio of the medians |
+| --- | --- | --- | --- |
+| 16 streams between 8 pairs, Gbit/s | 35.5, 42.8, 44.9 | 103, 115, 109 | 0.39 |
+| HTTP with 64 clients, thousands/s | 196, 233, 235 | 115, 161, 181 | 1.45 |
+| small packets, Mpps | 0.05, 0.65, 0.70 | 0.36, 0.50, 0.53 | 1.30 |
+
+At the peak of small packets the switch still uses 7.5 cores, because its workers poll for the flows below the threshold.
 
 ## Wrong guesses
 

@@ -33,3 +33,13 @@ One earlier run while the machine was overloaded (load average 45 to 63) gave me
 cores here, so it suffers far more from sharing them. Only the idle runs are a fair comparison.
 
 Three more idle runs at `c4f0558` are in [earlier-figures.md](earlier-figures.md#beside-ovn).
+
+## Version 0.4.0
+
+eb7988e5, `--seconds 15`, so a run has 51 timed edits. In a first run the hypervisor withheld 30% of the CPU time: OVN took 1,013 / 1,887 ms, and my limit of 90 s for the pair ended Epochwall's run.
+
+| | OVN | Epochwall |
+| --- | --- | --- |
+| enforced, p50 / max ms | 217 / 306, 224 / 301 | 9.2 / 19, 11.2 / 16 |
+| background edit acknowledged, p50 / p99 ms | 1.0 / 12, 1.0 / 12 | 3.9 / 14, 4.5 / 15 |
+| cores | 14.8, 14.5 | 1.7, 1.9 |

@@ -51,6 +51,25 @@ A SYN creates only a note, and the SYN-ACK an entry that is not established unti
 
 A packet with the outside looks up its assignment in the policy's tree, twice if it is inbound. An inbound SNAT packet also misses the cache in the index and in the table, because neither lookup is prefetched.
 
+## SNAT opens with sockets
+
+`bench/gateways.py --suite opens`: whole handshakes from 49 VMs on one host, through three gateways, on 32 idle vCPUs. The time is from the SYN until the outside has the ACK.
+
+| Workers | Offered a second | Lost, % | p99, ms | The host's CPU time for an open, µs |
+| --- | --- | --- | --- | --- |
+| 1, while each delivery woke a thread of the load (05e66285) | 50,000 | 27, 20, 20 | 455, 263, 310 | 27, 25, 25 |
+| 1 (eb7988e5) | 50,000 | 0, 8, 12 | 157, 166, 242 | 21, 22, 23 |
+| 1 | 100,000 for 1 s | 7, 7, 65 | 963, 896, 634 | 20, 20, 30 |
+| 4 | 50,000 | 0, 0, 0 | 19, 17, 18 | 100, 99, 100, with polling |
+| 4 | 100,000 for 1 s | 0, 0, 0 | 609, 447, 773 | 75, 66, 83 |
+
+So one worker opens 44,000 to 49,000 connections a second, and four open about 60,000 to 75,000. One saturated worker spends 36% in the kernel. The rest is flat: the largest items are `Table::FindAll` (4%)
+and the index of SNAT ports (3%), both cache misses. All three packets take the slow path, and one of them is held for its holders and judged again.
+
+Several workers gain little. In a profile of three workers on three shared cores, the waits for shards' locks and the polling lead, and each function of the slow path takes about eight times as long for an open as with one worker.
+I guessed that held packets were judged over and over, because a queue's pause between passes ignores the other queues. A counter showed under two replays for each open with one worker, and three to four with two.
+Multiplying the pause by the number of queues changed neither count, so it was not kept. What else multiplies that time is not known.
+
 ## Open
 
 - The simulator's external connections never close, and it has no fragments, ICMP, virtual IPs or restores for them. Only unit and end-to-end tests cover those.

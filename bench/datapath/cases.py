@@ -37,7 +37,7 @@ def summarize_step(step: Report | None, unit: str = "Mpps") -> Figures:
         return {unit: 0}
     return {unit: step["packets_per_second"] / 1e6, "cores": step["cpu_seconds"] / step["send_seconds"],
             "p50 us": step["p50_us"], "p99 us": step["p99_us"], "lost": step["lost"], "reordered": step["reordered"],
-            **({"failed below": step["failed_below"]} if "failed_below" in step else {})}
+            **{key.replace("_", " "): step[key] for key in ("failed_below", "omitted_record_share") if key in step}}
 
 
 def measure_peak(testbed: Testbed, first_rate: float, max_p99_us: float = math.inf, **options: object) -> Figures:
@@ -55,8 +55,11 @@ def run_handshakes(start_testbed: Callable[[], AbstractContextManager[Testbed]],
     with start_testbed() as testbed:
         time.sleep(LEASE_SECONDS)  # Until then, packets from the new ports are recorded as after a migration.
         testbed.open_connections(8000)
-        return testbed.run_load(phase="handshake", first_connection=testbed.connection_count, rate=rate,
+        step = testbed.run_load(phase="handshake", first_connection=testbed.connection_count, rate=rate,
                                 connection_count=min(int(rate / 2), MAX_HANDSHAKE_COUNT))
+        if isinstance(testbed, EpochwallTestbed) and sum(counts := testbed.count_flow_records()):
+            step["omitted_record_share"] = counts[1] / sum(counts)
+        return step
 
 
 def measure_edit(testbed: EpochwallTestbed, rate: float, prefix_count: int, **options: object) -> Figures:

@@ -13,6 +13,7 @@ from pathlib import Path
 from guests import SERVICE_PORTS, Guest, GuestPair, run_command
 from load_driver import CHEAP_PEER_PORT, Layout, Report, Testbed
 from support.cluster import Cluster
+from support.flow_logs import create_log
 from support.namespace_vm import NamespaceVm
 from support.packets import SYN, build_tcp
 from support.programs import BUILD_DIRECTORY
@@ -35,7 +36,7 @@ def get_config_path(cluster: Cluster, name: str) -> Path:
     return cluster.directory / "nodes" / name / "config.json"
 
 
-def restart_with_settings(cluster: Cluster, names: Sequence[str], fields: Mapping[str, int | None]) -> None:
+def restart_with_settings(cluster: Cluster, names: Sequence[str], fields: Mapping[str, object]) -> None:
     for name in names:
         path = get_config_path(cluster, name)
         config = json.loads(path.read_text())
@@ -108,6 +109,12 @@ class EpochwallTestbed(Testbed):
     def get_metric(self, name: str) -> float:
         return self.cluster.fetch_metrics("switch-0")[f"epochwall_{name}"]
 
+    def count_flow_records(self) -> tuple[float, float]:
+        """Return how many the first switch has written, and how many it has omitted."""
+        metrics = self.cluster.fetch_metrics("switch-0")
+        return (metrics.get("epochwall_switch_flow_records_total", 0),
+                sum(count for name, count in metrics.items() if "omitted_flow_records" in name))
+
     def attach_guest(self, stack: ExitStack, host_index: int) -> Guest:
         vm = NamespaceVm(self.tenant, host_index, [self.group_id])
         stack.callback(vm.close)
@@ -177,7 +184,8 @@ class EpochwallTestbed(Testbed):
 
 @contextmanager
 def run_epochwall(layout: Layout, build_directory: Path = BUILD_DIRECTORY,
-                  is_polling: bool = False) -> Iterator[EpochwallTestbed]:
+                  is_polling: bool = False, flow_record_rate: int = 0) -> Iterator[EpochwallTestbed]:
+    """With a `flow_record_rate`, every connection is logged, and each switch writes that many records a second."""
     with tempfile.TemporaryDirectory(prefix="epochwall-datapath-") as directory:
         cluster = Cluster(Path(directory), build_directory)
         try:
@@ -188,7 +196,13 @@ def run_epochwall(layout: Layout, build_directory: Path = BUILD_DIRECTORY,
             if is_polling:
                 restart_with_settings(cluster, cluster.get_node_names("switch")[:layout.peer_count + 1],
                                       {"busy_poll_microseconds": 10_000})
-            yield EpochwallTestbed(cluster, layout)
+            if flow_record_rate:
+                restart_with_settings(cluster, cluster.get_node_names("switch"),
+                                      {"flow_log": {"records_per_second": flow_record_rate, "max_mebibytes": 256}})
+            testbed = EpochwallTestbed(cluster, layout)
+            if flow_record_rate:
+                create_log(testbed.api)
+            yield testbed
         finally:
             Cluster(cluster.directory).destroy()  # With this build, whose options are known.
 

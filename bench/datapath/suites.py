@@ -194,24 +194,25 @@ def run_flood_suite(setup: Setup) -> Results:
 
 
 EPOCHWALL_SYSTEMS = ["epochwall", "baseline"]
+LOGGING_SYSTEMS = ["logged", "unlimited"]
 PACKET_SYSTEMS = [*EPOCHWALL_SYSTEMS, "ovs", "null", "loopback"]
 GUEST_SYSTEMS = [*EPOCHWALL_SYSTEMS, "ovs", "kernel", "tuned", "wireguard", "ethernet", "cached"]
 
 # Each suite, and the systems that it can measure.
 SUITES: dict[str, tuple[Callable[[Setup], Results], list[str]]] = {
     "roofline": (run_roofline_suite, ["loopback"]),
-    "small": (run_small_suite, [*PACKET_SYSTEMS, "tuned", "ethernet", "cached"]),
+    "small": (run_small_suite, [*PACKET_SYSTEMS, *LOGGING_SYSTEMS, "tuned", "ethernet", "cached"]),
     "mixed": (run_mixed_suite, PACKET_SYSTEMS),
     "busy-vm": (run_busy_vm_suite, PACKET_SYSTEMS),
     "routed": (run_routed_suite, ["epochwall"]),
     "scattered": (run_scattered_suite, PACKET_SYSTEMS),
-    "handshakes": (run_handshake_suite, PACKET_SYSTEMS),
+    "handshakes": (run_handshake_suite, [*PACKET_SYSTEMS, *LOGGING_SYSTEMS]),
     "latency": (run_latency_suite, [*PACKET_SYSTEMS, "polling"]),
     "tcp": (run_tcp_suite, GUEST_SYSTEMS),
     "streams": (run_stream_suite, GUEST_SYSTEMS),
     "http": (run_http_suite, GUEST_SYSTEMS),
     "applications": (run_application_suite, [*GUEST_SYSTEMS, "polling"]),
-    "storm": (run_storm_suite, EPOCHWALL_SYSTEMS),
+    "storm": (run_storm_suite, [*EPOCHWALL_SYSTEMS, "logged"]),
     "edits": (run_edit_suite, ["ethernet", "cached"]),
     "idle": (run_idle_suite, EPOCHWALL_SYSTEMS),
     "memory": (run_memory_suite, EPOCHWALL_SYSTEMS),

@@ -30,6 +30,8 @@ def describe_ethernet(is_cached: bool) -> System:
 SYSTEMS = {
     "epochwall": describe_epochwall(),
     "polling": describe_epochwall(is_polling=True),
+    "logged": System(partial(run_epochwall, flow_record_rate=10_000)),
+    "unlimited": System(partial(run_epochwall, flow_record_rate=100_000_000)),
     "ethernet": describe_ethernet(is_cached=False),
     "cached": describe_ethernet(is_cached=True),
     "ovs": System(run_open_vswitch, connect_ovs_guests, first_rate=150_000),

@@ -46,7 +46,7 @@ bool Editor::CreateTenants() {
   }
   history_.shared.Submit(world_.now(), {});
   client_.Send("POST", "/v1/transactions", Wrap("operations", operations),
-               [this](Epoch, const json::value&) { history_.shared.Acknowledge(world_.now()); });
+               [this](Epoch epoch, const json::value&) { history_.shared.Acknowledge(world_.now(), epoch); });
   if (!wait_for_answers()) return false;
   for (size_t tenant = 0; tenant < kTenantCount; ++tenant) {
     client_.Send("POST", "/v1/projects", Wrap("project", Wrap("name", json::string(fmt::format("tenant-{}", tenant)))),
@@ -72,6 +72,8 @@ void Editor::CreateTenant(size_t tenant, const std::string& project_id) {
          {"ip_version", history_.is_ipv6 ? 6 : 4},
          {"cidr", history_.is_ipv6 ? fmt::format("fd00:0:0:{}::/64", network) : fmt::format("10.0.{}.0/24", network)}});
   }
+  project_ids_[tenant] = project_id;
+  if (world_.profile().has_flow_logs) create("log/logs", "log", {{"resource_type", "security_group"}});
   TenantPolicy policy;
   if (history_.has_routers) {
     for (size_t router = 0; router < kRouterCount; ++router)
@@ -241,7 +243,7 @@ void Editor::SubmitTenantPolicy(size_t tenant, const TenantPolicy& policy, const
   client_.Send("POST", "/v1/transactions", Wrap("operations", operations),
                [this, tenant, policy, next = std::move(next)](Epoch epoch, const json::value& body) {
                  world_.Trace("tenant {}: acknowledged as epoch {}", tenant, epoch);
-                 history_.tenants[tenant].Acknowledge(world_.now());
+                 history_.tenants[tenant].Acknowledge(world_.now(), epoch);
                  for (const json::value& result : body.at("results").as_array()) {
                    const json::value* port = result.is_object() ? result.get_object().if_contains("port") : nullptr;
                    if (port == nullptr) continue;
@@ -315,7 +317,7 @@ void Editor::ToggleSharedGroup(Action on_acknowledged) {
   client_.Send("POST", "/v1/transactions", Wrap("operations", operations),
                [this, next = std::move(on_acknowledged)](Epoch epoch, const json::value&) {
                  world_.Trace("operator: acknowledged as epoch {}", epoch);
-                 history_.shared.Acknowledge(world_.now());
+                 history_.shared.Acknowledge(world_.now(), epoch);
                  next();
                });
 }

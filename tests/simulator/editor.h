@@ -50,6 +50,7 @@ class Editor {
   // 0 if the port is not registered yet.
   PortId FindPort(const VmId& vm) const;
   const std::map<PortId, VmId>& ports() const { return ports_; }
+  const std::string& GetProjectId(size_t tenant) const { return project_ids_[tenant]; }
   bool has_zone_labels() const { return has_zone_labels_; }
   const History& history() const { return history_; }
   const ApiClient& client() const { return client_; }
@@ -78,6 +79,7 @@ class Editor {
   std::array<std::deque<std::pair<Edit, Action>>, kTenantCount> queues_;  // The first has been submitted.
   std::array<std::array<Attachment, kSlotCount>, kTenantCount> attachments_;
   std::map<PortId, VmId> ports_;
+  std::array<std::string, kTenantCount> project_ids_;
 };
 
 }  // namespace epochwall::simulator

@@ -7,6 +7,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/ids.h"
 #include "common/ip_address.h"
 #include "common/mac_address.h"
 #include "world.h"
@@ -161,7 +162,14 @@ template <typename Policy>
 class Timeline {
  public:
   void Submit(RealTime now, const Policy& policy) { versions_.push_back({policy, now, RealTime::max()}); }
-  void Acknowledge(RealTime now) { versions_.back().acknowledged_at = now; }
+  void Acknowledge(RealTime now, Epoch epoch) {
+    versions_.back().acknowledged_at = now;
+    versions_.back().epoch = epoch;
+  }
+  // Every version must be acknowledged, and the first by `epoch`.
+  const Policy& GetAtEpoch(Epoch epoch) const {
+    return std::prev(std::ranges::upper_bound(versions_, epoch, {}, &Version::epoch))->policy;
+  }
   const Policy& GetLatest() const { return versions_.back().policy; }
 
   // Whether `predicate` holds for any version that a host may enforce between `start` and `end`.
@@ -184,6 +192,7 @@ class Timeline {
     Policy policy;
     RealTime submitted_at;
     RealTime acknowledged_at;
+    Epoch epoch = 0;
   };
 
   std::vector<Version> versions_;
@@ -194,6 +203,11 @@ struct History {
     const auto allows = [&](const auto& policy) { return policy.Allows(opener, responder); };
     return tenants[opener.vm.tenant].HasEnforceableVersion(time, time, allows) &&
            shared.HasEnforceableVersion(time, time, allows);
+  }
+
+  bool Allows(Epoch epoch, const VmAddress& opener, const VmAddress& responder) const {
+    return tenants[opener.vm.tenant].GetAtEpoch(epoch).Allows(opener, responder) &&
+           shared.GetAtEpoch(epoch).Allows(opener, responder);
   }
 
   bool MustAllow(RealTime start, RealTime end, const VmAddress& opener, const VmAddress& responder) const {

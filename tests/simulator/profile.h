@@ -35,6 +35,7 @@ struct Profile {
   double port_edit_probability = 0.06;
   double router_edit_probability = 0;  // Unless it is 0, each tenant has several networks and routers.
   bool has_ethernet_ports = false;
+  bool has_flow_logs = false;
   Duration max_edit_interval = 600ms;
   size_t initial_flow_count = 0;
   size_t max_live_flow_count = 24;
@@ -98,6 +99,12 @@ constexpr Profile AddRouters(Profile profile, std::string_view name) {
   return profile;
 }
 
+constexpr Profile MakeFlowLogsProfile() {
+  Profile profile = AddRouters(kRecoveryProfile, "flow-logs");
+  profile.has_flow_logs = true;
+  return profile;
+}
+
 inline constexpr Profile kDefaultProfile{
     .name = "default", .min_required_share = 0.25, .min_forbidden_share = 0.27, .min_restored_share = 0.06};
 
@@ -123,6 +130,7 @@ inline constexpr std::array kProfiles{
     AddRouters(kDefaultProfile, "routers"),
     AddRouters(kRecoveryProfile, "routers-recovery"),
     MakeZonesProfile(),
+    MakeFlowLogsProfile(),
     Profile{.name = "leases",
             .min_required_share = 0.16,
             .min_forbidden_share = 0.2,

@@ -1,6 +1,7 @@
 #include "random_run.h"
 
 #include "edge/edge_run.h"
+#include "oracle/flow_record_checker.h"
 #include "random_editor.h"
 #include "random_faults.h"
 
@@ -42,6 +43,7 @@ class RandomRun {
       traffic_.SendFromBothEndsOfEachFlow();
     }
     world_.RunFor(200ms);
+    if (world_.profile().has_flow_logs) CheckFlowRecords(fleet_, editor_);
     return nullptr;
   }
 

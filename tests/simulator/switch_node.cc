@@ -28,6 +28,10 @@ void SwitchNode::CreateProcess() {
                                        .relays = deployment_.relays,
                                        .leaves = deployment_.leaves};
   options.datapath.is_gateway = is_gateway_;
+  if (world().profile().has_flow_logs) {
+    options.datapath.flow_log_queue = std::make_shared<datapath::FlowLogQueue>();
+    flow_log_queues_.emplace(world().now(), options.datapath.flow_log_queue);
+  }
   // A restart may change the number of shards.
   worker_count_ = options.datapath.worker_count = 1 + world().random().DrawNumber() % kMaxWorkerCount;
   if (deployment_.has_small_limits) {

@@ -3,6 +3,7 @@
 
 #include "control_nodes.h"
 #include "switch/core/switch_core.h"
+#include "switch/pipeline/flow_log_queue.h"
 #include "tunnel_tap.h"
 
 namespace epochwall::simulator {
@@ -67,6 +68,9 @@ class SwitchNode final : public Node,
   void RestoreOldPolicyCache() { ReplacePolicyCache(old_policy_cache_); }
   void TruncatePolicyCache(double kept_fraction);
   void SaveOldPolicyCache() { old_policy_cache_ = policy_cache_; }
+
+  // One for each process so far, by its start time.
+  const auto& flow_log_queues() const { return flow_log_queues_; }
 
   // The last time that the table was wiped, or the policy cache lost an update which a process had applied.
   RealTime GetStateLossTime() const { return std::max(wiped_at_, policy_lost_at_); }
@@ -144,6 +148,7 @@ class SwitchNode final : public Node,
   RealTime earlier_contact_time_ = RealTime::min();
   std::function<Duration()> start_pause_;
   uint64_t traced_drop_sequence_ = 0;
+  std::multimap<RealTime, std::shared_ptr<datapath::FlowLogQueue>> flow_log_queues_;
 
   std::optional<conntrack::MemoryStorage> storage_;
   std::optional<Transport> transport_;

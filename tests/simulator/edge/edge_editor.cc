@@ -185,14 +185,14 @@ void EdgeEditor::AllocateFloatingIp(size_t tenant, size_t index, std::optional<I
                             {"floating_network_id", MakeId(Kind::kExternalNetwork)},
                             {"floating_ip_address", requested_address ? requested_address->ToString() : ""}};
   client_.Send("POST", "/v2.0/floatingips", Wrap("floatingip", fields),
-               [this, tenant, index, submitted_at = world_.now()](Epoch, const json::value& body) {
+               [this, tenant, index, submitted_at = world_.now()](Epoch epoch, const json::value& body) {
                  const IpAddress address = ReadAddress(body.at("floatingip").at("floating_ip_address"));
                  world_.Trace("tenant {}: floating IP {} is {}", tenant, index, address.ToString());
                  tenures_.emplace(address, AddressTenure{tenant, false, submitted_at});
                  EdgePolicy next = GetTimeline(tenant).GetLatest();
                  next.floating_addresses[index] = address;
                  tenants_[tenant].timeline.Submit(world_.now(), next);
-                 tenants_[tenant].timeline.Acknowledge(world_.now());
+                 tenants_[tenant].timeline.Acknowledge(world_.now(), epoch);
                  tenants_[tenant].is_editing = false;
                });
 }
@@ -260,7 +260,7 @@ void EdgeEditor::SendOperations(size_t tenant, const EdgePolicy& next, const jso
                [this, tenant, next, submitted_at = world_.now()](Epoch epoch, const json::value& body) {
                  world_.Trace("tenant {}: acknowledged as epoch {}", tenant, epoch);
                  tenants_[tenant].is_editing = false;
-                 tenants_[tenant].timeline.Acknowledge(world_.now());
+                 tenants_[tenant].timeline.Acknowledge(world_.now(), epoch);
                  for (const json::value& result : body.at("results").as_array()) {
                    if (result.is_object()) ReadResult(tenant, result, submitted_at);
                  }

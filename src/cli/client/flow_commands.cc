@@ -150,7 +150,8 @@ void RegisterFlowCommand(CLI::App& app) {
   flows.AddOption("--event", &FlowOptions::events, "open, deny, cut, resume or close; separate several with commas")
       ->delimiter(',')
       ->type_name("NAME");
-  add_filter("--epoch", "epoch", "EPOCH", "Every connection that this edit cut or resumed");
+  add_filter("--epoch", "epoch", "EPOCH",
+             "The cuts and resumptions that this edit caused or, if they show a range of epochs, may have caused");
   add_filter("--port", "port", "NAME|ID", "Either end is this port");
   add_filter("--address", "address", "PREFIX", "An address is in this prefix");
   add_filter("--protocol", "protocol", "NAME|NUMBER", "Of this protocol");

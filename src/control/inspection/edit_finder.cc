@@ -13,22 +13,27 @@ namespace {
 constexpr size_t kMaxRowCount = 32;
 constexpr size_t kMaxParsedBytes = 64 << 10;
 
-bool MayChangeVerdict(const proto::ResourceChange& change, uint64_t project) {
+bool MayChangeVerdict(const proto::ResourceChange& change, uint64_t project, bool is_allowed) {
   const proto::Resource& subject = api::GetSubject(change);
   if (subject.project().number() != project) return subject.address_group().shared();
+  const bool is_creation = !change.has_before();
+  // A new rule brings only its own action, and a deleted one only the opposite.
+  if (subject.has_rule() && is_creation == change.has_after())
+    return ((subject.rule().rule().action() == proto::Rule::ALLOW) == is_creation) == is_allowed;
+  if (is_creation && (subject.has_network() || (subject.has_port() && !subject.port().has_router()))) return false;
   return !subject.has_log() && !subject.has_security_group() && !subject.has_project_settings() &&
          !subject.has_qos_policy();
 }
 
 }  // namespace
 
-const EditRange& EditFinder::FindEdits(uint64_t project, Epoch first_epoch, Epoch last_epoch) {
-  const auto [position, is_new] = ranges_.try_emplace({project, first_epoch, last_epoch});
-  if (is_new) position->second = ReadHistory(project, first_epoch, last_epoch);
+const EditRange& EditFinder::FindEdits(uint64_t project, bool is_allowed, Epoch first_epoch, Epoch last_epoch) {
+  const auto [position, is_new] = ranges_.try_emplace({project, is_allowed, first_epoch, last_epoch});
+  if (is_new) position->second = ReadHistory(project, is_allowed, first_epoch, last_epoch);
   return position->second;
 }
 
-EditRange EditFinder::ReadHistory(uint64_t project, Epoch first_epoch, Epoch last_epoch) const {
+EditRange EditFinder::ReadHistory(uint64_t project, bool is_allowed, Epoch first_epoch, Epoch last_epoch) const {
   const api::RowStore& store = inspection_.catalog().GetRows();
   EditRange whole_range{first_epoch, last_epoch};
   // A restore changes the policy without an edit.
@@ -45,7 +50,8 @@ EditRange EditFinder::ReadHistory(uint64_t project, Epoch first_epoch, Epoch las
       json::object edit{{"epoch", row->key.epoch}, {"time", api::FormatTime(row->key.time)}};
       if ((byte_count += row->value.size()) <= kMaxParsedBytes) {
         const auto entry = api::ParseRow<proto::HistoryEntry>(row->value);
-        if (std::ranges::none_of(entry.changes(), [&](const auto& each) { return MayChangeVerdict(each, project); }))
+        if (std::ranges::none_of(entry.changes(),
+                                 [&](const auto& each) { return MayChangeVerdict(each, project, is_allowed); }))
           continue;
         edit["actor"] = entry.actor();
         edit["request"] = entry.request();

@@ -20,14 +20,14 @@ class EditFinder {
  public:
   explicit EditFinder(const Inspection& inspection) : inspection_(inspection) {}
 
-  // The part of the range from the first to the last edit that can have changed a verdict of `project`.
-  const EditRange& FindEdits(uint64_t project, Epoch first_epoch, Epoch last_epoch);
+  // The part of the range from the first to the last edit that can have changed a verdict of `project` to `is_allowed`.
+  const EditRange& FindEdits(uint64_t project, bool is_allowed, Epoch first_epoch, Epoch last_epoch);
 
  private:
-  EditRange ReadHistory(uint64_t project, Epoch first_epoch, Epoch last_epoch) const;
+  EditRange ReadHistory(uint64_t project, bool is_allowed, Epoch first_epoch, Epoch last_epoch) const;
 
   const Inspection& inspection_;
-  std::map<std::tuple<uint64_t, Epoch, Epoch>, EditRange> ranges_;
+  std::map<std::tuple<uint64_t, bool, Epoch, Epoch>, EditRange> ranges_;
 };
 
 }  // namespace epochwall::inspection

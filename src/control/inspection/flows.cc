@@ -92,7 +92,8 @@ class FlowRenderer {
     line_ = &line;
     project_ = FindProject(std::string(GetText(line, "project_id")));
     edits_ = line.contains("first_epoch")
-                 ? &edit_finder_.FindEdits(project_, GetNumber(line, "first_epoch"), GetNumber(line, "epoch"))
+                 ? &edit_finder_.FindEdits(project_, GetText(line, "event") == "resume", GetNumber(line, "first_epoch"),
+                                           GetNumber(line, "epoch"))
                  : nullptr;
     if (epoch != 0 && (edits_ == nullptr || epoch < edits_->first_epoch || epoch > edits_->last_epoch))
       return std::nullopt;
@@ -165,6 +166,7 @@ class FlowRenderer {
     json::object end = RenderAddress(name);
     const uint64_t number = GetNumber(*line_, name + "_port_number");
     end["port_id"] = RenderId(number, proto::Resource::kPort);
+    end["port_number"] = GetField(*line_, name + "_port_number");
     const proto::Resource* const port = FindResource(number, proto::Resource::kPort);
     end["port_name"] = port != nullptr ? json::value(port->name()) : json::value();
     return end;
@@ -174,7 +176,9 @@ class FlowRenderer {
     return {{"allowed", is_allowed},
             {"epoch", GetNumber(*line_, prefix + "epoch")},
             {"egress_rule_id", RenderId(GetNumber(*line_, prefix + "egress_rule_number"), proto::Resource::kRule)},
-            {"ingress_rule_id", RenderId(GetNumber(*line_, prefix + "ingress_rule_number"), proto::Resource::kRule)}};
+            {"ingress_rule_id", RenderId(GetNumber(*line_, prefix + "ingress_rule_number"), proto::Resource::kRule)},
+            {"egress_rule_number", GetField(*line_, prefix + "egress_rule_number")},
+            {"ingress_rule_number", GetField(*line_, prefix + "ingress_rule_number")}};
   }
 
   const Inspection& inspection_;

@@ -80,8 +80,9 @@ EditReach Scope::Apply(ScopeEdit& edit, WorkBudget& budget) {
 }
 
 void Scope::RecordChange(Epoch epoch, const EditReach& reach, Epoch base_epoch) {
-  if (last_change() != epoch && (reach.has_port_removal() || !reach.IsEmpty())) {
-    previous_change_ = last_change();
+  const Epoch previous_change = std::max(last_change_, last_removal_);
+  if (previous_change != epoch && (reach.has_port_removal() || !reach.IsEmpty())) {
+    previous_change_ = previous_change;
     last_change_base_ = base_epoch;
   }
   if (reach.has_port_removal()) last_removal_ = epoch;

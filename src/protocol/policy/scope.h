@@ -44,12 +44,13 @@ class Scope {
   Scope(ScopeId id, bool classifies) : id_(id), classifies_(classifies) {}
 
   ScopeId id() const { return id_; }
-  // A verdict computed at this epoch or a later one still holds at the store's applied_epoch.
-  Epoch last_change() const { return std::max(last_change_, last_removal_); }
+  // A verdict computed at this epoch or a later one still holds at the store's applied_epoch. Several updates of a
+  // lagging tenant may have one epoch, so only the limit of `max_epoch` makes each of them change it.
+  Epoch last_change() const { return std::min(std::max(last_change_, last_removal_), max_epoch_); }
   // The last_change before the current one, and the store's applied_epoch when it began to apply the current one.
   Epoch previous_change() const { return previous_change_; }
   Epoch last_change_base() const { return last_change_base_; }
-  // As last_change, for the verdicts of one port's connections, and never later.
+  // As last_change, for the verdicts of one port's connections, but without that limit.
   Epoch GetLastChange(const Port& port) const { return std::max(GetLastChangeBesideRemovals(port), last_removal_); }
   // The same for those of its connections whose other port still exists.
   Epoch GetLastChangeBesideRemovals(const Port& port) const {
@@ -116,7 +117,7 @@ class Scope {
   // or, without `classifies`, whose hosts need the edit at once. If it throws WorkBudget::Exceeded, the scope must be
   // discarded.
   EditReach Apply(ScopeEdit& edit, WorkBudget& budget);
-  void RecordChange(Epoch epoch, const EditReach& reach, Epoch base_epoch = 0);
+  void RecordChange(Epoch epoch, const EditReach& reach, Epoch base_epoch);
   // For a version that was copied from an earlier state of `current`.
   void CopyChangeEpochs(const Scope& current);
   // 0 ends the lag.

@@ -84,17 +84,10 @@ FlowCounters* FlowLogger::FindOrAdoptCounters(const LocalPort& port, Slot slot) 
                         .last_unix_ns = GetUnixNanoseconds(),
                         .events = SelectEvents(port, entry.remote_port)};
   if (counters.events == 0) return nullptr;
-  // It starts with the newest verdict that is known, or else with the oldest that can be computed.
-  const PolicyHistory& history = port.flow_log->history;
-  const Epoch admission_epoch = table_.GetProvenance(slot).admission_epoch;
-  counters.known_epoch = std::max({entry.GetVerdictEpoch(), admission_epoch, history.oldest_epoch()});
-  if (counters.known_epoch == entry.GetVerdictEpoch()) {
-    counters.is_cut = !entry.IsAllowed();
-  } else if (counters.known_epoch != admission_epoch) {
-    const policy::Verdict verdict = history.ComputeOldestVerdict(DescribeEnds(port, slot));
-    AddScanCost(verdict);
-    counters.is_cut = !verdict.IsAllowed();
-  }
+  // A restored entry has no verdict. If it is denied, its previous table may not have seen the edit.
+  counters.is_cut = entry.GetVerdictEpoch() != 0 && !entry.IsAllowed();
+  counters.known_epoch =
+      entry.GetVerdictEpoch() != 0 ? entry.GetVerdictEpoch() : table_.GetProvenance(slot).admission_epoch;
   return StartCounters(port, slot, counters);
 }
 
@@ -145,9 +138,9 @@ void FlowLogger::AddCloseRecord(const LocalPort& port, Slot slot, const FlowCoun
 }
 
 void FlowLogger::RecordLoggedClose(const LocalPort& port, Slot slot, CloseReason reason) {
-  // Without a packet, a restored connection has no counters yet.
-  FlowCounters* const counters =
-      reason == CloseReason::kPortMissing ? FindOrAdoptCounters(port, slot) : table_.FindCounters(slot);
+  // The scan may not have reached a restored connection yet.
+  const bool may_adopt = reason == CloseReason::kPortMissing || reason == CloseReason::kDeleted;
+  FlowCounters* const counters = may_adopt ? FindOrAdoptCounters(port, slot) : table_.FindCounters(slot);
   if (counters == nullptr) return;
   // All connections of a port end within one call, which has no time for their verdicts.
   if (reason != CloseReason::kPortUnbound) RefreshVerdict(port, slot, *counters);

@@ -46,6 +46,7 @@ struct ProjectLog {
   bool is_scanned = false;    // It is in FlowLogger::scanned_projects_.
   uint32_t cursor = 0;
   std::shared_ptr<void> scan_pin;
+  absl::btree_set<PortId> restoring_ports;  // Scanned again once all their entries have arrived.
 };
 
 class FlowLogger {
@@ -103,6 +104,11 @@ class FlowLogger {
   }
   void PutCounters(const LocalPort& port, Slot slot, const conntrack::FlowCounters& counters);
 
+  // For each port, about once a second.
+  void MaintainPort(const LocalPort& port) {
+    if (port.flow_log != nullptr && port.replicas->IsRestored() && port.flow_log->restoring_ports.erase(port.id) != 0)
+      RequestScan(port);
+  }
   void Tick();
   // Hands the records to the writer.
   void Flush() {

@@ -36,6 +36,7 @@ void FlowLogger::SetProject(LocalPort& port, ProjectLog* project) {
   }
   previous->pass_ports.erase(port.id);
   previous->changed_ports.erase(port.id);
+  previous->restoring_ports.erase(port.id);
   if (--previous->port_count > 0) return;
   previous->history.Clear(batch_.garbage);
   std::erase(scanned_projects_, previous);
@@ -80,6 +81,7 @@ void FlowLogger::RefreshTenant(TenantId id) {
 void FlowLogger::RequestScan(const LocalPort& port) {
   ProjectLog& project = *port.flow_log;
   project.changed_ports.insert(port.id);
+  if (!port.replicas->IsRestored()) project.restoring_ports.insert(port.id);
   if (std::exchange(project.is_scanned, true)) return;
   if (scanned_projects_.empty()) next_scan_time_ = std::max(next_scan_time_, context_.now + kScanDelay);
   scanned_projects_.push_back(&project);

@@ -233,6 +233,19 @@ TEST_P(FlowLogTest, CutOfAnIdleConnectionIsRecordedAfterAWipe) {
   EXPECT_EQ(records[0].first_epoch, epoch);
 }
 
+TEST_P(FlowLogTest, CutWhileTheSwitchIsDownIsRecordedAfterItsWipe) {
+  ConnectAndDiscardRecord();
+  const Epoch admission_epoch = records[0].verdict.epoch;
+  fleet.Run(1s);
+  fleet.Kill(client.host_index);
+  const Epoch epoch = fleet.Commit(1, {server.DeleteRule(kIngress)});
+  WipeAndStart({client.host_index});
+  ASSERT_THAT(TakeEvents(3s), ElementsAre("cut no_ingress_rule"));
+  EXPECT_EQ(std::pair(records[0].first_epoch, records[0].verdict.epoch), std::pair(admission_epoch + 1, epoch));
+  DeleteConnections({0, 1});
+  EXPECT_THAT(TakeEvents(), ElementsAre("close deleted"));
+}
+
 TEST_P(FlowLogTest, DeletionOfTheRespondersPortCutsAndCloses) {
   ConnectAndDiscardRecord();
   const Epoch epoch = fleet.Commit(1, {DeletePort(server)});

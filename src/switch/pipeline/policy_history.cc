@@ -13,12 +13,12 @@ constexpr uint32_t kMaxVisitCount = 4096;
 void PolicyHistory::Update(const policy::Scope& scope, Epoch epoch, Garbage& garbage) {
   const Epoch confirmed_epoch = std::exchange(confirmed_epoch_, epoch);
   if (versions_.empty()) return versions_.push_back({std::make_shared<policy::Scope>(scope), 0, epoch});
-  const Epoch last_change = versions_.back().scope->last_change();
-  if (scope.last_change() == last_change)
+  const policy::Scope& previous = *versions_.back().scope;
+  const Epoch change_epoch = scope.last_change();
+  if (change_epoch == previous.last_change())
     return garbage.push_back(std::exchange(versions_.back().scope, std::make_shared<policy::Scope>(scope)));
   // A busy shard may skip an update.
-  const Epoch base_epoch = scope.previous_change() == last_change ? scope.last_change_base() : 0;
-  const Epoch change_epoch = std::min(scope.last_change(), epoch);
+  const Epoch base_epoch = scope.previous_change() == previous.last_change() ? scope.last_change_base() : 0;
   versions_.push_back({std::make_shared<policy::Scope>(scope),
                        std::min(std::max(confirmed_epoch, base_epoch) + 1, change_epoch), change_epoch});
   if (versions_.size() > kMaxVersionCount) EraseOldest(garbage);

@@ -34,11 +34,9 @@ class PolicyHistory {
   void Clear(Garbage& garbage);
 
   // The rest needs a version.
-  Epoch oldest_epoch() const { return versions_.front().epoch; }
   Epoch newest_epoch() const { return versions_.back().epoch; }
   // In the newest version that has it. Null if there is none.
   const policy::Assignment* FindAssignment(PortId number) const;
-  policy::Verdict ComputeOldestVerdict(const Connection& connection) const { return ComputeVerdict(0, connection); }
   policy::Verdict ComputeNewestVerdict(const Connection& connection) const {
     return ComputeVerdict(versions_.size() - 1, connection);
   }

@@ -1,6 +1,6 @@
 // A tenant whose policy is behind the switch's: it lags, or lacks a port that the relay has deferred.
 #include "switch/pipeline/packet_disposition.h"
-#include "tests/fixtures/pipeline/test_fixture.h"
+#include "tests/fixtures/pipeline/costly_rules.h"
 
 namespace epochwall::datapath::testing {
 namespace {
@@ -52,6 +52,21 @@ TEST_P(TenantEpochTest, LaggingTenantIsFencedAtTheDeadlineAndItsNeighbourIsNot) 
   EXPECT_FALSE(PassesToServer(kTcpSyn, kClientPort + 2));
   EXPECT_TRUE(
       Passes(other_client, other_server, Build(other_client, other_server, {kClientPort, kServerPort, kTcpSyn})));
+}
+
+TEST_P(TenantEpochTest, CachedCostlyVerdictEndsWithALagAtTheSameEpoch) {
+  if (GetParam().is_ipv6) return;
+  const std::set<size_t> hosts{client.host_index, server.host_index};
+  const std::vector<proto::Change> costly_rules = MakeCostlyRules(client, server, GetParam().is_tcp);
+  for (const size_t index : hosts) fleet.SetRelay(index, false);
+  const Epoch lagging_epoch = fleet.Commit(1, costly_rules);
+  const Epoch epoch = fleet.Commit(1, {server.DeleteRule(kIngress)});
+  for (const size_t index : hosts) ApplyDelta(index, epoch, costly_rules, lagging_epoch);
+  ASSERT_TRUE(Connect());
+  EndLag(hosts, {server.DeleteRule(kIngress)});
+  for (const size_t index : hosts) fleet.SetRelay(index, true);
+  fleet.Run(lease::kEnforcementDeadline);
+  EXPECT_FALSE(PassesToServer(kTcpSyn, kClientPort + 1));
 }
 
 TEST_P(TenantEpochTest, ConnectionResumesOnceTheTenantHasCaughtUp) {

@@ -57,7 +57,8 @@ def test_openstack_client_logs_connections_and_finds_the_edit_that_cut_one(
     finished.assert_delivered(from_client=True, flags=RST | ACK)
     [closed] = wait_for_flows(tenant.api, 1, event="close")
     assert closed["source"] == {"address": pair.client.address, "l4_port": finished.src_port,
-                                "port_id": pair.client.id, "port_name": "client"}
+                                "port_id": pair.client.id, "port_name": "client",
+                                "port_number": int(pair.client.port["binding:vif_details"]["port_number"])}
     assert (closed["destination"]["port_id"], closed["destination"]["l4_port"]) == (pair.server.id, 80)
     assert (closed["reason"], closed["protocol"], closed["host_id"]) == ("reset", "tcp", "host-0")
     assert (closed["packets"], closed["reply_packets"], closed["reply_bytes"]) == (3, 2, 180)
@@ -84,6 +85,27 @@ def test_openstack_client_logs_connections_and_finds_the_edit_that_cut_one(
     pair.open_connection()
     assert command.run("network log delete web-log", "network log list -f json") == [[]]
     assert [flow["event"] for flow in cli.run_json("flows")["flows"]] == ["open", "open", "close", "cut", "resume"]
+
+
+def test_history_rules_out_other_edits_that_arrive_with_the_cut(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(3)
+    tenant = Tenant(cluster)
+    pair = WebPair(tenant)
+    create_log(tenant.api)
+    cluster.wait_until_switches_recovered()
+    pair.open_connection()
+    wait_for_flows(tenant.api, 1)
+    cluster.kill_nodes("switch-0")
+    tenant.api.create_resource("port", network_id=tenant.network_id)
+    first_epoch = tenant.api.last_epoch
+    tenant.api.delete_resource("security_group_rule", pair.rule_id)
+    epoch = tenant.api.last_epoch
+    tenant.api.create_resource("security_group_rule", security_group_id=pair.group_id, direction="ingress",
+                               protocol="udp")
+    cluster.start_nodes("switch-0")
+    [cut] = wait_for_flows(tenant.api, 1, event="cut")
+    assert (cut["first_epoch"], cut["epoch"], cut["edit"]["epoch"]) == (epoch, epoch, epoch)
+    assert search_flows(tenant.api, epoch=first_epoch)["flows"] == []
 
 
 def test_every_denied_connection_is_found_and_only_by_its_project(cluster: Cluster, tenant: Tenant, cli: Cli) -> None:

@@ -85,6 +85,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [The kernel flow cache](kernel-flow-cache.md)
 - [External connections on the VM's host](translation.md)
 - [Gateways](gateways.md)
+- [Flow logs](flow-logs.md)
 
 ## Replicas and restarts
 

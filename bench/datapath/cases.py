@@ -57,8 +57,10 @@ def run_handshakes(start_testbed: Callable[[], AbstractContextManager[Testbed]],
         testbed.open_connections(8000)
         step = testbed.run_load(phase="handshake", first_connection=testbed.connection_count, rate=rate,
                                 connection_count=min(int(rate / 2), MAX_HANDSHAKE_COUNT))
-        if isinstance(testbed, EpochwallTestbed) and sum(counts := testbed.count_flow_records()):
-            step["omitted_record_share"] = counts[1] / sum(counts)
+        if isinstance(testbed, EpochwallTestbed):
+            written_count, omitted_count = testbed.count_flow_records()
+            if written_count:
+                step["omitted_record_share"] = omitted_count / (written_count + omitted_count)
         return step
 
 

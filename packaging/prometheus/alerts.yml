@@ -135,6 +135,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The lease of {{ $labels.node }} keeps lapsing."
+      - alert: EpochwallFlowRecordsOmitted
+        expr: rate(epochwall_switch_omitted_flow_records_total[2m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} keeps omitting flow records: {{ $labels.reason }}."
       - alert: EpochwallSlowEnforcement
         expr: >-
           histogram_quantile(0.99, sum by (le) (rate(epochwall_controller_enforcement_seconds_bucket{outcome="enforced"}[5m]))) > 0.5

@@ -66,6 +66,7 @@ def parse_arguments() -> argparse.Namespace:
                        help="of the VMs that use Ethernet ports, from 0 to 1; needs root")
     local.add_argument("--gateways", type=int, default=0,
                        help="their number; adds external connections, and faults of gateways; needs root and BIRD")
+    local.add_argument("--flow-logs", action="store_true", help="log the connections, and check the records")
     local.add_argument("--faults", choices=PROFILES, default="failures", help="the profile of the rounds of faults")
     local.add_argument("--up-options", type=shlex.split, default=[], metavar="OPTIONS",
                        help="of `epochwall up`, as in --up-options='--leaves 2'")
@@ -114,7 +115,8 @@ def main() -> int:
     if arguments.command == "local":
         enter_network_namespace()
         parameters = dataclasses.replace(make_parameters(arguments, arguments.hosts),
-                                         ethernet_share=arguments.ethernet_share, gateway_count=arguments.gateways)
+                                         ethernet_share=arguments.ethernet_share, gateway_count=arguments.gateways,
+                                         has_flow_logs=arguments.flow_logs)
         record_local_run(arguments.program.resolve(), arguments.directory.resolve(), parameters,
                          arguments.clock_library, arguments.upgrade_from, arguments.faults, arguments.up_options)
     allowances = Allowances(arguments.clock_error, arguments.recovery_limit, arguments.failover_limit)

@@ -2,6 +2,7 @@
 from .api_checks import ApiChecker
 from .external_checks import EXTERNAL_MUST_ARRIVE, EXTERNAL_MUST_DROP, ExternalChecker
 from .failure_table import FailureTable
+from .flow_record_checks import FlowRecordChecker
 from .record import Record
 from .report import Allowances, Report
 from .traffic_checks import MUST_ARRIVE, MUST_DROP, check_traffic
@@ -14,7 +15,9 @@ def check_completeness(record: Record, report: Report) -> None:
     if missing_hosts := set(range(record.plan.parameters.host_count)) - recorded_hosts:
         report.add_violation("record_incomplete", end_time, f"hosts {sorted(missing_hosts)} have no packet log")
     external_classes = (EXTERNAL_MUST_ARRIVE, EXTERNAL_MUST_DROP) if record.external_history else ()
-    for name in (MUST_ARRIVE, MUST_DROP, *external_classes, "API calls, edit", "API calls, read", "API calls, hosts"):
+    flow_counts = ("flow records, open", "flow records, deny") if record.plan.parameters.has_flow_logs else ()
+    for name in (MUST_ARRIVE, MUST_DROP, *external_classes, *flow_counts, "API calls, edit", "API calls, read",
+                 "API calls, hosts"):
         if not report.counts[name] + report.packet_classes[name]:
             report.add_violation("record_incomplete", end_time, f"the count of {name!r} is 0")
     for log in record.packet_logs:
@@ -35,6 +38,7 @@ def check_record(record: Record, allowances: Allowances) -> Report:
     table = FailureTable(record, allowances)
     ApiChecker(record, table, allowances, report).check()
     check_traffic(record, table, report)
+    FlowRecordChecker(record, report).check()
     if record.external_history:
         ExternalChecker(record, record.external_history, table, report).check()
     check_completeness(record, report)

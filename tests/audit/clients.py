@@ -56,6 +56,8 @@ class ApiWorkload:
         for future in futures:
             future.result()
         self._read_histories()
+        if self._plan.parameters.has_flow_logs:
+            self._read_flow_records()
         self._log.close()
 
     def _write_call(self, call_type: str, call: Json, **fields: object) -> None:
@@ -152,6 +154,18 @@ class ApiWorkload:
                 call["response"] = {"holders": {host["host_id"]: host.get("holders", []) for host in hosts},
                                     "max_connection_count": max(host["connection_count"] or 0 for host in hosts)}
             self._write_call("hosts", call)
+
+    def _read_flow_records(self) -> None:
+        client = ApiClient(self._cluster)
+        for tenant, project in enumerate(self._projects):
+            result: Json = {"tenant": tenant, "project_id": project["id"], "flows": [], "omitted_count": 0}
+            page: Json = {"has_more": True, "cursors": {}}
+            while page["has_more"]:
+                page = client.get_response("POST", "/v1/flows?limit=1000", {"cursors": page["cursors"]},
+                                           project["token"])
+                result["flows"] += page["flows"]
+                result["omitted_count"] += page["omitted_count"]
+            self._write_call("flows", result)
 
     def _read_histories(self) -> None:
         client = ApiClient(self._cluster)

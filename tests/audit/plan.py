@@ -21,6 +21,7 @@ FIRST_BURST_OFFSET = 6
 BURST_INTERVAL = 14
 BURST_SECONDS = 0.06
 LONG_IDLE_INTERVALS = {UDP: 170, TCP: 200}  # Just within the timeout of a replied UDP flow, and past it.
+FIRST_CLIENT_PORT = 20000
 REUSED_CLIENT_PORTS = range(19000, 19002)
 COLLIDING_CLIENT_PORTS = range(19100, 19106)
 REUSED_UDP_CLIENT_PORT = 19200
@@ -92,6 +93,7 @@ class Parameters:
     has_routers: bool = True  # The previous release has none.
     ethernet_share: float = 0  # Of the VMs that do not migrate. The others use the VM link.
     gateway_count: int = 0
+    has_flow_logs: bool = False  # For every tenant but the last.
 
 
 @dataclass(frozen=True)
@@ -313,7 +315,7 @@ class Plan:
         def add_flow(protocol: int, offset: float, lifetime: float, idle_interval: float = 0,
                      server_port: int = SERVICE_PORT, strides: tuple[int, int] = Flow.strides) -> None:
             start_time = self.parameters.start_time + offset
-            client_port = 20000 + len(self.flows) - first_flow
+            client_port = FIRST_CLIENT_PORT + len(self.flows) - first_flow
             self.flows.append(Flow(len(self.flows), pair, protocol, client_port, server_port, start_time,
                                    min(start_time + lifetime, self.end_time), idle_interval, strides=strides))
 

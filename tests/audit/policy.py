@@ -162,6 +162,9 @@ def create_policy(client: ApiClient, plan: Plan) -> list[Json]:
                         for cidr, version in (("10.0.0.0/16", 4), ("fd00::/64", 6))),
                       make_create("security_group", id=plan.make_id("register", tenant), name="register",
                                   project_id=project["id"])]
+        if plan.parameters.has_flow_logs and tenant < plan.tenant_count - 1:
+            operations.append({**make_create("log", resource_type="security_group", project_id=project["id"]),
+                               "path": "/v2.0/log/logs"})
         for pair in plan.pairs:
             if pair.tenant == tenant:
                 operations += make_pair_operations(plan, pair, project["id"])

@@ -23,7 +23,8 @@ def run_audit(output_directory: Path, *options: str | Path) -> None:
 
 def test_promises_hold_under_seeded_faults(tmp_path: Path) -> None:
     gateway_options = ["--gateways", "2"] if shutil.which("bird") else []
-    run_audit(tmp_path, "--duration", "40", *([] if os.geteuid() else ["--ethernet-share", "0.4", *gateway_options]))
+    run_audit(tmp_path, "--duration", "40", "--flow-logs",
+              *([] if os.geteuid() else ["--ethernet-share", "0.4", *gateway_options]))
 
 
 def test_promises_hold_during_a_rolling_upgrade(tmp_path: Path, previous_build_directory: Path) -> None:

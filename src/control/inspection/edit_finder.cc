@@ -48,7 +48,8 @@ EditRange EditFinder::ReadHistory(uint64_t project, bool is_allowed, Epoch first
       if (++row_count > kMaxRowCount) return whole_range;
       next = row->key.epoch + 1;
       json::object edit{{"epoch", row->key.epoch}, {"time", api::FormatTime(row->key.time)}};
-      if ((byte_count += row->value.size()) <= kMaxParsedBytes) {
+      byte_count += row->value.size();
+      if (byte_count <= kMaxParsedBytes) {
         const auto entry = api::ParseRow<proto::HistoryEntry>(row->value);
         if (std::ranges::none_of(entry.changes(),
                                  [&](const auto& each) { return MayChangeVerdict(each, project, is_allowed); }))

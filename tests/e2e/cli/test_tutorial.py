@@ -35,4 +35,5 @@ def test_tutorial_commands_work(tmp_path: Path) -> None:
     for expected in ("host-1 (destination), epoch", "as a new connection: no_ingress_rule",
                      "would cut 1 live connection.", "connection_blocked  icmp", "Hello, VM."):
         assert expected in result.stdout
+    assert re.search(r"cut +icmp .* \(POST /v1/transactions\)  no_ingress_rule.*\n- rule in web", result.stdout)
     assert result.stdout.count("1 connection, 0 blocked.") == 2

@@ -75,6 +75,17 @@ tests:
         exp_alerts:
           - exp_labels: {node: switch-0, severity: warning}
             exp_annotations: {summary: "The lease of switch-0 keeps lapsing."}
+  # A full disk, and one burst.
+  - interval: 1m
+    input_series:
+      - {series: 'epochwall_switch_omitted_flow_records_total{node="switch-0", reason="write_error"}', values: 0+9x8}
+      - {series: 'epochwall_switch_omitted_flow_records_total{node="switch-1", reason="rate_limit"}', values: 0x5 900x3}
+    alert_rule_test:
+      - eval_time: 7m
+        alertname: EpochwallFlowRecordsOmitted
+        exp_alerts:
+          - exp_labels: {node: switch-0, reason: write_error, severity: warning}
+            exp_annotations: {summary: "switch-0 keeps omitting flow records: write_error."}
   # A dead host from the start, and slow live hosts after 10 minutes.
   - interval: 1m
     input_series:

@@ -67,8 +67,15 @@ So one worker opens 44,000 to 49,000 connections a second, and four open about 6
 and the index of SNAT ports (3%), both cache misses. All three packets take the slow path, and one of them is held for its holders and judged again.
 
 Several workers gain little. In a profile of three workers on three shared cores, the waits for shards' locks and the polling lead, and each function of the slow path takes about eight times as long for an open as with one worker.
-I guessed that held packets were judged over and over, because a queue's pause between passes ignores the other queues. A counter showed under two replays for each open with one worker, and three to four with two.
-Multiplying the pause by the number of queues changed neither count, so it was not kept. What else multiplies that time is not known.
+While the holders' answers queue, each pass of the hold queue judges every waiting packet again. A counter showed under two replays for each open with one worker, three to four with two, and 11 to 13 with three.
+
+| The pause between passes, three workers on three shared cores | Replays for an open | CPU time for it, µs |
+| --- | --- | --- |
+| 2 µs for each packet that is held again, as today | 12, 13 | 83, 101 |
+| 32 times that | 4.5, 7.1 | 76, 70 |
+
+With one worker a longer pause changed nothing, which first made me discard this cause. It is not kept: it gains only in an overload, and a port with 10,000 held packets would wait 0.6 s longer for the end of its restore.
+The right design replays only the packets whose entry a holder has just acknowledged. That needs an index from versions to held flows, and is not built.
 
 ## Open
 

@@ -124,6 +124,7 @@ SCENARIOS: dict[str, Callable[[Region], None]] = {
     "ports-100": lambda region: region.measure_port_edits(100),
     "ports-1000": lambda region: region.measure_port_edits(1000),
     "port-burst": lambda region: region.run_phase("1,000 port creations/s", port_creation_rate=1000),
+    "large-tenant-rules": lambda region: region.run_phase("20 rules/s on all hosts", large_tenant_rule_rate=20),
     "edits-3000": lambda region: region.measure_edit_rate(3000),
     "edits-15000": lambda region: region.measure_edit_rate(15_000),
     "relay-restart": lambda region: region.measure_restart("all relays restart", "relay"),

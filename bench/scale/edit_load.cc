@@ -124,6 +124,7 @@ void EditLoad::SendEdit(Run& run, size_t index) {
                       {"port_range_min", 1 + number % kEditsPerPriority},
                       {"port_range_max", 1 + number % kEditsPerPriority}};
     if (!edit.is_urgent) rule["remote_ip_prefix"] = "192.0.2.0/24";
+    if (edit.tenant == tenants_.data()) rule["remote_group_id"] = edit.tenant->security_group_id;
     const auto handle_creation = [this, acknowledge, &run, &edit](const HttpResponse& response) {
       acknowledge(response);
       created_rules_.emplace_back(edit.tenant, ParseId(response, "security_group_rule"));

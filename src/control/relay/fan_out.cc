@@ -19,6 +19,8 @@ constexpr int kDirectUpdateTokenCount = 20;
 constexpr int kTokensPerPoll = 3200;
 // Testing this many ports, addresses and group memberships against an edit's reach costs about as much as one update.
 constexpr size_t kPortItemsPerUpdate = 500;
+// If an edit reaches half of the first ports, at least this many, it wakes all hosts without testing the other ports.
+constexpr size_t kMinSampledPortCount = 256;
 // The first update of a switch that lacks more epochs takes a hundred times as long to build as a usual one.
 constexpr Epoch kMaxInlineCatchUpEpochCount = 8192;
 // As many bytes as the FragmentSender takes in a turn.
@@ -308,11 +310,17 @@ void FanOut::MarkHosts(Instant marked_at, ScopeId scope, const policy::EditReach
   std::vector<Stream*> streams = ListStreamsOfScope(scope);
   const policy::Scope* const tenant = replica_.store().FindScope(scope);
   if (!reach.is_unbounded() && tenant != nullptr && tenant->port_item_count() <= kPortItemsPerUpdate * streams.size()) {
-    streams.clear();
-    tenant->ports().VisitAll([&](const auto& entry) {
-      if (!reach.Includes(*entry.second)) return;
-      if (Stream* const stream = FindStreamOfHost(entry.second->host_number)) streams.push_back(stream);
+    std::vector<Stream*> reached_streams;
+    size_t visited_count = 0, included_count = 0;
+    const bool is_narrow = tenant->ports().VisitFrom({}, [&](const auto& entry) {
+      if (reach.Includes(*entry.second)) {
+        ++included_count;
+        if (Stream* const stream = FindStreamOfHost(entry.second->host_number)) reached_streams.push_back(stream);
+      }
+      ++visited_count;
+      return visited_count < kMinSampledPortCount || 2 * included_count < visited_count;
     });
+    if (is_narrow) streams = std::move(reached_streams);
   }
   for (Stream* const stream : streams) MarkStream(marked_at, *stream);
 }

@@ -21,7 +21,7 @@ constexpr size_t kHostCount = 6;
 class UrgencyTest : public VirtualCluster {
  protected:
   void SetUp() override {
-    StartCluster(3, kHostCount);
+    StartCluster(relay_count, kHostCount);
     for (size_t host = 1; host <= kHostCount; ++host) {
       proto::ScopeDelta port = PutPort(kTenant, kFirstPort + host, host);
       port.mutable_changes(0)->mutable_put_port()->add_security_groups(kFirstGroup + host);
@@ -48,6 +48,7 @@ class UrgencyTest : public VirtualCluster {
     return hosts;
   }
 
+  size_t relay_count = 3;
   proto::ScopeDelta edit = PutRule(kTenant, kRule, 1);
   proto::Rule& rule = *edit.mutable_changes(0)->mutable_put_rule();
 };
@@ -59,6 +60,26 @@ TEST_F(UrgencyTest, RuleWakesTheHostsOfBothEnds) {
   rule.set_remote_prefix(EncodeAddress(kFirstPort + 4));
   EXPECT_THAT(ListWokenHosts({edit}), ElementsAre(1, 2, 4));
   rule.clear_remote();
+  EXPECT_THAT(ListWokenHosts({edit}), SizeIs(kHostCount));
+}
+
+class OneRelayUrgencyTest : public UrgencyTest {
+ protected:
+  OneRelayUrgencyTest() { relay_count = 1; }
+};
+
+TEST_F(OneRelayUrgencyTest, RuleThatReachesMostPortsOfALargeTenantWakesAllHosts) {
+  std::vector<proto::ScopeDelta> ports;
+  ports.reserve(300);
+  for (uint64_t index = 0; index < 300; ++index) {
+    ports.push_back(PutPort(kTenant, 10'000 + index, 1));
+    ports.back().mutable_changes(0)->mutable_put_port()->add_security_groups(kFirstGroup + 1);
+  }
+  Append(ports);
+  rule.set_security_group(kFirstGroup + 2);
+  rule.set_remote_security_group(kFirstGroup + 3);
+  EXPECT_THAT(ListWokenHosts({edit}), ElementsAre(2, 3));
+  rule.set_remote_security_group(kFirstGroup + 1);
   EXPECT_THAT(ListWokenHosts({edit}), SizeIs(kHostCount));
 }
 

@@ -140,8 +140,9 @@ void Relay::WriteMetrics(Instant now, MetricsWriter& writer) const {
 
 // Returns why the link is refused, or an empty string. Each role's handler reads only the fields that it may send.
 std::string Relay::HandleAcceptedMessage(Instant now, LinkId link, AcceptedLink& state, std::string_view bytes) {
-  std::optional<proto::ControlMessage> message = state.decoder.Decode(transport_, link, bytes);
   const bool is_controller = state.peer.role == kControllerRole;
+  std::optional<proto::ControlMessage> message =
+      state.decoder.Decode(transport_, link, bytes, is_controller ? replication::kMaxDecodedLogBytes : SIZE_MAX);
   const bool may_send_fragments = is_controller || state.peer.role == kRelayRole;
   if (!message || (state.decoder.is_between_fragments() && !may_send_fragments)) return "malformed control message";
   if (!state.is_greeted) {

@@ -55,6 +55,27 @@ class CheckpointTest : public testing::VirtualControlPlane {
   std::mt19937 random_{1};
 };
 
+TEST_F(CheckpointTest, RelaysThatAreLoadingASnapshotCauseNoTakeover) {
+  for (int group = 0; group < 3; ++group) {
+    boost::json::array addresses;
+    for (int index = 0; index < 50'000; ++index) addresses.emplace_back(fmt::format("fd00::{:x}:1", index));
+    const boost::json::object body{{"address_group", boost::json::object{{"addresses", addresses}}}};
+    const PendingResponse response =
+        Submit(GetActiveIndex(), "POST", "/v2.0/address-groups?fields=id", serialize(body));
+    ASSERT_EQ(WaitForResponse(response).status, 201);
+  }
+  ASSERT_TRUE(RunUntil(1min, [&] { return GetHead().checkpoint().epoch() > 0; }));
+  for (int index = 0; index < kNodeCount; ++index) {
+    StartRelay(index);
+    StartController(index);
+  }
+  ASSERT_TRUE(RunUntil(5s, [&] { return relays[0]->head().epoch > 0; }));
+  const int active = GetActiveIndex();
+  for (const proto::Relay& relay : configured_relays) network.GetNode(relay.name()).is_paused = true;
+  EXPECT_FALSE(RunUntil(700ms, [&] { return GetActiveIndex() != active; }));
+  EXPECT_TRUE(RunUntil(1s, [&] { return GetActiveIndex() != active; }));
+}
+
 TEST_F(CheckpointTest, RestartAtAnyPointOfACheckpointLoadsTheSameRows) {
   std::set<uint64_t> checkpoint_epochs;
   int unfinished_count = 0;

@@ -2,6 +2,7 @@
 // heartbeat in etcd goes on, so no standby would notice.
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "common/clock.h"
@@ -11,7 +12,13 @@ namespace epochwall::sequencer {
 
 class RelayMonitor {
  public:
-  void NoteMessage(Instant now, replication::LinkId link) { message_times_[link] = now; }
+  void NoteMessage(Instant now, replication::LinkId link) {
+    message_times_[link] = std::max(message_times_[link], now);
+  }
+  // The relay counts as heard until it should have loaded the snapshot, for which a successor would wait too.
+  void NoteSnapshot(Instant now, replication::LinkId link, size_t byte_count) {
+    NoteMessage(now + kSnapshotTimePerByte * byte_count, link);
+  }
   void NoteActivation(Instant now, bool follows_takeover_request) {
     request_time_ = now + (follows_takeover_request ? kRepeatedTakeoverDelay : kConnectTimeout);
   }
@@ -36,6 +43,7 @@ class RelayMonitor {
   // If the predecessor could not reach the relays either, they are probably down, and a takeover helps little.
   static constexpr Duration kRepeatedTakeoverDelay = 2s;
   static constexpr Duration kConnectTimeout = 500ms;
+  static constexpr Duration kSnapshotTimePerByte = 200ns;  // Loading takes a quarter of this.
 
   std::map<replication::LinkId, Instant> message_times_;
   Instant request_time_;

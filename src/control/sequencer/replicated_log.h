@@ -102,6 +102,9 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   void HandleCommit(Instant now, Epoch epoch) override;
   void StartLeaseWrite(Instant now, uint64_t write_id) override;
   void HandleMissingRecords(Instant now, Records records) override;
+  void HandleSentSnapshot(Instant now, replication::LinkId link, size_t byte_count) override {
+    relay_monitor_.NoteSnapshot(now, link, byte_count);
+  }
   bool HasRecordsFromRelay() const override;
 
   std::string cluster_id_;

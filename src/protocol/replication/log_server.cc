@@ -27,7 +27,7 @@ void LogServer::HandleRequest(LinkId link, const proto::LogRequest& request) {
   sender_.Send(link, SerializeToCord(message));
 }
 
-bool LogServer::ContinueSnapshot() {
+bool LogServer::ContinueSnapshot(const std::function<void(LinkId, size_t)>& handle_send) {
   if (snapshot_links_.empty()) return false;
   PolicyHistory& policy = replica_.GetPolicy();
   cached_count_ += policy.CacheNextSnapshots(std::span(scopes_).subspan(cached_count_));
@@ -43,7 +43,10 @@ bool LogServer::ContinueSnapshot() {
   absl::Cord message = SerializeToCord(header);
   for (const ScopeId scope : std::exchange(scopes_, {})) message.Append(*policy.FindSnapshot(scope));
   cached_count_ = 0;
-  for (const LinkId link : std::exchange(snapshot_links_, {})) sender_.Send(link, message);
+  for (const LinkId link : std::exchange(snapshot_links_, {})) {
+    sender_.Send(link, message);
+    if (handle_send) handle_send(link, message.size());
+  }
   return true;
 }
 

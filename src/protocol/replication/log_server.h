@@ -15,7 +15,7 @@ class LogServer {
   void HandleRequest(LinkId link, const proto::LogRequest& request);
   void RemoveLink(LinkId link) { snapshot_links_.erase(link); }
   // Does a bounded slice of work on a requested snapshot. Returns false if there was none to do.
-  bool ContinueSnapshot();
+  bool ContinueSnapshot(const std::function<void(LinkId link, size_t byte_count)>& handle_send = {});
 
  private:
   Replica& replica_;

@@ -18,7 +18,7 @@ void RelayLinks::SetRelays(const std::vector<proto::Relay>& relays) {
 std::optional<proto::ControlMessage> RelayLinks::DecodeMessage(Instant now, LinkId link, std::string_view bytes) {
   const auto peer = std::ranges::find(peers_, link, &Peer::link);
   if (peer == peers_.end()) return std::nullopt;
-  std::optional<proto::ControlMessage> message = peer->decoder.Decode(transport_, link, bytes);
+  std::optional<proto::ControlMessage> message = peer->decoder.Decode(transport_, link, bytes, kMaxDecodedLogBytes);
   std::string refusal = message ? message->refusal() : "malformed control message";
   if (!refusal.empty() && refusal != peer->refusal)
     spdlog::warn("{} refuses the link: {}", peer->relay.name(), refusal);

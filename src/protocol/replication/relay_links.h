@@ -11,6 +11,9 @@
 
 namespace epochwall::replication {
 
+// A larger message between controllers and relays is mostly a snapshot, whose deltas are deferred.
+inline constexpr size_t kMaxDecodedLogBytes = size_t{1} << 20;
+
 class RelayLinks {
  public:
   struct Peer {

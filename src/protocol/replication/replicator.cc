@@ -305,7 +305,8 @@ Instant Replicator::Poll(Instant now) {
   if (is_active_ && !is_reconciled_ && now < reconciliation_deadline_) {
     next = std::min(next, reconciliation_deadline_);
   }
-  return log_server_.ContinueSnapshot() ? now : std::min(next, sender_.Poll(now));
+  const auto handle_send = [this, now](LinkId link, size_t size) { owner_.HandleSentSnapshot(now, link, size); };
+  return log_server_.ContinueSnapshot(handle_send) ? now : std::min(next, sender_.Poll(now));
 }
 
 void Replicator::SendHeartbeat(Instant now) {

@@ -50,6 +50,8 @@ class Replicator final : public LinkEndpoint {
     virtual void HandleMissingRecords(Instant now, std::vector<SealedRecord> records) = 0;
     // While this holds, no further copy of those records is requested or parsed.
     virtual bool HasRecordsFromRelay() const { return false; }
+    // The relay at `link` is being sent a snapshot, and will be silent while it loads that.
+    virtual void HandleSentSnapshot(Instant /*now*/, LinkId /*link*/, size_t /*byte_count*/) {}
   };
 
   struct Options {

@@ -10,7 +10,7 @@ INFINITY = float("inf")
 ENFORCEMENT_DEADLINE = 2
 QUEUE_SECONDS = 0.5  # A packet sent this long before a fault or an edit may still be in a queue.
 KEEPER_SECONDS = 2  # A killed switch's packets wait this long for its next start.
-FIRST_LEASE_SECONDS = 2  # After its start, packets wait this long for a lease.
+MAX_FAILOVER_SECONDS = 0.8  # By then a switch without a grant has tried every relay.
 STATE_LOSS_KINDS = ("wipe", "old_files", "corrupt_files", "power_loss")
 RESTART_KINDS = ("kill", "stop", "restart", *STATE_LOSS_KINDS)
 FILTER_KINDS = ("cut_off", "isolate")
@@ -114,9 +114,9 @@ class FailureTable:
     def get_first_lease_time(self, hosts: Iterable[int], time: float) -> float:
         """Returns by when `hosts` have judged a packet that was read at `time`, if it waits for a new process's lease.
 
-        That lease is late only while a relay or a leaf has a fault.
+        That lease is late only while a relay or a leaf has a fault, and then by a failover.
         """
-        return max([time] + [min(fault.end, outage.end + FIRST_LEASE_SECONDS)
+        return max([time] + [min(fault.end, outage.end + MAX_FAILOVER_SECONDS)
                              for outage in self.list_short_kills(hosts) if outage.end <= time
                              for fault in self._faults
                              if self._list_targets(fault, "relay", "leaf") and fault.start < outage.end])

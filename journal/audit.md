@@ -4,7 +4,35 @@ The simulator and the benchmark were written beside the implementation, so they 
 `tests/audit` was written from the README, `docs/` and the list of promises alone, in another language.
 `tests/audit/README.md` has the commands.
 This file also records the reading of the code against what it relies on, and the review of changes to other tests.
-The first section is the latest audit, and the second that of the replicated connection state. The rest, from [Design](#design) on, is that of 0.1.0.
+The first section is the latest audit. The next two are those of handovers and of the replicated connection state. The rest, from [Design](#design) on, is that of 0.1.0.
+
+## The audit of 0.4.0
+
+By a tester (a model) who wrote none of the product. [promises.md](../tests/audit/promises.md) lists the promises.
+
+### New features on real processes
+
+These were scripts outside the repository, on three cores of a busy machine.
+
+| Feature | Test | Result |
+| --- | --- | --- |
+| Updates during a stalled shard (05e66285) | 42 pauses of a worker with ptrace, most inside a shard's lock, during edits, migrations, drains and new tenants; 678,000 packets; freed memory overwritten | No crash, lapse, denied packet or wrong port. **One run dropped 328 allowed packets** of the backlog; f34005be leaves only the paused worker's own batch. |
+| Missed announcements (454ec6df) | four tenants with the same ten shared addresses; an owner has them on its device, on `lo`, or not at all | After a wipe, only the two tenants whose owner lacked them got claims, within 4 s. |
+| The upgrade window (12cd491f) | a migration just after the upgrade, then a standby's switch is killed | TCP opens reach the active owner. New UDP flows and pings to that address are dropped, [as documented](../docs/connections.md#after-an-upgrade-from-030); without an upgrade they pass. |
+| Flow logs (032db3da) | 24 connections and 9 edits during each of 7 faults and migrations; 60 bad or foreign requests; a flood of 180,000 denials | Counts and epochs were exact, and records plus omissions were 180,000. **A cut during a wipe or an evacuation had no record,** which is fixed. |
+| Limits and usage (fc837e10) | 16 attempts to lift an imposed limit; bad input; counts through faults | None gained a packet, and counts were exact. A pause longer than the burst drops conforming packets. |
+| Leaves (cb4ba907, 6a6e0312) | 32 rounds of edits of up to 20,000 addresses and migrations, while a relay, leaf or switch failed, also one way | All 43,200 probes had the right verdict, and no lease lapsed. |
+| Congestion control (1db331f4) | UDP opens on 100 ports for 3 s, at a round trip of 10 ms with random loss of peer messages; both ends wiped 140 ms later | **Entries up to 2.5 s old were lost:** see below. |
+
+| Loss | Opens/s | Entries lost before 1db331f4 | After it |
+| --- | --- | --- | --- |
+| 1% | 25,000 | 0 of 75,000 | 0 |
+| 2% | 25,000 | 0 of 75,000 | 16,009 |
+| 5% | 10,000 | 0 of 30,000, twice | 16 and 427 |
+| 20% | 2,000 | 0 of 6,000, twice | 104 and 765 |
+| 20% | 10,000 | 0 of 30,000 | 19,111 |
+
+The audit could not have found that, because its network loses nothing.
 
 ## Handovers, deletions and workers
 

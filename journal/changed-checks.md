@@ -244,3 +244,8 @@ By a reader (a model) who wrote none of them.
 | 6ceaa59c: the audit accepts a fenced gateway, and `test_recorded_faults.py` shares its recorder. | **As strict.** A gateway must have had a fault, as a host must. The test gains a moving floating IP. |
 | 12cd491f, 05e66285: two expected failures pass. | **Stricter.** They keep their triggers and times, and gain assertions and cases. |
 | 9df3a5a2: the simulator closes external TCP connections. | **Stricter** in coverage, with reused SNAT ports. **Looser** for a closed flow: `may_have_expired` waives its translation from the first FIN, so the FINs themselves need not arrive. Those flows used to fall silent, and their packets are still checked against the policy. |
+| 6a6e0312, b712bcdf, dd1a8686, f34005be, 00a4698c, a1ac6648: fixtures gain one-way cuts, epochs and pause points. | **As strict.** No assertion or time changed, except that a flow record must also have its port's number. |
+| cb4ba907: a snapshot for 100 hosts may cross a leaf's link 3 times instead of 16. | **Stricter.** |
+| cb4ba907: `ChangeOfWhatTheTenantDependsOnEndsTheLag` adds a neighbour's rule to its large edit. | **Corrected** set-up: a repetition of the same addresses is not urgent, and the rule starts the lag at once. The assertions and times are the same. |
+| 52df1eb7: the test of `port adopt` waits for the holder process. | **As strict.** It still requires exactly one, and no promise orders the fork before the first packet. |
+| 82f232d2: the audit judges a packet that waits for a restarted switch's first lease by the policy at the end of that wait. | **Looser,** rightly: [such a packet waits](../docs/connections.md#after-a-switch-starts), and a deny may commit meanwhile ([seed 904](audit.md#the-audit-of-040)). It moved 149 of 1,026,205 packets out of the judged classes, and excuses no loss without such an edit. A second reader found its 2 s wider than one failover. **Tightened** to 0.8 s. |

@@ -16,6 +16,7 @@ from support.network import PrivateNetwork
 
 IPERF_PORT = 5201
 WARM_UP_SECONDS = 2
+MTU = 1400
 TCP_HEADER_SIZE = 52  # With IPv4 and timestamps.
 
 
@@ -39,15 +40,12 @@ CASES = [
 
 
 def read_received_counts(process_id: int) -> tuple[float, int, int]:
-    """Return the time, and the IPv4 packets and bits that the process's namespace has received."""
+    """Return the time, and the IPv4 packets and bytes that the process's namespace has received."""
     lines = [line.split() for name in ("snmp", "netstat")
              for line in Path(f"/proc/{process_id}/net/{name}").read_text().splitlines()]
     counters = {names[0] + name: int(value) for names, values in zip(lines[::2], lines[1::2])
                 for name, value in zip(names[1:], values[1:])}
-    packet_count = counters["IpExt:InNoECTPkts"]
-    # InOctets and InReceives count merged segments as one packet.
-    byte_count = counters["IpExt:InOctets"] + (packet_count - counters["Ip:InReceives"]) * TCP_HEADER_SIZE
-    return time.monotonic(), packet_count, 8 * byte_count
+    return time.monotonic(), counters["Ip:InReceives"], counters["IpExt:InOctets"]
 
 
 def measure_share(testbed: Testbed, sender: NamespaceVm, receiver: NamespaceVm, case: Case, direction: str,
@@ -66,13 +64,15 @@ def measure_share(testbed: Testbed, sender: NamespaceVm, receiver: NamespaceVm, 
     time.sleep(WARM_UP_SECONDS)
     start_counts = read_received_counts(server.pid)
     time.sleep(seconds)
-    elapsed, packet_count, bit_count = (end - start
-                                        for start, end in zip(start_counts, read_received_counts(server.pid)))
+    elapsed, packet_count, byte_count = (end - start
+                                         for start, end in zip(start_counts, read_received_counts(server.pid)))
     for process in (server, client):
         process.kill()
         process.wait()
     api.update_resource("network", testbed.tenant.network_id, qos_policy_id=None)
-    return (packet_count if case.is_packet_rate else bit_count) / elapsed / (1000 * case.rate)
+    if "-u" not in case.iperf_options:  # The kernel counts merged segments as one packet with one header.
+        byte_count = (byte_count - packet_count * TCP_HEADER_SIZE) * MTU / (MTU - TCP_HEADER_SIZE)
+    return (packet_count if case.is_packet_rate else 8 * byte_count) / elapsed / (1000 * case.rate)
 
 
 def main() -> None:

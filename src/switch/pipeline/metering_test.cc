@@ -1,5 +1,4 @@
 // QoS limits, usage counts and their persistence, on a fleet in virtual time.
-#include <netinet/icmp6.h>
 #include <netinet/ip_icmp.h>
 
 #include "protocol/policy/qos_encoding.h"
@@ -149,8 +148,10 @@ TEST_P(MeteringTest, HeldPacketsAreCountedOnce) {
   fleet.Run(1s);
   WipeAndStart({client.host_index});
   for (int index = 0; index < 10; ++index) Send(client, BuildPacket());
+  constexpr uint8_t kNodeInformationReply = 140;
   // Its flow depends on entries that have yet to be restored, so it waits as a frame.
-  const Bytes reply = client.BuildTo(server).BuildIcmp(GetParam().is_ipv6 ? ICMP6_ECHO_REPLY : ICMP_ECHOREPLY, 0, 1);
+  const Bytes reply =
+      client.BuildTo(server).BuildIcmp(GetParam().is_ipv6 ? kNodeInformationReply : ICMP_INFO_REPLY, 0, 1);
   Send(client, reply);
   fleet.Run(1s);
   EXPECT_EQ(SumUsage(client).egress.packets, 11);

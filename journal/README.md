@@ -105,6 +105,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Deployment and process management](deployment.md)
 - [Operator commands that reported success too early](operator-answers.md)
 - [Monitoring traffic and enforcement](monitoring.md)
+- [Usage and limits](usage-and-limits.md)
 
 ## Measurements
 

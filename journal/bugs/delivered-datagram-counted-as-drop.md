@@ -11,7 +11,7 @@ whether the other end retains the flow. A port's flows beyond 1,024 share one re
 
 **Cost.** One message for each such datagram, and two queries for each flow without a report. Drops towards a silent switch are counted up to 3.25 s late.
 
-**Still open.** A delivered datagram counts if the receiver runs 0.2.0, or is not heard for 2 s. One lost report is enough if the flow shares a record, or if the sender's
+**Still open.** A delivered datagram counts if the receiver is not heard for 2 s. One lost report is enough if the flow shares a record, or if the sender's
 port or entry changes meanwhile. The sender sees the same from a switch that stopped before the datagram and from one that delivered it and then fell silent, so any count of its own is
 wrong in one case.
 

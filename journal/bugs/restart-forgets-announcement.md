@@ -12,6 +12,8 @@ or was killed, handed over or wiped before the claim, or if the port migrated fi
 | Option | Result |
 | --- | --- |
 | Save pending announcements with the table. | **Built.** It covers a kill and a handover. |
+| Let the device's holder note the announcements among the frames that it discards, and name them in its next offer. | **Built.** It covers a switch that is down for any time, also if it is then wiped. The holder is privileged, so it only compares fixed offsets; the switch checks the address and probes the VM. |
+| Keep the discarded frames instead. | Not built. A stale frame would be judged as a new one, and a full queue would still lose the announcement. |
 | After a start or a migration, claim for any standby that answers a probe. | Not built. It takes the address from a live master for a standby that has always had it configured, against a claim by the API. |
 | The same, if the active owner answers no probe for some time. | Not built. A paused or cut-off master is silent too. |
 | Probe the active owner for the address, and then for its fixed IP. | Not built. One lost answer would read as "no". |
@@ -30,7 +32,7 @@ A standby without the address gets probes at doubling intervals, 9 in the first 
 
 ## What stays undecidable
 
-Once the announcement is gone, these two runs give every switch the same input:
+The announcement is gone if a switch has read it and is wiped, or its port migrates, before the claim; or if a VM without a device sent it while its switch was down. These two runs then give every switch the same input:
 
 1. The master died. The standby added the address and announced it.
 2. The master is paused or cut off, and will return. The standby has always had the address configured.
@@ -38,5 +40,5 @@ Once the announcement is gone, these two runs give every switch the same input:
 The first needs a move and the second forbids one, so the address stays until the former owner speaks, or its port is disabled or unbound. The same holds if both VMs keep the address.
 An address that was never claimed, inside a shared prefix, is not probed either: a /64 cannot be enumerated.
 
-**Tests.** `AnAnnouncementSurvivesRestartsUntilItsClaim`, `AnnouncementRecoveryTest` and `tests/e2e/ethernet/test_lost_announcements.py`, where
+**Tests.** `AnAnnouncementSurvivesRestartsUntilItsClaim`, `AnnouncementRecoveryTest`, `AnnouncedAddressTest` and `tests/e2e/ethernet/test_lost_announcements.py`, where
 `test_a_virtual_ip_leaves_a_silent_owner_after_a_wipe` is expected to fail.

@@ -18,7 +18,10 @@ struct Options : SeedOptions {
 };
 
 // Each seed draws its own weights, so that some concentrate on a few faults.
-std::vector<Action> DrawActionMix(std::mt19937_64& random, bool has_evacuations, bool has_double_migrations) {
+std::vector<Action> DrawActionMix(std::mt19937_64& random, uint64_t seed) {
+  const bool has_evacuations = seed / 16 % 4 == 0;
+  const bool has_double_migrations = seed / 16 % 16 == 8;
+  const bool has_uncommitted_migrations = seed / 16 % 8 == 5;
   const std::map<Action, size_t> base_weights{
       {kSend, 8},          {kConnect, 3}, {kClose, 3}, {kExpire, 2}, {kToggleHolder, 2}, {kToggleCommits, 2},
       {kReleasePacket, 4}, {kReplay, 6},  {kApply, 4}, {kSync, 6},   {kDeliver, 12}};
@@ -27,6 +30,7 @@ std::vector<Action> DrawActionMix(std::mt19937_64& random, bool has_evacuations,
     const auto action = static_cast<Action>(index);
     if ((action == kDeferHolder || action == kRebootVm || action == kEvacuate) && !has_evacuations) continue;
     if (action == kMigrateThroughDeferredHolder && !has_double_migrations) continue;
+    if (action == kMigrateWithoutCommit && !has_uncommitted_migrations) continue;
     const size_t weight = base_weights.contains(action) ? base_weights.at(action) : 1;
     actions.insert(actions.end(), (weight << random() % 5) / 2, action);
   }
@@ -39,8 +43,7 @@ void RunSeed(Variant variant, uint64_t seed) {
   constexpr std::array kHostCounts{1, 2, 2, 3, 3, 4, 4, 5};
   std::mt19937_64 random(seed);
   World world(variant, /*is_tcp=*/seed % 2 != 0, kHostCounts[seed / 2 % kHostCounts.size()]);
-  const std::vector<Action> actions =
-      DrawActionMix(random, /*has_evacuations=*/seed / 16 % 4 == 0, /*has_double_migrations=*/seed / 16 % 16 == 8);
+  const std::vector<Action> actions = DrawActionMix(random, seed);
   const uint64_t idle_interval = 2 << random() % 5;
   for (int step = 1; step <= kStepCount; ++step) {
     const Action action = actions[random() % actions.size()];
@@ -102,9 +105,10 @@ bool CheckVariant(Variant variant, Options options) {
   // Few seeds catch these, so their search starts at one that did.
   const std::map<Variant, uint64_t> known_seeds{
       {Variant::kKeepTable, 88868},           {Variant::kStaleStartEpoch, 33522},
-      {Variant::kNoBindingFence, 218136},     {Variant::kAdmitOnPeer, 17637},
-      {Variant::kUncommittedBinding, 276375}, {Variant::kSharedDeferral, 78083},
-      {Variant::kKeepDeferredReplica, 71627}, {Variant::kNoDeferredTombstone, 19019}};
+      {Variant::kNoBindingFence, 204374},     {Variant::kAdmitOnPeer, 24409},
+      {Variant::kUncommittedRelease, 662482}, {Variant::kUncommittedListing, 12250},
+      {Variant::kSharedDeferral, 78083},      {Variant::kKeepDeferredReplica, 71627},
+      {Variant::kNoDeferredTombstone, 19019}};
   if (known_seeds.contains(variant)) options.first_seed += known_seeds.at(variant);
   const Result result = options.is_exhaustive ? SearchExhaustively(variant, options) : SearchRandomly(variant, options);
   fmt::print("{}: {}\n", kVariantNames[static_cast<size_t>(variant)], result.summary);

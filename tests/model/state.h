@@ -27,6 +27,7 @@ struct Placement {
   Value binding = 0;
   ByHost<Value> listed_since{};    // Of the effective holders.
   Value epoch = 0;                 // Of the last change.
+  Value prepared_epoch = 0;        // Of the placement before `binding`, if that listed `host` without a deferral.
   ByHost<Value> deferred_by{};     // The only Table::writer for which that holder's TCP entry is valid.
   ByHost<Value> udp_kept_since{};  // If nonzero, replaces `listed_since` for that holder's UDP entry.
 };
@@ -63,7 +64,7 @@ struct Stream {
 // What a partition has only while its port is bound to the host.
 struct Table {
   Value binding = 0;
-  Value placement_epoch = 0;        // Of the committed placement that the streams follow.
+  Value placement_epoch = 0;        // Of the committed placement whose holders the streams follow.
   Value writer = 0;                 // Unique to this table.
   Value has_created_entry = false;  // The entry, or its tombstone, overrides a deferred holder's.
   Value is_entry_unreplicated = false;

@@ -46,12 +46,13 @@ bool World::IsReplicated(Partition& partition) {
 }
 
 // A holder follows every applied epoch. The port's host waits for the commit, since its successor, or the previous
-// host's, may start earlier.
+// host's, may start earlier. A prepared binding needs no commit: a restore under the previous one must read its host.
 bool World::IsInEffect(int port, const Placement& placement) const {
   if (placement.epoch <= committed_epoch_ || variant_ == kUncommittedPlacement) return true;
-  return variant_ == kUncommittedBinding && placement.epoch == placement.binding &&
-         log_[placement.binding - 1].placements[port].epoch <= committed_epoch_ &&
-         placement.binding != boot_epochs_[port];
+  const Value prepared_epoch = variant_ == kUncommittedBinding && placement.binding != boot_epochs_[port]
+                                   ? log_[placement.binding - 1].placements[port].epoch
+                                   : placement.prepared_epoch;
+  return placement.epoch == placement.binding && prepared_epoch && prepared_epoch <= committed_epoch_;
 }
 
 void World::ApplyEpoch(int host, Value epoch) {
@@ -76,9 +77,12 @@ void World::ApplyPlacement(int host, int port, const Placement& placement) {
   }
   if (!binding) partition.listing = placement.listed_since[host];
   if (!binding || !IsInEffect(port, placement)) return;
-  table.placement_epoch = placement.epoch;
+  const bool uses_all_listings =
+      placement.epoch <= committed_epoch_ || variant_ == kUncommittedPlacement || variant_ == kUncommittedListing;
+  table.placement_epoch = uses_all_listings ? placement.epoch : placement.binding - 1;
   for (int holder = 0; holder < host_count_; ++holder) {
-    const Value since = holder != host ? placement.listed_since[holder] : 0;
+    const bool is_used = holder != host && (uses_all_listings || placement.listed_since[holder] < binding);
+    const Value since = is_used ? placement.listed_since[holder] : 0;
     const bool had_other_writer = since < binding || since <= hosts_[host].start_epoch || variant_ == kStaleStartEpoch;
     if (table.streams[holder].listing != since) table.streams[holder] = {since, !had_other_writer};
     if (is_tcp_ || variant_ == kDeferUdp) table.streams[holder].deferred_by = placement.deferred_by[holder];

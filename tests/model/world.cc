@@ -44,6 +44,7 @@ void World::Migrate(int port, int host) {
   if (placement.host == host) return;
   ExpireLeasesBefore(boot_epochs_[port]);  // No VM boots and then migrates within one lease.
   exceptions_[port] = placement.listed_since;
+  placement.prepared_epoch = placement.listed_since[host] && !placement.deferred_by[host] ? placement.epoch : 0;
   const bool has_deferred_holder = placement.deferred_by != ByHost<Value>{};
   if (placement.deferred_by[placement.host] && !placement.udp_kept_since[placement.host])
     placement.udp_kept_since[placement.host] = placement.listed_since[placement.host];
@@ -94,6 +95,31 @@ void World::MigrateThroughDeferredHolder(int port, unsigned argument) {
   hosts_[previous_host].is_cut_off = false;
 }
 
+// The new host may record an entry. Then any hosts restart without the binding, and the VM returns to the previous one.
+void World::MigrateWithoutCommit(int port, unsigned argument) {
+  const int previous_host = GetPlacement(port).host;
+  const int opener = argument / 8 % 2;
+  are_commits_stalled_ = true;
+  Migrate(port, argument % host_count_);
+  RunAction(kReuseTuple, opener);
+  RunUntilIdle();
+  const bool wipes_all_others = argument / 16 % 2 != 0;
+  for (int host = 0; host < host_count_; ++host) {
+    if (wipes_all_others ? host == GetPlacement(port).host : (argument / 32 >> host & 1) == 0) continue;
+    RunAction(kWipe, port, host);
+    ApplyEpoch(host, committed_epoch_);
+  }
+  // A SYN-ACK that still waits would replace the later connection. See
+  // journal/bugs/uncommitted-migration-stalls-port.md.
+  std::erase_if(held_packets_, [&](const Message& packet) { return packet.port == port && packet.kind == kSynAck; });
+  RunAction(kMoveVm, port, previous_host);
+  for (const int end : {0, 1}) RunAction(kClose, end);
+  for (const Action step : {kConnect, kSend}) {
+    SyncAllHolders();
+    RunAction(step, 1 - opener);
+  }
+}
+
 void World::SetHolder(int port, int holder, bool is_listed) {
   ByPort<Placement> placements = log_.back().placements;
   Placement& placement = placements[port];
@@ -137,8 +163,12 @@ void World::DeliverPending() {
 }
 
 void World::RunUntilIdle() {
-  constexpr int kRoundCount = 3;  // A rejection, an open and a push.
   for (int host = 0; host < host_count_; ++host) ApplyEpoch(host, GetHead());
+  SyncAllHolders();
+}
+
+void World::SyncAllHolders() {
+  constexpr int kRoundCount = 3;  // A rejection, an open and a push.
   DeliverPending();
   for (int round = 0; round < kRoundCount; ++round) {
     for (int index = 0; index < 2 * host_count_ * host_count_; ++index) {
@@ -225,6 +255,9 @@ void World::RunAction(Action action, int port, unsigned argument) {
     case kMigrateThroughDeferredHolder:  // Another such sequence.
       MigrateThroughDeferredHolder(port, argument);
       break;
+    case kMigrateWithoutCommit:
+      MigrateWithoutCommit(port, argument);
+      break;
     case kRebootVm:
       RebootVm(port, index);
       break;
@@ -244,7 +277,8 @@ void World::RunAction(Action action, int port, unsigned argument) {
       const auto is_ready = [&](int other) {
         const Placement& placement = GetPlacement(other);
         const Table& table = hosts_[placement.host].partitions[other].table;
-        return !is_delisted_too(other) || (table.binding == placement.binding && IsRestored(table)) ||
+        const bool is_committed = placement.binding <= committed_epoch_ || variant_ == Variant::kUncommittedRelease;
+        return !is_delisted_too(other) || (table.binding == placement.binding && IsRestored(table) && is_committed) ||
                (variant_ == Variant::kEarlyRelease && epoch_floor_ >= placement.binding);
       };
       if (GetPlacement(port).listed_since[index] && is_ready(0) && is_ready(1))

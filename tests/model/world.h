@@ -37,6 +37,7 @@ enum Action {
   // The exhaustive search omits the rest.
   kEvacuate,
   kMigrateThroughDeferredHolder,
+  kMigrateWithoutCommit,
   kSendStraySynAck,
   kRefuse,
   kRestart,
@@ -82,11 +83,13 @@ class World {
   void RebootVm(int port, int host);
   void DeferHolder(int port, int holder);
   void MigrateThroughDeferredHolder(int port, unsigned argument);
+  void MigrateWithoutCommit(int port, unsigned argument);
   void SetHolder(int port, int holder, bool is_listed);
   void ExpireLeasesBefore(Value epoch);
   void SendMessage(const Message& message);
   void DeliverMessage(Message message, bool crosses_cuts);
   void DeliverPending();
+  void SyncAllHolders();
 
   // storage.cc: partitions, placements and replication.
   static bool IsRestored(const Table& table);

@@ -7,9 +7,12 @@
 #include <array>
 #include <thread>
 
+#include "cli/attach/announced_addresses.h"
 #include "common/command_error.h"
 #include "common/local_socket.h"
+#include "protocol/policy/claim_request.h"
 #include "switch/io/attach_socket.h"
+#include "switch/io/packet_socket.h"
 #include "switch/keeper/keeper_process.h"
 #include "switch/pipeline/io.h"
 
@@ -79,7 +82,10 @@ void DeviceHolder::KeepLending(ExternalRoutes* routes) {
       std::this_thread::sleep_for(kReconnectInterval);
     }
     if (status && status->has_refusal()) return;
-    if (status && status->has_accepted_in_cluster()) outage_start_time_.reset();
+    if (status && status->has_accepted_in_cluster()) {
+      outage_start_time_.reset();
+      offer_.clear_announced_addresses();
+    }
     if (status && status->has_moved()) FollowPort(status->moved());
   }
 }
@@ -127,14 +133,24 @@ void DeviceHolder::FollowPort(const proto::TunStatus::Move& move) {
 void DeviceHolder::DiscardStalePackets() {
   const Instant now = BootClock::now();
   if (now < outage_start_time_.value_or(now) + keeper::kMaxOutage) return;
-  std::array<char, 64> buffer{};
+  const bool is_ethernet = vswitch::IsPacketSocket(device_.queues().front());
   for (bool has_read = true; has_read && BootClock::now() < now + kReconnectInterval;) {
     const uint64_t earlier_count = discarded_count_;
     for (const FileDescriptor& queue : device_.queues()) {
-      if (read(queue.get(), buffer.data(), buffer.size()) > 0) ++discarded_count_;
+      MessagePrefix message{};
+      if (read(queue.get(), message.data(), message.size()) <= 0) continue;
+      ++discarded_count_;
+      if (std::optional<std::string> address = FindAnnouncedAddress(message, is_ethernet))
+        RecordAnnouncement(*std::move(address));
     }
     has_read = discarded_count_ > earlier_count;
   }
+}
+
+void DeviceHolder::RecordAnnouncement(std::string address) {
+  const auto& addresses = offer_.announced_addresses();
+  if (IsExternal(offer_) || std::cmp_greater_equal(addresses.size(), policy::kMaxClaimsPerPort)) return;
+  if (std::ranges::count(addresses, address) == 0) offer_.add_announced_addresses(std::move(address));
 }
 
 void DeviceHolder::ReportOverflow() {

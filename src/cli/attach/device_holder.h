@@ -39,6 +39,8 @@ class DeviceHolder {
   bool ReceiveNotices();
   void FollowPort(const proto::TunStatus::Move& move);
   void DiscardStalePackets();
+  // The next offer names `address`, whose announcement no switch has read.
+  void RecordAnnouncement(std::string address);
   void ReportOverflow();
   void UpdateRoutes(const std::optional<proto::TunStatus>& status, ExternalRoutes& routes);
   // Closes the connection at its end, and the queues that an accepting switch does not read. A notice ends the

@@ -150,5 +150,75 @@ TEST_F(PlacementWriterTest, HostThatFailsWithItsRelayIsDelistedAlsoAfterAFailove
   EXPECT_THAT(ListHolders(0), IsEmpty());
 }
 
+// The port's host has two holders, and host-3 is not among them.
+class PreparedMigrationTest : public PlacementWriterTest {
+ protected:
+  void SetUp() override {
+    PlacementWriterTest::SetUp();
+    const std::string host = R"({"host": {"host_id": "host-3", "tunnel_address": "127.0.0.99:6081"}})";
+    ASSERT_EQ(WaitForResponse(Submit(GetActiveIndex(), "POST", "/v1/hosts", host)).status, 201);
+    switches_[0].subscriber.RequestPlacement({.holders = std::vector{hosts_[1], hosts_[2]}});
+    RunFor(1s);
+    hosts_.push_back(switches_[0].store.ListHosts().back()->number);
+    first_epoch_ = GetStoredEpoch() + 1;
+  }
+
+  PendingResponse SubmitMigration(std::string_view host_id) {
+    return Submit(GetActiveIndex(), "PUT", api::ExpandIds("/v2.0/ports/$10"),
+                  fmt::format(R"({{"port": {{"binding:host_id": "{}"}}}})", host_id));
+  }
+  policy::Placement GetPlacement() const { return switches_[1].store.FindPlacement(port_).value(); }
+  void SetMajorityPaused(bool is_paused) {
+    for (const proto::Relay& relay : configured_relays)
+      network.GetNode(relay.name()).is_paused = is_paused && relay.name() != switches_[1].subscriber.GetRelayName();
+  }
+
+  Epoch first_epoch_ = 0;
+};
+
+TEST_F(PreparedMigrationTest, MigrationToAHolderTakesOneEpoch) {
+  const Epoch listing_epoch = GetPlacement().epoch;
+  ASSERT_EQ(WaitForResponse(SubmitMigration("host-2")).status, 200);
+  RunFor(20ms);
+  EXPECT_EQ(GetPlacement().binding, first_epoch_);
+  EXPECT_EQ(GetPlacement().prepared_epoch, listing_epoch);
+}
+
+TEST_F(PreparedMigrationTest, OtherDestinationIsListedInAnEarlierEpoch) {
+  ASSERT_EQ(WaitForResponse(SubmitMigration("host-3")).status, 200);
+  RunFor(20ms);
+  EXPECT_EQ(GetPlacement().host, hosts_[3]);
+  EXPECT_EQ(GetPlacement().binding, first_epoch_ + 1);
+  EXPECT_EQ(GetPlacement().prepared_epoch, first_epoch_);
+  EXPECT_THAT(GetPlacement().holders, ::testing::Contains(policy::Listing{hosts_[3], first_epoch_, true}));
+}
+
+TEST_F(PreparedMigrationTest, PortStaysIfTheListingDoesNotCommitInTime) {
+  SetMajorityPaused(true);
+  EXPECT_EQ(WaitForResponse(SubmitMigration("host-3")).status, kNotActiveStatus);
+  SetMajorityPaused(false);
+  RunFor(3s);
+  EXPECT_EQ(GetStoredEpoch(), first_epoch_);
+  EXPECT_EQ(GetPlacement().host, hosts_[0]);
+  // The listing is no longer protected.
+  switches_[0].subscriber.RequestPlacement(
+      {.delistings = {{port_, GetPlacement().binding, {hosts_[3], first_epoch_, true}, /*is_restored=*/true}}});
+  RunFor(100ms);
+  EXPECT_THAT(GetPlacement().holders, SizeIs(2));
+}
+
+TEST_F(PreparedMigrationTest, PreviousHostCannotDelistTheDestinationWhileTheRequestWaits) {
+  const PendingResponse response = SubmitMigration("host-3");
+  const policy::PlacementRequest request{
+      .delistings = {{port_, GetPlacement().binding, {hosts_[3], first_epoch_, true}, /*is_restored=*/true}}};
+  while (!response->has_value()) {
+    switches_[0].subscriber.RequestPlacement(request);
+    RunFor(1ms);
+  }
+  RunFor(20ms);
+  EXPECT_EQ(GetPlacement().binding, first_epoch_ + 1);
+  EXPECT_EQ(GetPlacement().prepared_epoch, first_epoch_);
+}
+
 }  // namespace
 }  // namespace epochwall::sequencer

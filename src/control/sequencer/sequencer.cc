@@ -3,6 +3,9 @@
 namespace epochwall::sequencer {
 namespace {
 
+// A write whose ports' placements keep changing then migrates them unprepared, so that their hosts await its commit.
+constexpr int kMaxPreparationCount = 3;
+
 HttpResponse MakeInterruptedDeletionResponse() {
   return api::MakeErrorResponse(kUnavailableStatus, "DeletionInterrupted",
                                 "Only a part of the resource may have been deleted or changed; repeat the request.");
@@ -44,19 +47,44 @@ Sequencer::Sequencer(const LogOptions& options, LogStore& store, replication::Li
                           }) {}
 
 void Sequencer::Submit(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request, Responder respond) {
-  ScheduledRequest scheduled{std::move(request), time};
+  SubmitAttempt(time, std::move(request), std::move(respond), /*preparation_count=*/0);
+}
+
+void Sequencer::SubmitAttempt(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request,
+                              Responder respond, int preparation_count) {
+  ScheduledRequest scheduled{
+      .request = std::move(request), .arrival = time, .allows_preparation = preparation_count < kMaxPreparationCount};
   const bool is_key_access = scheduled.request->is_key_lookup || scheduled.request->response_to_store;
   if (!extensions_.empty() && !is_key_access && scheduled.request->target.starts_with("/v1/")) {
     scheduled.intercept = [this, request = scheduled.request, respond](const api::RequestTime& execution_time) {
       return RunExtensions(request, execution_time, respond);
     };
   }
-  scheduled.finish = [this, time, request = scheduled.request, respond = std::move(respond)](
+  scheduled.finish = [this, time, request = scheduled.request, respond = std::move(respond), preparation_count](
                          Instant now, api::Execution execution, SharedPrefix prefix) mutable {
+    if (execution.outcome == api::Execution::Outcome::kNeedsPreparation) {
+      // The arrival time stays, so that the queue's timeout covers all attempts.
+      return PrepareMigrations(now, std::move(execution.migrations), std::move(respond), [=, this](Responder next) {
+        SubmitAttempt(time, request, std::move(next), preparation_count + 1);
+      });
+    }
     respond = ChainDeletionStep(time, request, execution, std::move(respond));
     FinishExecution(AdvanceTime(time, now), *request, std::move(execution), std::move(prefix), std::move(respond));
   };
   scheduler_.Submit(std::move(scheduled));
+}
+
+void Sequencer::PrepareMigrations(Instant now, std::vector<api::Migration> migrations, Responder respond,
+                                  std::function<void(Responder)> repeat) {
+  if (log_.IsOutOfSpace()) return respond(now, MakeOutOfSpaceResponse());
+  const auto prepared = std::make_shared<const std::vector<api::Migration>>(std::move(migrations));
+  placement_writer_.PrepareMigrations(now, prepared);
+  log_.AwaitCommit(
+      now, [=, respond = std::move(respond), repeat = std::move(repeat)](Instant time, CommitOutcome outcome) {
+        if (outcome != CommitOutcome::kCommitted) return respond(time, MakeNotActiveResponse());
+        // The reference to `prepared` keeps the destinations listed until the response.
+        repeat([prepared, respond](Instant end, HttpResponse response) { respond(end, std::move(response)); });
+      });
 }
 
 void Sequencer::SubmitDryRun(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request,

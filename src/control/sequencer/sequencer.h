@@ -53,9 +53,9 @@ class Sequencer final : public replication::LinkEndpoint {
  private:
   void SubmitAttempt(const api::RequestTime& time, std::shared_ptr<api::ParsedRequest> request, Responder respond,
                      int preparation_count);
-  // Lists the destinations of `migrations` as holders, and repeats `request` once that has committed.
-  void PrepareMigrations(const api::RequestTime& time, const std::shared_ptr<api::ParsedRequest>& request,
-                         Responder respond, int preparation_count, std::vector<api::Migration> migrations);
+  // Lists the destinations of `migrations` as holders, and calls `repeat` once that has committed.
+  void PrepareMigrations(Instant now, std::vector<api::Migration> migrations, Responder respond,
+                         std::function<void(Responder)> repeat);
   void FinishExecution(const api::RequestTime& time, const HttpRequest& request, api::Execution execution,
                        SharedPrefix prefix, Responder respond);
   // Stores `response` under the key of `request`. If another copy was first, `respond` gets that one's response.

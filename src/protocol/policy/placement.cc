@@ -39,6 +39,7 @@ Placement ResolvePlacement(const PlacementRecord& record, const HostPlacement& h
   Placement placement{record.tenant, {}, record.binding, record.epoch, record.exceptions, record.first_binding};
   if (!record.is_bound) return placement;
   placement.host = record.host;
+  placement.prepared_epoch = record.prepared_epoch;
   placement.epoch = std::max(record.epoch, host_placement.epoch);
   for (const Listing& holder : host_placement.holders) {
     InsertIfAbsent(placement.holders, {holder.host, std::max(holder.since, record.binding)});
@@ -51,7 +52,12 @@ PlacementRecord MakeFirstRecord(TenantId tenant, HostNumber host, Epoch epoch) {
 }
 
 void ChangeHost(PlacementRecord& record, const HostPlacement& host_placement, HostNumber new_host, Epoch epoch) {
-  record.exceptions = ResolvePlacement(record, host_placement).holders;
+  Placement previous = ResolvePlacement(record, host_placement);
+  const Listing* const destination = FindListing(previous.holders, new_host);
+  const bool is_prepared =
+      (record.is_bound && new_host == record.host) || (destination != nullptr && destination->deferred_by == 0);
+  record.prepared_epoch = is_prepared ? previous.epoch : 0;
+  record.exceptions = std::move(previous.holders);
   if (record.is_bound) ListPreviousHost(record);
   for (Listing& listing : record.exceptions) listing.is_exception = true;
   if (!record.is_bound || new_host != record.host) {

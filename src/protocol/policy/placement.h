@@ -52,8 +52,9 @@ struct PlacementRecord {
   Epoch epoch = 0;                  // Of the last change.
   std::vector<Listing> exceptions;  // Sorted by host.
   Epoch first_binding = 0;  // If nonzero, `host` has had the port without interruption since this earlier binding.
-  // If nonzero, the epoch of the placement before `binding`, which listed `host`. Once that is committed, no restore
-  // under an earlier binding can do without `host`, which therefore need not await the commit of `binding`.
+  // If nonzero, the epoch of the placement before `binding`, which had `host` as its host or a holder. Once that is
+  // committed, no restore under it can miss the table of `host`, which therefore need not await the commit of
+  // `binding`.
   Epoch prepared_epoch = 0;
 };
 

@@ -55,7 +55,8 @@ TEST_F(PlacementTest, KeptHoldersKeepTheirListing) {
 
 TEST_F(PlacementTest, MigrationKeepsTheHoldersAndAddsThePreviousHost) {
   EXPECT_THAT(SetHost(kB).placement_changes, ElementsAre(kPort));
-  EXPECT_EQ(GetPlacement(), (Placement{kTenant, kB, 4, 4, {{kA, 3, true}, {kB, 3, true}, {kC, 3, true}, {kD, 4}}}));
+  const std::vector<Listing> holders{{kA, 3, true}, {kB, 3, true}, {kC, 3, true}, {kD, 4}};
+  EXPECT_EQ(GetPlacement(), (Placement{kTenant, kB, 4, 4, holders, /*first_binding=*/0, /*prepared_epoch=*/3}));
   EXPECT_THAT(store_.ListPlacedPorts(), ElementsAre(kPort));
   EXPECT_THAT(store_.ListHostsOfScope(GetPlacementScope(kB)), ElementsAre(kA, kB, kC, kD));
 }

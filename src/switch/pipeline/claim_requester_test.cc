@@ -195,6 +195,13 @@ TEST_F(ClaimRequesterTest, AnAnnouncementSurvivesRestartsUntilItsClaim) {
   EXPECT_THAT(SavedAnnouncements(pages_).ListRows(), IsEmpty());
 }
 
+TEST_F(ClaimRequesterTest, AMissedAnnouncementIsProbedAlsoAfterARestart) {
+  requester_->AddMissedAnnouncement(kStandby, address_);
+  requester_.emplace(pages_);
+  PollAfter(0s);
+  ExpectProbeAndRequest(kStandby, 0);
+}
+
 TEST_F(ClaimRequesterTest, RequestsNothingDuringAnUpgrade) {
   store_ = policy::Store();
   PutPort(kPrimary);

@@ -24,6 +24,49 @@ TEST_P(MigrationTest, KeepsTheOrientationThroughMovesInARowAndBack) {
   }
 }
 
+TEST_P(MigrationTest, HolderTakesOverBeforeTheBindingIsCommitted) {
+  fleet.max_committed_epoch = fleet.GetHost(0).store.applied_epoch();
+  Migrate(server, ListHolders(server.host_index)[0]);
+  fleet.Run(100ms);
+  ExpectOpener(client);
+  EXPECT_TRUE(Connect(kClientPort + 1));
+}
+
+TEST_P(MigrationTest, NewHostReleasesNoHolderUntilTheBindingIsCommitted) {
+  const policy::Store& store = fleet.GetHost(0).store;
+  fleet.max_committed_epoch = store.applied_epoch();
+  Migrate(server, ListHolders(server.host_index)[0]);
+  const Epoch binding = store.applied_epoch();
+  fleet.Run(3s);
+  EXPECT_EQ(store.applied_epoch(), binding);
+  fleet.max_committed_epoch = lease::kInfiniteEpoch;
+  fleet.Run(1s);
+  EXPECT_GT(store.applied_epoch(), binding);
+}
+
+TEST_P(MigrationTest, SameHostKeepsItsHoldersBeforeANewBindingIsCommitted) {
+  AllowReverse();
+  fleet.max_committed_epoch = fleet.GetHost(0).store.applied_epoch();
+  fleet.RenewBinding(server.tenant, server.PutPort());
+  fleet.Run(100ms);
+  DeleteConnections({client.host_index, server.host_index});
+  EXPECT_TRUE(ConnectInReverse());
+}
+
+TEST_P(MigrationTest, HolderAwaitsTheCommitOfThePlacementThatListsIt) {
+  const std::vector<size_t> holders = ListHolders(server.host_index);
+  fleet.max_committed_epoch = fleet.GetHost(0).store.applied_epoch();
+  Migrate(server, holders[0]);
+  Migrate(server, holders[1]);
+  fleet.Run(500ms);
+  EXPECT_FALSE(Connect(kClientPort + 1));
+  fleet.Run(15s);
+  fleet.TakeDeliveries();
+  ++fleet.max_committed_epoch;
+  fleet.Run(500ms);
+  EXPECT_TRUE(Connect(kClientPort + 2));
+}
+
 TEST_P(MigrationTest, ReturningEntryDoesNotKeepTheTimeoutOfItsHandshake) {
   ASSERT_TRUE(PassesToServer(packet::kTcpSyn));
   if (GetParam().is_tcp) {
@@ -126,9 +169,12 @@ TEST_P(MigrationTest, FormerHostCannotSpeakOnceItsEpochHasNoLease) {
   EXPECT_EQ(CountDrops(DropReason::kFormerHost), 1);
 }
 
-TEST_P(MigrationTest, NewHostOpensNothingUntilTheBindingIsCommitted) {
+TEST_P(MigrationTest, UnlistedHostOpensNothingUntilTheBindingIsCommitted) {
+  const std::vector<size_t> holders = ListHolders(0);
+  size_t new_host = 1;
+  while (std::ranges::count(holders, new_host) != 0) ++new_host;
   fleet.max_committed_epoch = fleet.GetHost(0).store.applied_epoch();
-  Migrate(client, 2);
+  Migrate(client, new_host);
   EXPECT_FALSE(Connect(1));
   fleet.max_committed_epoch = lease::kInfiniteEpoch;
   fleet.Run(300ms);

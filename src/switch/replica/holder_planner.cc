@@ -390,6 +390,9 @@ void HolderPlanner::MakePlan(const policy::HostPlacement& placement) {
   }
   std::vector<PortId> self_listed_ports;
   for (const auto& [id, port] : ports_) {
+    // Before the binding's commit, a wiped previous host may start without it, and write to the holders that this table
+    // has read.
+    if (!context_.IsCommitted(port.partition().header->binding)) continue;
     PlanDelistings(port, listed, request);
     if (port.own_listing() && port.IsRestored()) self_listed_ports.push_back(id);
   }

@@ -209,7 +209,10 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
       return listing.host == old.host && listing.since == old.since;
     });
   }
-  if (!context_.IsCommitted(placement.binding) || (has_placement_ && !is_committed)) return;
+  // Under a prepared binding they suffice: a restore under the previous binding would have to read this switch.
+  const bool is_usable = is_committed || (placement.epoch == placement.binding && placement.prepared_epoch != 0 &&
+                                          context_.IsCommitted(placement.prepared_epoch));
+  if (!is_usable && (has_placement_ || !context_.IsCommitted(placement.binding))) return;
   const size_t delisted_count = std::erase_if(streams_, [&](const auto& item) {
     const auto listing = std::ranges::find(placement.holders, item.first, &policy::Listing::host);
     return listing == placement.holders.end() || listing->since != item.second.listing.since;
@@ -219,9 +222,10 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
   own_listing_ = own_listing != placement.holders.end() ? std::optional(*own_listing) : std::nullopt;
   for (const policy::Listing& listing : placement.holders) {
     if (listing.host == context_.host || !context_.IsCommitted(listing.since)) continue;
-    // Otherwise only this table can have written to the replica.
+    // Otherwise only this table can have written to the replica. A new generation may have discarded a later binding.
     const bool had_other_writer = listing.kept_since != 0 || listing.since < placement.binding ||
-                                  listing.since <= context_.pages.progress().start_epoch;
+                                  listing.since <= context_.pages.progress().start_epoch ||
+                                  GetGeneration(listing.since) != GetGeneration(context_.GetAppliedEpoch());
     const auto [position, is_new] =
         streams_.try_emplace(listing.host, context_, scheduler_.window, partition_, lookups_, placement.binding,
                              listing, had_other_writer && !IsRestored());
@@ -230,8 +234,8 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
     // An earlier process may have filled a replica whose listing this one finds at its start.
     if (is_new) position->second.is_suspended = listing.kept_since != 0 && has_placement_ && IsRestored();
   }
-  has_placement_ = is_committed;
-  if (is_committed) AnnounceListings();
+  has_placement_ = is_usable;
+  if (is_usable) AnnounceListings();
   scheduler_.needs_plan = true;
   HandleReadProgress();
   ScheduleRun(context_.now);

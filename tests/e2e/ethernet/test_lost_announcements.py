@@ -109,6 +109,21 @@ def test_a_wipe_takes_no_address_from_an_owner_that_has_it(start_cluster: Callab
     check_address_moves(client, address)
 
 
+@pytest.mark.parametrize("address", [ADDRESS, ADDRESS6])
+def test_a_virtual_ip_leaves_a_silent_owner_while_the_new_owners_switch_is_down(
+        start_cluster: Callable[..., Cluster], attach_guest: AttachGuest, address: str) -> None:
+    tenant = Tenant(cluster := start_cluster(3))
+    client, first, second = attach_client_and_owners(tenant, attach_guest, address)
+    cluster.kill_nodes("switch-2")
+    first.run("ip", "link", "set", first.device, "down")
+    add_and_announce_address(second, address)
+    time.sleep(5)  # After 2 s, the device's holder discards the queued frames.
+    cluster.wipe_nodes("switch-2")
+    cluster.start_nodes("switch-2")
+    cluster.wait_until_switches_recovered()
+    check_address_moves(client, address)
+
+
 @known_issue
 def test_a_virtual_ip_leaves_a_silent_owner_after_a_wipe(start_cluster: Callable[..., Cluster],
                                                          attach_guest: AttachGuest) -> None:

@@ -1,6 +1,8 @@
-"""Known issues of a migration during another fault."""
+"""A migration during another fault."""
 
 from collections.abc import Callable
+
+import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
@@ -10,20 +12,23 @@ from support.vm import Tenant
 from support.waiting import wait_until
 
 
-@intermittent_known_issue
-def test_an_uncommitted_migration_does_not_stall_its_port(start_cluster: Callable[..., Cluster]) -> None:
+@pytest.mark.parametrize("is_holder", [True, False], ids=["to-a-holder", "to-another-host"])
+def test_an_uncommitted_migration_does_not_stall_its_port(start_cluster: Callable[..., Cluster],
+                                                          is_holder: bool) -> None:
     """The controller logs the migration only until it has noticed the relays' failure."""
     cluster = start_cluster(6)
     tenant = Tenant(cluster)
     group_id = tenant.create_open_security_group()
     client, server = (tenant.create_vm(index, [group_id]) for index in (0, 1))
     cluster.wait_until_switches_recovered()
+    holders = {host["host_id"]: host["holders"] for host in cluster.admin.call("GET", "/v1/hosts")["hosts"]}
+    host_id = next(other for other in holders if other != "host-1" and (other in holders["host-1"]) == is_holder)
     with cluster.keep_paused("relay-0", "relay-1"):
-        assert cluster.admin.send("PUT", f"/v2.0/ports/{server.id}", {"port": {"binding:host_id": "host-2"}},
+        assert cluster.admin.send("PUT", f"/v2.0/ports/{server.id}", {"port": {"binding:host_id": host_id}},
                                   timeout=60).status == 503
         packet = build_udp(client.address, server.address, 4000, 53)
         client.send(packet)
-        check_promise(server.is_received(packet, 3), "a new flow did not reach the port")
+        assert server.is_received(packet, 3)
 
 
 @intermittent_known_issue

@@ -50,6 +50,7 @@ void RestorePlacements(Edit& edit, const RowStore* live, bool keeps_saved_bindin
     if (record) {
       std::erase_if(record->exceptions, is_unregistered);
       record->epoch = edit.GetEpoch();
+      record->prepared_epoch = 0;
       port.mutable_port()->set_binding(record->binding);
       edit.SetRow(MakeKey(RowType::kResource, number), port.SerializeAsString());
     }

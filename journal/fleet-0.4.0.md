@@ -125,3 +125,12 @@ On one of those, over half of the datagrams were of full size. The opens' packet
 That feedback loop is open. Replication has no congestion control for a whole machine.
 
 The machines used 11 to 14 GiB of their 32, so memory would allow fewer. Their network needs more: about 90, or a set-up of 20 minutes.
+
+## Run 9: `machines-60`, traced
+
+It failed too. [Where an edit's time goes](edit-phases.md) has it.
+
+## Run 10: `region` on twice the machines
+
+The region's question is still open. Since run 8, [replication has congestion control](replication-congestion.md), relays no longer copy each switch's snapshot, and the set-up yields to slow machines.
+This run has 102 machines of 3 cores with 98 hosts each, so that each machine's network carries under half as much.

@@ -134,3 +134,32 @@ It failed too. [Where an edit's time goes](edit-phases.md) has it.
 
 The region's question is still open. Since run 8, [replication has congestion control](replication-congestion.md), relays no longer copy each switch's snapshot, and the set-up yields to slow machines.
 This run has 102 machines of 3 cores with 98 hosts each, so that each machine's network carries under half as much.
+
+The code was 1db331f4, with six relays and an MTU of 9,000. In three samples the hypervisors stole a median of 7 to 12%, 40% or more from five to eleven machines, and up to 60% from the active controller's.
+The machines were held for 23 minutes, or 136 core-hours. **It failed in its set-up,** at 72.7M of the 100M connections. No load was offered, so it says nothing about edits or a zone's partition.
+
+| Step | Result |
+| --- | --- |
+| registering 10,000 hosts | 20 s |
+| creating the policy and loading it everywhere | about 220 s. Most machines were idle by then, and the wait was for three. No controller was replaced. |
+| opening connections, of 250,000 a second planned | about 180,000 at first, 90,000 after 8 minutes, and 15,000 after 13 |
+| machines with no idle time | 12 of 102 after one minute of that, and 29 after 13 |
+
+I had set a start time when the remaining machine time would just cover the load. Handing it to the saturated machines took 109 s, so it had passed, and I stopped the run.
+
+**A saturated machine stayed saturated.** The opens' own backoff and replication's window were not enough. One such machine was sampled each second and profiled twice:
+
+| | Before the opens | Saturated | 50 s after the last tenant's packet |
+| --- | --- | --- | --- |
+| idle; stolen | 84%; 1% | 0; 14% | 0; 14% |
+| shortest round trip of ten | 2 ms | 1.3 to 7 s | 8 to 10 s |
+| its 98 switches' share of the machine | 5% | 55% | 57% |
+| wake-ups of one switch a second | 15 | about 100 | about 115 |
+| CPU time for each | 90 us | 170 us | 150 us |
+
+The last column overlaps the scheduled wipe of another zone, which the machines injected although no load ran, so it does not prove that the state lasts without any cause.
+In it the tunnel's own process took 16% of the machine, the switches' system calls 19%, and holder planning about 15%, mostly as cache misses in its trees. The rest is flat.
+
+A switch whose holders answer after seconds retries, pings and plans, at 1.7% of a core and about 120 datagrams a second. That is harmless with one switch on a machine. With 98 on three cores it is
+the whole machine, and the machine's queue is what makes the holders slow. Limiting plans to ten a second would free about a tenth of it, and was not built. The retries would have to follow a measured round trip of seconds,
+which conflicts with replacing a dead holder in 3 s, or the region needs about three times the cores.

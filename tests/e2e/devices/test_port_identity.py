@@ -43,4 +43,5 @@ def test_device_is_refused_when_another_port_gets_its_number(
                         "--other-cluster", "--config", cluster.get_node("controller-0")["config_file"]], check=True)
         cluster.start()
         wait_until(lambda: not list_holder_processes(vm), "the switch has refused the device")
-        assert "NO-CARRIER" in vm.run("ip", "link", "show", vm.device).stdout
+        # An exiting process loses its command line before it closes its descriptors.
+        wait_until(lambda: "NO-CARRIER" in vm.run("ip", "link", "show", vm.device).stdout, "every queue is closed")

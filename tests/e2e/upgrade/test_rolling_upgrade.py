@@ -98,7 +98,8 @@ def test_the_store_changes_its_version_with_the_last_controller(
 
     cluster.kill_nodes("controller-0", "controller-1")
     previous_cluster.start_nodes("controller-2")
-    assert cluster.admin.get_resource("network", network["id"]) == network
+    new_fields = {"qos_policy_id": None, "qos_policy_imposed": False}
+    assert cluster.admin.get_resource("network", network["id"]) | new_fields == network
     cluster.admin.create_resource("network")
     cluster.start_nodes("controller-0", "controller-1")
     cluster.run_command("node", "restart", "controller-2")

@@ -54,3 +54,19 @@ At 147a999f, small packets reached 10.3, 9.0 and 9.8 Mpps within a network, and 
 | 512 peers, peak Mpps with p99 under 1 ms | 0.99, 0.99, 0.95 | 1.34, 1.53, 1.59 |
 | at 1 Mpps, p50 / p99 us | 131 / 590, 139 / 1,376, 139 / 786 | 47 / 262, 45 / 180, 39 / 148 |
 | at 0.1 Mpps | 29 / 393, 29 / 1,114, 26 / 221 | 18 / 148, 18 / 311, 17 / 102 |
+
+## Restarts, latency and memory (20f90412)
+
+These are from three cores of a shared machine, with one worker. The cells of `--suites restart` are the median of three longest delays in ms, for 50,000, 250,000 and 2M entries.
+
+| | Load average | Planned | Killed | Wiped |
+| --- | --- | --- | --- | --- |
+| eb7988e5 | 70 to 100 | 20, 16, 30 | 52, 55, 193 | 71, 80, 143 |
+| 20f90412 | 35 to 40 | 16, 13, 21 | 46, 59, 176 | 52, 57, 122 |
+| 20f90412 | 40 to 180 | 20, 28, 19 | 52, 67, 168 | 80, 84, 117 |
+| 0.3.0, right after it | 40 to 180 | 15, 12, 14 | 33, 65, 151 | 67, 71, 117 |
+
+No planned restart lost a packet, and each row's 18 other restarts lost 3 to 16 in all. A planned restart may take some milliseconds longer than with 0.3.0, but the load changed too much to say.
+
+One-way latency had a p50 of 156 to 172 us at 1,000 packets/s and 279 to 295 us at 100,000. An idle switch took 0.21 to 0.24% of a core and 31 MB, and a copy of an entry 108 bytes.
+In one run of the 24 floods at a load average of 70 to 180, the neighbour lost nothing, with a p50 of 0.4 to 14 ms and a p99 of 4.7 to 36 ms.

@@ -30,3 +30,17 @@ encrypts, and the receiver copies a header only to clear a reserved bit. **A wro
 
 GCC's generic tuning clears a structure of over 80 bytes with `REP STOS`. Those were 5 to 8% of the samples in each direction's loop, and one had been worked around with inline assembly. The tuning for
 `znver3` still uses it for some sizes.
+
+## Handshakes
+
+Idle, 500,000 handshakes a second had a p99 of 23 ms. **A wrong guess:** page faults of the growing table. The p99 of each 25 ms showed a peak every 90 ms instead, which is when all ports push their changes to their
+holders. A port pushed sooner only with 512 changes, so 40 ports could send 60,000 records at once, and each holder stored them under its shards' locks. The common flush lets idle ports share datagrams, so it stays.
+
+| Changes that start a push | p99 in ms at 100,000 a second, one worker, loaded | at 200,000, which saturates it |
+| --- | --- | --- |
+| 512 | 7.3, 6.3, 6.3, 7.1 | 40, 22, 17, 17 |
+| 128 | 6.6, 4.7, 5.8, 46 | 10, 9.4, 15, 14 |
+| 64, chosen | 4.1, 4.7, 5.5, 6.0 | 8.4, 10, 22, 16 |
+| 32 | 3.9, 3.9, 3.9, 3.8 | 8.1, 29, 59, 5.8 |
+
+The price is an acknowledgement for every 64 changes, and fewer opens and closes that share a record, at ports with over 700 changes a second.

@@ -26,8 +26,9 @@ namespace epochwall::replica {
 
 class Stream {
  public:
-  // This many changes are pushed without waiting for more.
-  static constexpr size_t kFullRoundChangeCount = 512;
+  // This many changes are pushed without waiting for more. All ports flush at once, and packets wait meanwhile, so each
+  // must have little left by then. See journal/packet-costs.md.
+  static constexpr size_t kFullRoundChangeCount = 64;
 
   // An idle stream sends an empty push this often, to notice a silent holder.
   static constexpr Duration kProbeInterval = 10s;

@@ -42,7 +42,7 @@ class ApiChecker:
 
     def _check_statuses(self) -> None:
         for call in self._record.calls:
-            if call["type"] in ("history", "flows"):
+            if call["type"] in ("history", "flows", "usage"):
                 continue
             self._report.counts[f"API calls, {call['type']}"] += 1
             self._report.counts["API calls, retried"] += bool(call["failed_attempts"])

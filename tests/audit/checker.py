@@ -6,6 +6,7 @@ from .flow_record_checks import FlowRecordChecker
 from .record import Record
 from .report import Allowances, Report
 from .traffic_checks import MUST_ARRIVE, MUST_DROP, check_traffic
+from .usage_checks import check_usage
 
 
 def check_completeness(record: Record, report: Report) -> None:
@@ -39,6 +40,7 @@ def check_record(record: Record, allowances: Allowances) -> Report:
     ApiChecker(record, table, allowances, report).check()
     check_traffic(record, table, report)
     FlowRecordChecker(record, report).check()
+    check_usage(record, table, report)
     if record.external_history:
         ExternalChecker(record, record.external_history, table, report).check()
     check_completeness(record, report)

@@ -56,6 +56,8 @@ class ApiWorkload:
         for future in futures:
             future.result()
         self._read_histories()
+        if self._plan.parameters.has_routers:  # The previous release counts no usage either.
+            self._read_usage()
         if self._plan.parameters.has_flow_logs:
             self._read_flow_records()
         self._log.close()
@@ -166,6 +168,16 @@ class ApiWorkload:
                 result["flows"] += page["flows"]
                 result["omitted_count"] += page["omitted_count"]
             self._write_call("flows", result)
+
+    def _read_usage(self) -> None:
+        client = ApiClient(self._cluster)
+        for project in self._projects:
+            marker = 0
+            while marker is not None:
+                start = time.time()
+                page = client.get_response("GET", f"/v1/usage?marker={marker}", token=project["token"])
+                self._write_call("usage", {"start": start, "response": page})
+                marker = page["next_marker"]
 
     def _read_histories(self) -> None:
         client = ApiClient(self._cluster)

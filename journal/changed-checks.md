@@ -249,3 +249,6 @@ By a reader (a model) who wrote none of them.
 | cb4ba907: `ChangeOfWhatTheTenantDependsOnEndsTheLag` adds a neighbour's rule to its large edit. | **Corrected** set-up: a repetition of the same addresses is not urgent, and the rule starts the lag at once. The assertions and times are the same. |
 | 52df1eb7: the test of `port adopt` waits for the holder process. | **As strict.** It still requires exactly one, and no promise orders the fork before the first packet. |
 | 82f232d2: the audit judges a packet that waits for a restarted switch's first lease by the policy at the end of that wait. | **Looser,** rightly: [such a packet waits](../docs/connections.md#after-a-switch-starts), and a deny may commit meanwhile ([seed 904](audit.md#the-audit-of-040)). It moved 149 of 1,026,205 packets out of the judged classes, and excuses no loss without such an edit. A second reader found its 2 s wider than one failover. **Tightened** to 0.8 s. |
+| dc859822: `test_port_identity.py` waits for `NO-CARRIER`, and `test_rolling_upgrade.py` expects 0.3.0 to lack two QoS fields. | **As strict.** The holder must still exit, and the device must still lose its carrier. The two fields must have their defaults in the new release's response, and every other field must be equal. |
+| 3721b44c: `NewHostOpensNothingUntilTheBindingIsCommitted` moves its port to a host that is no holder. | **Changed with the design.** A holder may now act at once. New cases check that it awaits its listing's commit, and releases no holder. The end-to-end test lost its mark. |
+| 3721b44c: the model's new action `MigrateWithoutCommit` drops the moved port's waiting SYN-ACKs. | **Stricter** than before, since the action is new, but **it was narrowed after a failure:** at seed 329,565 a waiting SYN-ACK replaced a later connection. That [case](bugs/uncommitted-migration-stalls-port.md) needs the wipe of a host and all of its holders, and is not fixed. The model has no check that excuses it, so another seed can still fail. |

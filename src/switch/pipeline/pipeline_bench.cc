@@ -109,11 +109,10 @@ class Trace {
 };
 
 // Arguments: connections, TCP payload bytes, whether traffic is uniform.
-void MeasureForwarding(benchmark::State& state, Path path, bool has_flow_log = false, bool has_limits = false) {
+void MeasureForwarding(benchmark::State& state, Path path, bool has_limits = false) {
   const Workload workload{.connection_count = static_cast<size_t>(state.range(0)),
                           .payload_size = static_cast<size_t>(state.range(1)),
-                          .path = path,
-                          .has_flow_log = has_flow_log};
+                          .path = path};
   const size_t pair_count = workload.payload_size > 100 ? kTraceSize / 8 : kTraceSize;
   Testbed testbed(workload);
   Trace trace(testbed, workload, pair_count, state.range(2) != 0);
@@ -131,18 +130,8 @@ void ForwardRouted(benchmark::State& state) { MeasureForwarding(state, Path::kRo
 void ForwardFloatingIp(benchmark::State& state) { MeasureForwarding(state, Path::kFloatingIp); }
 void ForwardSnat(benchmark::State& state) { MeasureForwarding(state, Path::kSnat); }
 void ForwardEstablished(benchmark::State& state) { MeasureForwarding(state, Path::kDirect); }
-void ForwardLogged(benchmark::State& state) { MeasureForwarding(state, Path::kDirect, /*has_flow_log=*/true); }
-void ForwardLimited(benchmark::State& state) {
-  MeasureForwarding(state, Path::kDirect, /*has_flow_log=*/false, /*has_limits=*/true);
-}
+void ForwardLimited(benchmark::State& state) { MeasureForwarding(state, Path::kDirect, /*has_limits=*/true); }
 BENCHMARK(ForwardLimited)->Args({500, 24, 0})->Args({50'000, 24, 0})->UseManualTime()->Iterations(10);
-BENCHMARK(ForwardLogged)
-    ->Args({500, 24, 0})
-    ->Args({50'000, 24, 0})
-    ->Args({50'000, 1360, 0})
-    ->Args({2'000'000, 24, 0})
-    ->UseManualTime()
-    ->Iterations(10);
 BENCHMARK(ForwardFloatingIp)->Args({50'000, 24, 0})->Args({50'000, 1360, 0})->UseManualTime()->Iterations(10);
 BENCHMARK(ForwardSnat)->Args({50'000, 24, 0})->Args({50'000, 1360, 0})->UseManualTime()->Iterations(10);
 BENCHMARK(ForwardRouted)
@@ -162,11 +151,9 @@ BENCHMARK(ForwardEstablished)
     ->Iterations(10);
 
 // Each handshake's three segments, and its pushes. The table grows from empty, so page faults count.
-void MeasureOpens(benchmark::State& state, bool has_flow_log) {
+void OpenConnections(benchmark::State& state) {
   for (auto _ : state) {
-    Testbed testbed({.connection_count = static_cast<size_t>(state.range(0)), .has_flow_log = has_flow_log});
-    if (has_flow_log && std::cmp_not_equal(testbed.flow_record_count(), state.range(0)))
-      state.SkipWithError("a flow record was omitted");
+    Testbed testbed({static_cast<size_t>(state.range(0))});
     state.SetIterationTime(testbed.TakeMeasuredSeconds());
     state.counters["longest_call_us"] = ToSeconds(testbed.longest_call()) * 1e6;
     if (testbed.GetDatapath(1).GetStatus().entry_count != static_cast<size_t>(state.range(0)))
@@ -174,10 +161,48 @@ void MeasureOpens(benchmark::State& state, bool has_flow_log) {
   }
   state.SetItemsProcessed(state.iterations() * state.range(0));
 }
-void OpenConnections(benchmark::State& state) { MeasureOpens(state, /*has_flow_log=*/false); }
-void OpenLoggedConnections(benchmark::State& state) { MeasureOpens(state, /*has_flow_log=*/true); }
-BENCHMARK(OpenLoggedConnections)->Arg(1'000'000)->UseManualTime()->Iterations(3);
 BENCHMARK(OpenConnections)->Arg(1'000'000)->UseManualTime()->Iterations(3);
+
+// These two run a switch with a flow log of every connection in turn with one without, so that a busy machine slows
+// both. `share_of_unlogged` is the ratio of their rates. The writer's thread is left out.
+// Arguments: connections, TCP payload bytes.
+void ForwardLogged(benchmark::State& state) {
+  Workload workload{static_cast<size_t>(state.range(0)), static_cast<size_t>(state.range(1))};
+  Testbed plain(workload);
+  workload.has_flow_log = true;
+  Testbed logged(workload);
+  const size_t pair_count = kTraceSize / (workload.connection_count > 100'000 ? 1 : 8);
+  Trace plain_trace(plain, workload, pair_count, false), logged_trace(logged, workload, pair_count, false);
+  plain.TakeMeasuredSeconds();
+  logged.TakeMeasuredSeconds();
+  for (auto _ : state) {
+    plain_trace.Replay(state);
+    logged_trace.Replay(state);
+  }
+  const double seconds = logged.TakeMeasuredSeconds();
+  state.counters["share_of_unlogged"] = plain.TakeMeasuredSeconds() / seconds;
+  state.counters["logged_rate"] = 2 * pair_count * state.iterations() / seconds;
+}
+BENCHMARK(ForwardLogged)->ArgsProduct({{500, 50'000}, {24}})->Args({50'000, 1360})->Iterations(60);
+BENCHMARK(ForwardLogged)->Args({1'000'000, 24})->Iterations(20);
+
+void OpenLoggedConnections(benchmark::State& state) {
+  constexpr size_t kTurnSize = 64 * kCallSize;
+  Workload workload{.connection_count = state.max_iterations * kTurnSize, .opens_connections = false};
+  Testbed plain(workload);
+  workload.has_flow_log = true;
+  Testbed logged(workload);
+  size_t first = 0;
+  for (auto _ : state) {
+    for (Testbed* const testbed : {&plain, &logged}) testbed->OpenConnections(first, first + kTurnSize);
+    first += kTurnSize;
+  }
+  if (logged.flow_record_count() != first) state.SkipWithError("a flow record was omitted");
+  const double seconds = logged.TakeMeasuredSeconds();
+  state.counters["share_of_unlogged"] = plain.TakeMeasuredSeconds() / seconds;
+  state.counters["logged_rate"] = first / seconds;
+}
+BENCHMARK(OpenLoggedConnections)->Iterations(61);
 
 // Each waits for the holders.
 void OpenSnatConnections(benchmark::State& state) {

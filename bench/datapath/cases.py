@@ -14,6 +14,7 @@ from pathlib import Path
 import time_connects
 from epochwall_testbed import EpochwallTestbed
 from load_driver import Figures, Report, Testbed, find_peak, finish_load
+from support.flow_logs import LOGS_PATH
 from support.programs import BUILD_DIRECTORY
 
 CONNECTION_COUNT = 50_000
@@ -62,6 +63,31 @@ def run_handshakes(start_testbed: Callable[[], AbstractContextManager[Testbed]],
             if written_count:
                 step["omitted_record_share"] = omitted_count / (written_count + omitted_count)
         return step
+
+
+def measure_log_cost(testbed: EpochwallTestbed, run_step: Callable[[], Report], round_count: int = 15) -> Figures:
+    """Run steps with and without a flow log in turn, and compare the CPU time of the switch, with its writer."""
+    [log] = testbed.api.call("GET", LOGS_PATH)["logs"]
+    start_counts = testbed.count_flow_records()
+    ratios = []
+    for _ in range(round_count):
+        rates = {}
+        for is_enabled in False, True:
+            testbed.api.call("PUT", f"{LOGS_PATH}/{log['id']}", {"log": {"enabled": is_enabled}})
+            time.sleep(0.5)  # The switch scans its connections.
+            rates[is_enabled] = run_step()["packets_per_cpu_second"]
+        ratios.append(100 * (rates[False] / rates[True] - 1))
+    written_count, omitted_count = (now - start for now, start in zip(testbed.count_flow_records(), start_counts))
+    quartiles = statistics.quantiles(ratios)
+    return {"% more CPU time": quartiles[1], "first quartile": quartiles[0], "third quartile": quartiles[2],
+            "records": written_count, "omitted": omitted_count}
+
+
+def open_more_connections(testbed: Testbed, rate: float) -> Report:
+    count = int(rate / 4)
+    testbed.connection_count += count
+    return testbed.run_load(phase="handshake", first_connection=testbed.connection_count - count, rate=rate,
+                            connection_count=count)
 
 
 def measure_edit(testbed: EpochwallTestbed, rate: float, prefix_count: int, **options: object) -> Figures:

@@ -153,6 +153,14 @@ def run_storm_suite(setup: Setup) -> Results:
             yield f"light load, edit of {prefix_count:,}", cases.measure_edit(testbed, 50_000, prefix_count)
 
 
+def run_logging_suite(setup: Setup) -> Results:
+    rate = setup.rate or setup.first_rate / 2
+    with setup.start_epochwall() as testbed:
+        testbed.open_connections(cases.CONNECTION_COUNT)
+        yield "packets", cases.measure_log_cost(testbed, lambda: testbed.run_load(rate=rate, seconds=0.5))
+        yield "handshakes", cases.measure_log_cost(testbed, lambda: cases.open_more_connections(testbed, rate / 10))
+
+
 def run_edit_suite(setup: Setup) -> Results:
     """Each edit makes every entry stale."""
     rate = setup.rate or setup.first_rate
@@ -213,6 +221,7 @@ SUITES: dict[str, tuple[Callable[[Setup], Results], list[str]]] = {
     "http": (run_http_suite, GUEST_SYSTEMS),
     "applications": (run_application_suite, [*GUEST_SYSTEMS, "polling"]),
     "storm": (run_storm_suite, [*EPOCHWALL_SYSTEMS, "logged"]),
+    "logging": (run_logging_suite, LOGGING_SYSTEMS),
     "edits": (run_edit_suite, ["ethernet", "cached"]),
     "idle": (run_idle_suite, EPOCHWALL_SYSTEMS),
     "memory": (run_memory_suite, EPOCHWALL_SYSTEMS),

@@ -17,48 +17,96 @@ constexpr std::string_view kOmissionText = R"("event":"omitted")";
 // The sequence, the time and the event are within this.
 constexpr size_t kLineHeadSize = 96;
 
-// RFC 3339, with a fixed width, so that times compare as text.
+// The fields of bounded size. Formatting is most of a record's cost, so nothing here allocates.
+class LineBuffer {
+ public:
+  std::string_view GetText() const { return {bytes_.data(), end_}; }
+
+  void Append(std::string_view text) { end_ = std::copy_n(text.data(), text.size(), end_); }
+  void Append(uint64_t number) { end_ = std::to_chars(end_, end_ + kMaxDigitCount, number).ptr; }
+  void Append(const IpAddress& address) {
+    if (address.family != IpFamily::kV4) return Append(address.ToString());
+    // inet_ntop takes as long as the rest of the line.
+    const auto get_byte = [&](int shift) { return static_cast<unsigned>(address.low >> shift & UINT8_MAX); };
+    end_ = fmt::format_to(end_, FMT_COMPILE("{}.{}.{}.{}"), get_byte(24), get_byte(16), get_byte(8), get_byte(0));
+  }
+  // RFC 3339, with a fixed width, so that times compare as text.
+  void Append(std::chrono::sys_time<std::chrono::microseconds> time) {
+    const auto day = std::chrono::floor<std::chrono::days>(time);
+    const std::chrono::year_month_day date(day);
+    const std::chrono::hh_mm_ss clock(time - day);
+    AppendDigits(static_cast<int>(date.year()), 4, '-');
+    AppendDigits(static_cast<unsigned>(date.month()), 2, '-');
+    AppendDigits(static_cast<unsigned>(date.day()), 2, 'T');
+    AppendDigits(clock.hours().count(), 2, ':');
+    AppendDigits(clock.minutes().count(), 2, ':');
+    AppendDigits(clock.seconds().count(), 2, '.');
+    AppendDigits(clock.subseconds().count(), 6, 'Z');
+  }
+  void Append(WallTime time) { Append(std::chrono::floor<std::chrono::microseconds>(time)); }
+
+ private:
+  static constexpr int kMaxDigitCount = 20;
+
+  void AppendDigits(uint32_t number, int width, char separator) {
+    for (int index = width - 1; index >= 0; --index, number /= 10) end_[index] = static_cast<char>('0' + number % 10);
+    end_ += width;
+    *end_++ = separator;
+  }
+
+  std::array<char, 2048> bytes_;  // A line has under 30 fields, of at most 60 bytes on average.
+  char* end_ = bytes_.data();
+};
+
 std::string FormatTime(int64_t unix_microseconds) {
-  const std::chrono::sys_time<std::chrono::microseconds> time{std::chrono::microseconds(unix_microseconds)};
-  const auto day = std::chrono::floor<std::chrono::days>(time);
-  const std::chrono::year_month_day date(day);
-  const std::chrono::hh_mm_ss clock(time - day);
-  return fmt::format(FMT_COMPILE("{:04}-{:02}-{:02}T{:02}:{:02}:{:02}.{:06}Z"), static_cast<int>(date.year()),
-                     static_cast<unsigned>(date.month()), static_cast<unsigned>(date.day()), clock.hours().count(),
-                     clock.minutes().count(), clock.seconds().count(), clock.subseconds().count());
+  LineBuffer text;
+  text.Append(std::chrono::sys_time<std::chrono::microseconds>(std::chrono::microseconds(unix_microseconds)));
+  return std::string(text.GetText());
 }
 
-void AppendName(std::string_view name, std::string& line) { line.append(",\"").append(name).append("\":"); }
-
-// `text` needs no escaping.
-void AppendText(std::string_view name, std::string_view text, std::string& line) {
-  AppendName(name, line);
-  line.append(1, '"').append(text).append(1, '"');
+void AppendName(std::string_view name, LineBuffer& line) {
+  line.Append(",\"");
+  line.Append(name);
+  line.Append("\":");
 }
 
-void AppendNumber(std::string_view name, uint64_t number, std::string& line) {
+// `value` needs no escaping.
+void AppendText(std::string_view name, const auto& value, LineBuffer& line) {
   AppendName(name, line);
-  const fmt::format_int digits(number);
-  line.append(digits.data(), digits.size());
+  line.Append("\"");
+  line.Append(value);
+  line.Append("\"");
+}
+
+void AppendNumber(std::string_view name, uint64_t number, LineBuffer& line) {
+  AppendName(name, line);
+  line.Append(number);
 }
 
 template <typename Id>
-void AppendId(std::string_view name, Id id, std::string& line) {
+void AppendId(std::string_view name, Id id, LineBuffer& line) {
   if (id != Id{}) AppendNumber(name, ToNumber(id), line);
 }
 
-void AppendHead(uint64_t sequence, WallTime time, std::string_view event, std::string_view reason, std::string& line) {
-  line.append(kLinePrefix).append(fmt::format_int(sequence).c_str());
-  AppendText("time", FormatTime(ToUnixMicroseconds(time)), line);
+void AppendLine(const LineBuffer& line, const std::string& project_id, const std::string& quoted_host_id,
+                std::string& lines) {
+  lines.append(line.GetText()).append(R"(,"project_id":")").append(project_id);
+  lines.append(R"(","host_id":)").append(quoted_host_id).append("}\n");
+}
+
+void AppendHead(uint64_t sequence, WallTime time, std::string_view event, std::string_view reason, LineBuffer& line) {
+  line.Append(kLinePrefix);
+  line.Append(sequence);
+  AppendText("time", time, line);
   AppendText("event", event, line);
   if (!reason.empty()) AppendText("reason", reason, line);
 }
 
-void AppendEnds(const datapath::FlowLogRecord& record, std::string& line) {
+void AppendEnds(const datapath::FlowLogRecord& record, LineBuffer& line) {
   const packet::Tuple& tuple = record.tuple;
   AppendNumber("protocol", tuple.protocol, line);
-  AppendText("source_address", tuple.source.ToString(), line);
-  AppendText("destination_address", tuple.destination.ToString(), line);
+  AppendText("source_address", tuple.source, line);
+  AppendText("destination_address", tuple.destination, line);
   if (tuple.IsIcmp()) {
     AppendNumber("icmp_type", tuple.ports.dst_port >> 8, line);
     AppendNumber("icmp_code", tuple.ports.dst_port & UINT8_MAX, line);
@@ -70,7 +118,7 @@ void AppendEnds(const datapath::FlowLogRecord& record, std::string& line) {
   AppendId("source_port_number", record.initiator_port, line);
   AppendId("destination_port_number", record.responder_port, line);
   if (!record.public_end) return;
-  AppendText("public_address", record.public_end->address.ToString(), line);
+  AppendText("public_address", record.public_end->address, line);
   if (record.public_end->l4_port != 0) AppendNumber("public_l4_port", record.public_end->l4_port, line);
 }
 
@@ -103,36 +151,37 @@ std::string MakeEventText(std::string_view event) { return fmt::format(R"("event
 LineFormatter::LineFormatter(const std::string& host_id) : quoted_host_id_(json::serialize(json::string(host_id))) {}
 
 // Every number is followed by a comma, on which LineFilter relies.
-void LineFormatter::AppendRecord(uint64_t sequence, const datapath::FlowLogRecord& record, std::string& lines) const {
-  AppendHead(sequence, record.time, datapath::kFlowEventNames[static_cast<size_t>(record.event)], record.reason, lines);
-  AppendEnds(record, lines);
-  AppendText("start_time", FormatTime(ToUnixMicroseconds(record.start_time)), lines);
-  AppendText("last_packet_time", FormatTime(ToUnixMicroseconds(record.last_packet_time)), lines);
-  AppendNumber("packets", record.original.packet_count, lines);
-  AppendNumber("bytes", record.original.byte_count, lines);
-  AppendNumber("reply_packets", record.reply.packet_count, lines);
-  AppendNumber("reply_bytes", record.reply.byte_count, lines);
-  lines.append(record.verdict.allowed ? R"(,"allowed":true)" : R"(,"allowed":false)");
-  AppendNumber("epoch", record.verdict.epoch, lines);
-  AppendId("egress_rule_number", record.verdict.egress_rule, lines);
-  AppendId("ingress_rule_number", record.verdict.ingress_rule, lines);
+[[gnu::flatten]] void LineFormatter::AppendRecord(uint64_t sequence, const datapath::FlowLogRecord& record,
+                                                  std::string& lines) const {
+  LineBuffer line;
+  AppendHead(sequence, record.time, datapath::kFlowEventNames[static_cast<size_t>(record.event)], record.reason, line);
+  AppendEnds(record, line);
+  AppendText("start_time", record.start_time, line);
+  AppendText("last_packet_time", record.last_packet_time, line);
+  AppendNumber("packets", record.original.packet_count, line);
+  AppendNumber("bytes", record.original.byte_count, line);
+  AppendNumber("reply_packets", record.reply.packet_count, line);
+  AppendNumber("reply_bytes", record.reply.byte_count, line);
+  line.Append(record.verdict.allowed ? R"(,"allowed":true)" : R"(,"allowed":false)");
+  AppendNumber("epoch", record.verdict.epoch, line);
+  AppendId("egress_rule_number", record.verdict.egress_rule, line);
+  AppendId("ingress_rule_number", record.verdict.ingress_rule, line);
   if (record.event == FlowEvent::kCut || record.event == FlowEvent::kResume)
-    AppendNumber("first_epoch", record.first_epoch, lines);
+    AppendNumber("first_epoch", record.first_epoch, line);
   if (record.admission.allowed) {
-    AppendNumber("admission_epoch", record.admission.epoch, lines);
-    AppendId("admission_egress_rule_number", record.admission.egress_rule, lines);
-    AppendId("admission_ingress_rule_number", record.admission.ingress_rule, lines);
+    AppendNumber("admission_epoch", record.admission.epoch, line);
+    AppendId("admission_egress_rule_number", record.admission.egress_rule, line);
+    AppendId("admission_ingress_rule_number", record.admission.ingress_rule, line);
   }
-  AppendText("project_id", record.account->project_id, lines);
-  lines.append(R"(,"host_id":)").append(quoted_host_id_).append("}\n");
+  AppendLine(line, record.account->project_id, quoted_host_id_, lines);
 }
 
 void LineFormatter::AppendOmission(uint64_t sequence, WallTime time, const std::string& project_id,
                                    datapath::OmissionCause cause, uint64_t count, std::string& lines) const {
-  AppendHead(sequence, time, "omitted", datapath::kOmissionCauseNames[static_cast<size_t>(cause)], lines);
-  AppendNumber("count", count, lines);
-  AppendText("project_id", project_id, lines);
-  lines.append(R"(,"host_id":)").append(quoted_host_id_).append("}\n");
+  LineBuffer line;
+  AppendHead(sequence, time, "omitted", datapath::kOmissionCauseNames[static_cast<size_t>(cause)], line);
+  AppendNumber("count", count, line);
+  AppendLine(line, project_id, quoted_host_id_, lines);
 }
 
 std::optional<uint64_t> ReadSequence(std::string_view line) {

@@ -39,5 +39,6 @@ A table now reads every listing of an earlier generation.
 the response's median was 13.9, 16.5 and 16.8 ms, beside 6.5, 8.5 and 9.2 ms for a migration to a holder. The previous host forwards during the added time.
 
 **Still open.** The stall remains during an upgrade from 0.3.0, and for a port with fewer than two holders that moves to another host. Listing that host would make the restore need two complete replicas, although the previous host may be dead.
+`test_an_uncommitted_migration_does_not_stall_its_port_during_an_upgrade` is expected to fail.
 
 **Tests.** `test_an_uncommitted_migration_does_not_stall_its_port`, `PreparedMigrationTest`, `ReplicatedPortTest`, and five cases of `MigrationTest`. The one that forbade any open before the commit now moves the port to an unlisted host.

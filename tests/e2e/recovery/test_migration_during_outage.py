@@ -1,6 +1,7 @@
 """A migration during another fault."""
 
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
@@ -8,15 +9,13 @@ from support.cluster import Cluster
 from support.connection import Connection
 from support.known_issues import check_promise, intermittent_known_issue
 from support.packets import build_udp
+from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant
 from support.waiting import wait_until
 
 
-@pytest.mark.parametrize("is_holder", [True, False], ids=["to-a-holder", "to-another-host"])
-def test_an_uncommitted_migration_does_not_stall_its_port(start_cluster: Callable[..., Cluster],
-                                                          is_holder: bool) -> None:
-    """The controller logs the migration only until it has noticed the relays' failure."""
-    cluster = start_cluster(6)
+def check_uncommitted_migration(cluster: Cluster, is_holder: bool) -> None:
+    """Moves a port from host-1. The controller logs that only until it has noticed the relays' failure."""
     tenant = Tenant(cluster)
     group_id = tenant.create_open_security_group()
     client, server = (tenant.create_vm(index, [group_id]) for index in (0, 1))
@@ -28,7 +27,25 @@ def test_an_uncommitted_migration_does_not_stall_its_port(start_cluster: Callabl
                                   timeout=60).status == 503
         packet = build_udp(client.address, server.address, 4000, 53)
         client.send(packet)
-        assert server.is_received(packet, 3)
+        check_promise(server.is_received(packet, 3), "a new flow did not reach the port")
+
+
+@pytest.mark.parametrize("is_holder", [True, False], ids=["to-a-holder", "to-another-host"])
+def test_an_uncommitted_migration_does_not_stall_its_port(start_cluster: Callable[..., Cluster],
+                                                          is_holder: bool) -> None:
+    check_uncommitted_migration(start_cluster(6), is_holder)
+
+
+@intermittent_known_issue
+def test_an_uncommitted_migration_does_not_stall_its_port_during_an_upgrade(
+        start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> None:
+    cluster = start_cluster(4, build_directory=previous_build_directory)
+    cluster.build_directory = BUILD_DIRECTORY
+    for role in ("relay", "controller"):
+        cluster.run_command("node", "restart", "--role", role)
+    for index in range(3):  # switch-3 keeps the cluster version from rising.
+        cluster.run_command("node", "restart", f"switch-{index}")
+    check_uncommitted_migration(cluster, is_holder=True)
 
 
 @intermittent_known_issue

@@ -23,7 +23,7 @@ Three loops fed it. Every port repeated its round every 100 ms. Lost answers mad
 | a retry budget that answers replenish | Not built. It settles where the loss is 1 - 1/gain, or 60%, and tenants' packets and leases share that loss. |
 | a rate for each link | Not built. After a holder's restart it would need a second to rise again; a window needs eight round trips. |
 | one window for the machine | Not built. Its switches share no memory, and the bottleneck may be elsewhere. |
-| **a window for each holder, as in TCP** | Chosen. It covers repetitions, fills, reads and refills, and a healthy link never reaches it. |
+| **a window for each holder, as in TCP** | Chosen. At first it covered every request, which [was wrong](#the-first-version-lost-data). |
 
 ## Steps
 
@@ -42,15 +42,35 @@ The changes accumulate. "Mild" is the case above, with a queue of 40 datagrams. 
 
 ## Wrong guesses
 
-- **Delay alone would tell congestion from loss.** A link that is added during congestion takes the full queue for its least round trip, and a short queue has no delay to show. Only a restore's reads
-  still get the benefit of the doubt, for two attempts, because packets wait for them and they must finish at 30% loss.
+- **Delay alone would tell congestion from loss.** A link that is added during congestion takes the full queue for its least round trip, and a short queue has no delay to show.
 - **Refills kept the long queue full.** Counting messages showed none. Each fill request, four a second for each port, made the host repeat a full datagram outside the window.
 - **Three samples would outlast an outage.** Three ports' opens gave three long samples at once, and the next lost datagram was repeated after 2.8 s. The simulator's `zones` profile found that in one of 400 seeds.
 
+## The first version lost data
+
+An independent tester (a model) opened UDP flows over a link with a round trip of 10 ms and random loss, waited 140 ms, and wiped both ends. The window gave changes only TCP's rate, so replicas were seconds behind.
+Also, `restore-many-ports` failed three times of three beside other workloads, with stalls of 7 to 17 s: a busy holder's late answers had shrunk the windows of a restore. My tests had no case of random loss at a high rate of opens.
+
+| Loss; opens/s | Flows lost without a window | First version | Now | Replicas complete after the wipe: without a window; now |
+| --- | --- | --- | --- | --- |
+| 2%; 25,000 | 0 | 16,009 of 75,000 | 0 | about 2 s; 6.6 s |
+| 5%; 10,000 | 0 | 16 and 427 of 30,000 | 0 | about 2 s; 4.7 s |
+| 20%; 2,000 | 0 | 104 and 765 of 6,000 | 0 | about 2 s; 3.8 s |
+| 20%; 10,000 | 0 | 19,111 of 30,000 | 0 | about 2 s; 16.8 s |
+
+| Change | Result in the model |
+| --- | --- |
+| restores are exempt, and so are changes unless 60% of the attempts time out | Mild: 160 to 177. Severe: still at 243 after 20 s. |
+| while a long queue loses datagrams, changes leave in batches | Mild: 116 to 146. Severe is normal after 15 s, and with the queue of 7 s after 55 s. |
+| many unanswered opens are repeated every 500 ms | that queue: a tenth less during the overload, and no earlier recovery |
+| a slow host is not added to five listed holders | half as many incomplete replicas, but a relapse after 50 s |
+| at most three datagrams in flight while there is a long queue | no gain; removed |
+| after two slow pongs, working holders stay for 1 to 5 minutes | Severe is normal after 5 to 15 s, and with that queue after 30 s. The relapse had been the return of all hosts to their best-ranked holders. |
+
 ## What remains
 
-- The smallest window is one datagram in a round trip, for each holder and shard. With the tenants' packets, a machine at 88% of its normal rate still loses 26 to 38% of what it sends.
+- A machine at 88% of its normal rate offers 1.3 to 1.6 times that rate, and loses 31 to 44% of it. With a queue of 4 or 1,000 and no room beside the tenants' packets, it offers up to twice its normal rate.
 - Opens are outside the window, because a holder ignores them until it has the listing. 256 may be outstanding for each holder.
 - Nothing shortens a long queue before it overflows, and leases wait in it too.
-- On a link that loses a fifth of its datagrams without congestion, pushes now get what TCP would.
-- This has not run on real machines.
+- On a link with random loss, fills get only TCP's rate, as in the last column above.
+- The model has no CPU limit and no leases. Only the first version has run on real machines.

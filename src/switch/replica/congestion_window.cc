@@ -9,6 +9,15 @@ namespace {
 // More than the other limits of a StreamWindow allow.
 constexpr size_t kMaxSize = 1024 * CongestionWindow::kMinSize;
 constexpr Duration kMinQueueingDelay = 10ms;
+// With a fifth of the datagrams lost in each direction, 36% of the attempts time out, with a deviation of 6%.
+constexpr double kHeavyTimeoutShare = 0.6;
+constexpr double kMinBatchingTimeoutShare = 0.1;
+constexpr Duration kMinLongRoundTrip = 50ms;
+// A batch ends after this long without a request, and the next one starts this many round trips later.
+constexpr Duration kMaxBatchGap = 1ms;
+constexpr int kBatchIntervalRoundTripCount = 4;
+constexpr Duration kMaxBatchInterval = 500ms;
+constexpr double kAttemptWeight = 1.0 / 32;
 
 }  // namespace
 
@@ -41,6 +50,22 @@ void CongestionWindow::Reduce(Instant now, Instant request_time) {
   reduction_time_ = now;
   size_ = std::max(std::min(size_, in_flight_size_) / 2, kMinSize);
 }
+
+void CongestionWindow::RecordAttempt(bool has_timed_out) {
+  timeout_share_ += kAttemptWeight * ((has_timed_out ? 1 : 0) - timeout_share_);
+}
+
+Instant CongestionWindow::JoinBatch(Instant now) {
+  if (HasLongQueue() && timeout_share_ > kMinBatchingTimeoutShare && now > batch_time_ + kMaxBatchGap) {
+    const Instant next_time = batch_time_ + std::min(kBatchIntervalRoundTripCount * GetRoundTrip(), kMaxBatchInterval);
+    if (now < next_time) return next_time;
+  }
+  return batch_time_ = now;
+}
+
+bool CongestionWindow::HasLongQueue() const { return HasQueueingDelay() && GetRoundTrip() >= kMinLongRoundTrip; }
+
+bool CongestionWindow::HasHeavyLoss() const { return timeout_share_ > kHeavyTimeoutShare; }
 
 Duration CongestionWindow::GetRoundTrip() const { return std::ranges::min(upper_bounds_); }
 

@@ -2,6 +2,10 @@
 //
 // As in TCP, a window limits the bytes in flight, repetitions included, and a loss halves it. The switches of a machine
 // share its interface, so the window must be able to fall to one datagram in a round trip.
+//
+// Random losses and a busy holder shrink it too. That may delay fills and refills, but must not delay new changes,
+// which a wipe would lose, or a restore, for which packets wait. So restores are exempt, and changes are unless most
+// attempts time out.
 #pragma once
 
 #include <array>
@@ -33,6 +37,15 @@ class CongestionWindow {
   // Does nothing for a request that was sent before the previous reduction.
   void Reduce(Instant now, Instant request_time);
 
+  // For any attempt, also an exempt one.
+  void RecordAttempt(bool has_timed_out);
+
+  // While a queue overflows, exempt requests leave together at intervals, so that they share datagrams. Returns `now`
+  // if one may leave, and else the next batch's time.
+  Instant JoinBatch(Instant now);
+
+  bool HasHeavyLoss() const;
+  bool HasLongQueue() const;
   Duration GetRoundTrip() const;
   bool HasQueueingDelay() const;
   size_t size() const { return size_; }
@@ -45,6 +58,8 @@ class CongestionWindow {
   size_t in_flight_size_ = 0;
   Instant send_time_ = Instant::min();
   Instant reduction_time_ = Instant::min();
+  double timeout_share_ = 0;             // A moving average.
+  Instant batch_time_ = Instant::min();  // Of the last request that joined one.
   Samples lower_bounds_{};
   Samples upper_bounds_{};
   Duration& min_round_trip_;

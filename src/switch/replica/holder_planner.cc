@@ -44,11 +44,20 @@ constexpr Duration kSlowHostTime = 10s;
 // A slow host replaces only a holder that has been silent for this many of its round trips. Otherwise the cause may be
 // this switch's own congested machine, to which the fill would add.
 constexpr int kMinSilentRoundTripCount = 4;
+// Nor is it added to a list of this length, which has room for two beside three dead holders.
+constexpr size_t kMaxListingCountWhileSlow = kHolderCount + 2;
+// After two hosts have been slow, which suggests congestion, working holders stay for this much longer.
+constexpr Duration kMinSettlingTime = 1min;
+constexpr Duration kSettlingTimeSpread = 4min;
 constexpr size_t kMaxDelistingsPerRequest = 256;
 
 // Whether the rules for a holder that a restore has yet to read apply to the holder of `stream`.
 bool CountsAsUnread(const ReplicatedPort& port, const Stream& stream) {
   return !stream.IsRead() || port.CanAbandonReadHolder(stream);
+}
+
+Duration GetHostShare(HostNumber host, Duration spread) {
+  return spread * static_cast<int>(ToNumber(host) * policy::kFibonacciMultiplier >> 56) / 256;
 }
 
 void SendPing(Context& context, HostNumber host) {
@@ -91,9 +100,8 @@ bool HolderPlanner::HasFailed(const Stream& stream) const {
 }
 
 bool HolderPlanner::IsOverdue(const Stream& stream) const {
-  const auto share = static_cast<int>(ToNumber(context_.host) * policy::kFibonacciMultiplier >> 56);
   return stream.HasExhaustedAttempts() &&
-         stream.GetSilence() >= kMinOverdueSilence + kOverdueSilenceSpread * share / 256;
+         stream.GetSilence() >= kMinOverdueSilence + GetHostShare(context_.host, kOverdueSilenceSpread);
 }
 
 void HolderPlanner::FindSilentHosts() {
@@ -186,6 +194,13 @@ HolderPlanner::HolderStates HolderPlanner::SummarizeHolders(const policy::HostPl
   return states;
 }
 
+Instant HolderPlanner::GetSettlingEndTime() const {
+  std::vector<Instant> times{Instant::min(), Instant::min()};
+  for (const Probe& probe : probes_ | std::views::values) times.push_back(probe.slow_until);
+  std::ranges::nth_element(times, times.begin() + 1, std::greater<>());
+  return times[1] + kMinSettlingTime + GetHostShare(context_.host, kSettlingTimeSpread);
+}
+
 // Also pings the candidates that would be chosen if they answered.
 std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed, bool is_first_choice) {
   const Instant now = context_.now;
@@ -201,13 +216,19 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
     const auto probe = probes_.find(host->number);
     return probe == probes_.end() || probe->second.slow_until <= now || listed.contains(host->number);
   });
+  // Moving to a better-ranked host can wait. Its fill would congest the network again.
+  if (const Instant end_time = GetSettlingEndTime(); now < end_time) {
+    std::ranges::stable_partition(hosts, [&](const policy::Host* host) { return listed.contains(host->number); });
+    next_plan_ = std::min(next_plan_, end_time);
+  }
   const policy::Host* const owner = context_.store.FindHost(context_.host);
   HolderSelector selector(owner != nullptr ? *owner : policy::Host(), hosts);
   Duration max_silence{};
   for (const HolderState& state : listed | std::views::values) max_silence = std::max(max_silence, state.silence);
+  size_t listing_count = listed.size();
   const auto is_too_slow = [&](const Probe& probe) {
     return probe.round_trip >= lease::kSlowRoundTrip && max_silence > 0s &&
-           max_silence < kMinSilentRoundTripCount * probe.round_trip;
+           (max_silence < kMinSilentRoundTripCount * probe.round_trip || listing_count >= kMaxListingCountWhileSlow);
   };
   const auto choose_host = [&](HostNumber host) {
     chosen.push_back(host);
@@ -222,6 +243,7 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
           is_first_choice || (probe.avoided_until <= now && now < probe.usable_until && !is_too_slow(probe));
       if (is_usable) choose_host(host);
       has_unlisted_choice |= is_usable;
+      listing_count += is_usable ? 1 : 0;
       // It must stay usable for as long as the request waits for a controller.
       if (!is_first_choice) unproven.push_back(host);
     } else if (!found->second.has_failed && !found->second.is_overdue) {

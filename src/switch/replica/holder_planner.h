@@ -68,6 +68,7 @@ class HolderPlanner {
   bool HasFailed(const Stream& stream) const;
   bool IsOverdue(const Stream& stream) const;
   HolderStates SummarizeHolders(const policy::HostPlacement& placement) const;
+  Instant GetSettlingEndTime() const;
   std::vector<HostNumber> ChooseHolders(const HolderStates& listed, bool is_first_choice);
   std::vector<HostNumber> PlanHolders(const HolderStates& listed, bool is_first_choice);
   void FindSilentHosts();

@@ -7,10 +7,9 @@ namespace {
 
 // The fifth attempt is made after 240 ms. Counting attempts, not time, keeps a paused switch from blaming its holders.
 constexpr int kSilentAttemptCount = 5;
-// See IsTimeoutCongestion.
-constexpr int kCongestedAttemptCount = 3;
 // After these, about 2.3 s, attempts become rarer, and the stream no longer holds back the partition's log.
 constexpr int kFrequentAttemptCount = 25;
+constexpr Duration kRareAttemptInterval = 500ms;
 constexpr Duration kMaxRoundTripEstimate = 10s;
 // Limits the attempts at a silent holder to 10,000 a second.
 constexpr Duration kSilentAttemptInterval = 100us;
@@ -29,12 +28,11 @@ constexpr size_t kSmallRoundMessageCount = 2;
 constexpr size_t kSmallRoundRecordCount = 46;
 constexpr size_t kPrefetchDistance = 12;
 constexpr size_t kMaxLookupsPerRound = 512;
-constexpr size_t kLookupsPerDatagram = 22;
 constexpr size_t kMaxScannedPagesPerMessage = 16;
 
 Duration GetRetryTimeout(int attempt_count) {
   if (attempt_count <= 3) return 10ms * (1 << attempt_count);
-  return attempt_count <= kFrequentAttemptCount ? Duration(100ms) : Duration(500ms);
+  return attempt_count <= kFrequentAttemptCount ? Duration(100ms) : kRareAttemptInterval;
 }
 
 // Holders ignore the open of a bound port's refill until its host has announced its listing, which a congested host
@@ -105,12 +103,19 @@ bool Stream::Run(bool may_scan, Duration probe_interval) {
   return has_room;
 }
 
-bool Stream::TryAdmit() {
-  // An open is small, and a holder ignores it until it has the listing. So it is no part of congestion control.
-  const bool has_room = token_ == 0 || link_.congestion.HasRoom(context_.now);
+bool Stream::NeedsRoom() const {
+  // An open is small, and a holder ignores it until it has the listing.
+  if (round_ != Round::kPush) return round_ == Round::kRead && !partition_.IsTable();
+  const bool is_only_filling = is_round_scanning_ && acknowledged_version_ == partition_.header->version &&
+                               std::max(awaited_until, expedited_until) <= context_.now && !AwaitsRequestedAnswer();
+  return is_only_filling || link_.congestion.HasHeavyLoss();
+}
+
+bool Stream::TryAdmit(bool needs_room) {
+  const bool has_room = !needs_room || link_.congestion.HasRoom(context_.now);
   if (!partition_.IsTable() || (counts_as_active_ && has_room && !IsSilent())) return has_room;
   const bool has_lookups = !partition_.header->is_restored && lookups_.GetEnd() > 0;
-  const HolderLink::Waiter waiter{!has_lookups && std::max(awaited_until, expedited_until) <= context_.now,
+  const HolderLink::Waiter waiter{needs_room, !has_lookups && std::max(awaited_until, expedited_until) <= context_.now,
                                   wait_start_.value_or(context_.now), partition_.header->port};
   if (has_room && (counts_as_active_ || link_.active_count < window_.max_active_count) &&
       (link_.waiters.empty() || waiter < *link_.waiters.begin())) {
@@ -123,6 +128,10 @@ bool Stream::TryAdmit() {
 }
 
 void Stream::EndAttempt() { link_.congestion.RemoveInFlight(std::exchange(in_flight_size_, 0)); }
+
+void Stream::RecordOutcome(bool has_timed_out) {
+  if (std::exchange(awaits_outcome_, false)) link_.congestion.RecordAttempt(has_timed_out);
+}
 
 void Stream::StopWaiting() {
   if (!waiter_) return;
@@ -137,10 +146,14 @@ void Stream::SetLinkState(bool is_active, bool is_silent) {
 
 Duration Stream::GetTimeout() const {
   if (round_ == Round::kOpen && refills_bound_port && IsSilent()) return GetRefillOpenTimeout(attempt_count_);
+  // The opens of many ports fill datagrams, which no window limits.
+  const bool is_one_of_many_opens = round_ == Round::kOpen && link_.silence_start &&
+                                    recent_attempt_count_ > kSilentAttemptCount &&
+                                    link_.silent_count >= kMinQueuedRoundCount;
   // A repetition within a round trip helps only against losses, and lengthens a queue.
-  const bool awaits_round_trip = recent_attempt_count_ == 1 || link_.congestion.HasQueueingDelay();
-  const Duration timeout =
-      GetRetryTimeout(recent_attempt_count_) + (awaits_round_trip ? link_.congestion.GetRoundTrip() : Duration());
+  const bool awaits_round_trip = recent_attempt_count_ == 1 || link_.congestion.HasLongQueue();
+  const Duration timeout = (is_one_of_many_opens ? kRareAttemptInterval : GetRetryTimeout(recent_attempt_count_)) +
+                           (awaits_round_trip ? link_.congestion.GetRoundTrip() : Duration());
   return IsSilent()
              ? std::max<Duration>(timeout, kSilentAttemptInterval * link_.silent_count * context_.table.shard_count())
              : timeout;
@@ -155,20 +168,26 @@ bool Stream::PostponeRetry() {
 
 bool Stream::IsTimeoutCongestion() const {
   // In a queue, a first attempt is probably just late, unless a later one has been answered.
-  if (link_.congestion.HasQueueingDelay())
-    return attempt_count_ > 1 || link_.answered_request_time > last_attempt_time_;
-  // Packets wait for a restore, which must therefore stay fast on a link that merely loses datagrams.
-  return round_ == Round::kPush || !partition_.IsTable() || attempt_count_ >= kCongestedAttemptCount;
+  return !link_.congestion.HasQueueingDelay() || attempt_count_ > 1 || link_.answered_request_time > last_attempt_time_;
+}
+
+bool Stream::AwaitBatch() {
+  if (std::max(awaited_until, expedited_until) > context_.now || !partition_.header->is_restored) return false;
+  const Instant time = link_.congestion.JoinBatch(context_.now);
+  if (time > context_.now) deadline_ = time;
+  return time > context_.now;
 }
 
 bool Stream::RepeatRound() {
+  RecordOutcome(/*has_timed_out=*/true);
   if (in_flight_size_ > 0) {
     if (IsTimeoutCongestion()) link_.congestion.Reduce(context_.now, last_attempt_time_);
     EndAttempt();
     // A port that the holder never answers takes turns with the others.
     if (IsSilent()) wait_start_ = context_.now;
   }
-  if (round_ == Round::kOpen || TryAdmit()) {
+  if (!NeedsRoom() && AwaitBatch()) return true;
+  if (!NeedsRoom() || TryAdmit(/*needs_room=*/true)) {
     SendRequests();
     return true;
   }
@@ -190,11 +209,11 @@ bool Stream::Advance(bool may_scan, Duration probe_interval) {
     Close();
   }
   if (token_ == 0) {
-    if (TryAdmit()) StartOpen();
+    if (TryAdmit(/*needs_room=*/false)) StartOpen();
     return true;
   }
   if (AwaitsRequestedAnswer() && IsRead() && !partition_.header->is_restored) {
-    if (TryAdmit()) StartProbe();
+    if (TryAdmit(/*needs_room=*/false)) StartProbe();
     return true;
   }
   needs_probe_ |= deadline_ <= context_.now || AwaitsRequestedAnswer();
@@ -208,11 +227,15 @@ bool Stream::Advance(bool may_scan, Duration probe_interval) {
   const bool has_lookups = !IsRead() && can_look_up_ && !skips_lookups && answered_lookup_end_ < lookups_.GetEnd();
   const bool can_read = !IsRead() && (window_.HasRoomForLargeRound() || replica_entry_count_ <= kSmallRoundRecordCount);
   const bool needs_scan = may_scan && IsRead() && scan_cursor_ != Table::kScanEnd;
-  const bool can_scan = needs_scan && (window_.HasRoomForLargeRound() || partition_.pages.size() <= 1);
-  if ((has_lookups || has_changes || can_scan || can_read || needs_probe_) && !TryAdmit()) {
+  bool can_scan = needs_scan && (window_.HasRoomForLargeRound() || partition_.pages.size() <= 1);
+  const bool is_exempt = partition_.IsTable() && (has_lookups || can_read ||
+                                                  ((has_changes || needs_probe_) && !link_.congestion.HasHeavyLoss()));
+  if (is_exempt && AwaitBatch()) return true;
+  if ((has_lookups || has_changes || can_scan || can_read || needs_probe_) && !TryAdmit(!is_exempt)) {
     if (AwaitsSilentLink() && IsLagging()) Close();  // As above.
     return partition_.IsTable();
   }
+  can_scan &= link_.congestion.HasRoom(context_.now);
   // The three kinds take turns, so that no traffic keeps a restore from ending.
   for (int count = 0; count < 3 && round_ == Round::kNone; ++count) {
     const int turn = std::exchange(next_turn_, (next_turn_ + 1) % 3);
@@ -234,8 +257,7 @@ void Stream::StartOpen() {
 
 void Stream::StartLookup() {
   answered_lookup_end_ = std::max(answered_lookup_end_, lookups_.begin());
-  const size_t count = std::min({lookups_.GetEnd() - answered_lookup_end_, kMaxLookupsPerRound,
-                                 link_.congestion.CountAllowedDatagrams() * kLookupsPerDatagram});
+  const size_t count = std::min(lookups_.GetEnd() - answered_lookup_end_, kMaxLookupsPerRound);
   ++round_number_;
   for (size_t index = 0; index < count; ++index) {
     MessageWriter request(MessageType::kLookup, {GetPortNumber(), token_, round_number_, index});
@@ -259,7 +281,8 @@ void Stream::StartRead() {
 }
 
 size_t Stream::SetReadRequest() {
-  const size_t max_message_count = std::min(link_.congestion.CountAllowedDatagrams(), kMaxMessagesPerRound);
+  const size_t max_message_count =
+      std::min(NeedsRoom() ? link_.congestion.CountAllowedDatagrams() : SIZE_MAX, kMaxMessagesPerRound);
   requests_.clear();
   AddRequest(
       MessageWriter(MessageType::kRead, {GetPortNumber(), token_, round_number_, read_cursor_, max_message_count}));
@@ -268,15 +291,18 @@ size_t Stream::SetReadRequest() {
 }
 
 void Stream::StartPush(bool scans) {
+  const size_t allowed_count = link_.congestion.CountAllowedDatagrams();
   const size_t max_message_count =
       std::min(window_.HasRoomForLargeRound() ? kMaxMessagesPerRound : kSmallRoundMessageCount,
-               link_.congestion.CountAllowedDatagrams());
+               link_.congestion.HasHeavyLoss() ? allowed_count : SIZE_MAX);
+  is_round_scanning_ = scans;
   needs_probe_ = false;
   for (bool is_last = false; !is_last;) {
     MessageWriter request(MessageType::kPush, {GetPortNumber(), token_, next_sequence_++, 0, 0});
     WriteChanges(request, scans);
     const bool is_scanned = scan_cursor_ == Table::kScanEnd;
-    const bool has_more = sent_version_ < partition_.header->version || (scans && !is_scanned);
+    const bool has_more =
+        sent_version_ < partition_.header->version || (scans && !is_scanned && requests_.size() + 1 < allowed_count);
     is_last = !has_more || requests_.size() + 1 == max_message_count;
     request.SetField(3, is_last ? known_listing : 0);
     request.SetField(4, is_scanned && partition_.header->is_restored ? sent_version_ : 0);
@@ -338,7 +364,9 @@ void Stream::SendRequests() {
   // A silent holder must not delay other streams. The first request advances the round, and the last is answered.
   if (IsSilent()) ReleaseWindow();
   EndAttempt();
-  const size_t max_size = IsSilent() ? 1 : link_.congestion.CountAllowedDatagrams() * packet::kMaxMessageBodySize;
+  const size_t allowed_size =
+      NeedsRoom() ? link_.congestion.CountAllowedDatagrams() * packet::kMaxMessageBodySize : SIZE_MAX;
+  const size_t max_size = IsSilent() ? 1 : allowed_size;
   const size_t answer_size = round_ == Round::kRead ? SetReadRequest() : 0;
   const Endpoint peer = context_.FindTunnel(listing.host);
   size_t sent_size = 0;
@@ -347,7 +375,9 @@ void Stream::SendRequests() {
     context_.outbox.Add(peer, request);
     sent_size += request.size();
   }
-  if (round_ != Round::kOpen) in_flight_size_ = link_.congestion.AddInFlight(context_.now, sent_size + answer_size);
+  awaits_outcome_ = round_ != Round::kOpen && std::exchange(link_.attempt_time, context_.now) != context_.now;
+  if (NeedsRoom() || (round_ == Round::kPush && is_round_scanning_))
+    in_flight_size_ = link_.congestion.AddInFlight(context_.now, sent_size + answer_size);
 }
 
 void Stream::RecordAnswer() {
@@ -359,6 +389,7 @@ void Stream::RecordAnswer() {
     link_.congestion.AddRoundTrip(time - last_attempt_time_,
                                   std::min(time - first_attempt_time_, kMaxRoundTripEstimate));
   }
+  RecordOutcome(/*has_timed_out=*/false);
   StopWaiting();
   link_.answer_time = context_.now;
   link_.answered_request_time = std::max(link_.answered_request_time, first_attempt_time_);
@@ -370,9 +401,10 @@ void Stream::RecordAnswer() {
 
 // The holder has answered, but a part of the round is lost or overtaken.
 void Stream::RepeatRest() {
-  if (link_.congestion.HasQueueingDelay()) link_.congestion.Reduce(context_.now, last_attempt_time_);
+  if (in_flight_size_ > 0 && link_.congestion.HasQueueingDelay())
+    link_.congestion.Reduce(context_.now, last_attempt_time_);
   EndAttempt();
-  if (link_.congestion.HasRoom(context_.now)) return SendRequests();
+  if (!NeedsRoom() || link_.congestion.HasRoom(context_.now)) return SendRequests();
   deadline_ = context_.now;
 }
 

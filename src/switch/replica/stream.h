@@ -111,11 +111,16 @@ class Stream {
 
   bool Advance(bool may_scan, Duration probe_interval);
   bool IsTimeoutCongestion() const;
+  // Returns true, and moves `deadline_`, if an exempt attempt has to wait for the link's next batch.
+  bool AwaitBatch();
   // Returns false as Run does.
   bool RepeatRound();
   // Returns true if the link has room for the stream's next attempt. Otherwise the stream waits.
-  bool TryAdmit();
+  bool TryAdmit(bool needs_room);
+  // Whether the outstanding round is subject to the congestion window.
+  bool NeedsRoom() const;
   void EndAttempt();
+  void RecordOutcome(bool has_timed_out);
   bool AwaitsSilentLink() const { return wait_start_ && link_.silence_start; }
   void StopWaiting();
   void SetLinkState(bool is_active, bool is_silent);
@@ -184,7 +189,9 @@ class Stream {
   Instant min_answered_round_time_ = Instant::min();
   bool is_absent_ = false;  // Since the last open that succeeded.
   bool is_round_answered_ = false;
-  size_t in_flight_size_ = 0;  // Of the last attempt and its answers, until it is answered or has timed out.
+  bool is_round_scanning_ = false;
+  bool awaits_outcome_ = false;  // Of the attempts that shared a datagram, only the first counts.
+  size_t in_flight_size_ = 0;    // Of the last attempt and its answers, until it is answered or has timed out.
 
   uint32_t read_cursor_;
   std::map<uint64_t, uint64_t> merged_ranges_;  // Start and end cursors of the answers beyond `read_cursor_`.

@@ -18,6 +18,7 @@ struct HolderLink {
   struct Waiter {
     auto operator<=>(const Waiter&) const = default;
 
+    bool needs_room = false;     // In the congestion window.
     bool is_background = false;  // No packet waits for it.
     Instant since;
     PortId port{};  // So all holders serve the same ports at about the same time.
@@ -32,6 +33,7 @@ struct HolderLink {
   size_t silent_count = 0;  // These repeat a round.
   absl::btree_set<Waiter> waiters;
   Instant answer_time = Instant::min();
+  Instant attempt_time = Instant::min();
   Instant sample_time = Instant::min();            // Of the last round trip that `congestion` got.
   Instant answered_request_time = Instant::min();  // The latest first attempt of any answered round.
   // Set while a stream is silent and no stream gets answers. The waiters then count as silent too.
@@ -62,7 +64,8 @@ struct StreamWindow {
   std::optional<PortId> FindAdmissiblePort(Instant now) const {
     if (waiter_count == 0) return std::nullopt;
     for (const auto& [host, link] : links) {
-      if (!link.waiters.empty() && link.active_count < max_active_count && link.congestion.HasRoom(now))
+      if (!link.waiters.empty() && link.active_count < max_active_count &&
+          (!link.waiters.begin()->needs_room || link.congestion.HasRoom(now)))
         return link.waiters.begin()->port;
     }
     return std::nullopt;

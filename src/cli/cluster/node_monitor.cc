@@ -89,11 +89,12 @@ std::string DescribeProblem(const Node& node, const HttpResponse& response, Node
   return problem.empty() ? fmt::format("HTTP status {}", response.status) : problem;
 }
 
-// Tenants cause that, and a restart keeps the table, so no command can wait for it to end.
-bool IsOnlyTableFull(const std::string& problems) {
+// Tenants fill a table, which a restart keeps, and a slow network stays slow. So no command can wait for those to end.
+bool HasOnlyLastingProblems(const std::string& problems) {
   const std::vector<std::string> parts = absl::StrSplit(problems, "; ");
   return std::ranges::all_of(parts, [](const std::string& part) {
-    return part.starts_with("the connection table is full") || part.starts_with("the connection table was full");
+    return part.starts_with("the connection table is full") || part.starts_with("the connection table was full") ||
+           part.starts_with("is slow:");
   });
 }
 
@@ -119,7 +120,7 @@ void WaitForNodes(NodeList nodes, NodeCondition condition, Instant deadline, siz
     std::string problems;
     for (size_t i = 0; i < nodes.size(); ++i) {
       CheckRunning(*nodes[i]);
-      if (node_problems[i].empty() || IsOnlyTableFull(node_problems[i])) continue;
+      if (node_problems[i].empty() || HasOnlyLastingProblems(node_problems[i])) continue;
       pending_nodes.push_back(nodes[i]);
       if (pending_nodes.size() > kMaxReportedNodes) continue;
       problems += fmt::format("\n  {} ({}): {}", nodes[i]->name(), nodes[i]->monitoring_address(), node_problems[i]);

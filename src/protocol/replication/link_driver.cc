@@ -1,7 +1,9 @@
 #include "protocol/replication/link_driver.h"
 
 #include "common/logging.h"
+#include "protocol/lease/timings.h"
 #include "protocol/replication/link_repeater.h"
+#include "protocol/replication/messages.h"
 
 namespace epochwall::replication {
 namespace {
@@ -27,6 +29,30 @@ void LinkDriver::EnableDatagrams(bool is_switch_or_leaf) {
   repeats_outgoing_links_ = is_switch_or_leaf;
 }
 
+void LinkDriver::OpenSpareLinks(const std::string& cluster_id, const std::vector<proto::Relay>& relays,
+                                Duration timeout) {
+  // As on a standby link, a session can follow. The first exchange also enables the datagrams.
+  const auto send_hello = [&](LinkId link, bool pings) {
+    proto::ControlMessage message = MakeHello(cluster_id);
+    message.mutable_hello()->set_watched_relay(spare_links_.at(link).relay.name());
+    message.set_ping(pings);
+    SendMessage(*this, link, message);
+  };
+  for (const proto::Relay& relay : relays) {
+    const LinkId link{++last_link_number_};
+    spare_links_[link] = {relay};
+    ConnectAs(link, relay);
+    if (spare_links_.contains(link)) send_hello(link, /*pings=*/true);
+  }
+  const auto is_unanswered = [](const auto& item) { return !item.second.has_answered; };
+  const auto have_all_answered = [&] { return std::ranges::none_of(spare_links_, is_unanswered); };
+  const Instant deadline = BootClock::now() + timeout;
+  while (BootClock::now() < deadline && !loop_.RunUntil(have_all_answered, lease::kStandbyKeepaliveInterval)) {
+    for (const auto& [link, spare] : std::map(spare_links_)) send_hello(link, /*pings=*/false);
+  }
+  while (!have_all_answered()) Close(std::ranges::find_if(spare_links_, is_unanswered)->first);
+}
+
 void LinkDriver::Start(LinkEndpoint& endpoint) {
   endpoint_ = &endpoint;
   RequestPoll();
@@ -49,6 +75,9 @@ Endpoint LinkDriver::Listen(Endpoint address) {
 }
 
 LinkId LinkDriver::Connect(const proto::Relay& relay) {
+  const auto spare =
+      std::ranges::find_if(spare_links_, [&](const auto& item) { return IsSameRelay(item.second.relay, relay); });
+  if (spare != spare_links_.end()) return spare_links_.extract(spare).key();
   const LinkId link{++last_link_number_};
   ConnectAs(link, relay);
   return link;
@@ -85,11 +114,20 @@ void LinkDriver::Send(LinkId link, std::string_view message) {
 void LinkDriver::Close(LinkId link) {
   if (repeater_) repeater_->RemoveLink(link);
   links_.erase(link);
+  spare_links_.erase(link);
 }
 
 Duration LinkDriver::GetRoundTripTime(LinkId link) {
   const auto found = links_.find(link);
   return found == links_.end() || found->second == nullptr ? Duration() : found->second->GetRoundTripTime();
+}
+
+Duration LinkDriver::GetMaxRoundTripTime() const {
+  Duration round_trip{};
+  for (const auto& [link, stream] : links_) {
+    if (stream != nullptr) round_trip = std::max(round_trip, stream->GetRoundTripTime());
+  }
+  return round_trip;
 }
 
 bool LinkDriver::IsNetworkSlow(LinkId link) { return repeater_ && repeater_->HasOverdueBytes(link); }
@@ -122,6 +160,10 @@ void LinkDriver::HandleOpen(LinkId link, const std::string& relay_name) {
 }
 
 void LinkDriver::DeliverMessage(LinkId link, std::string_view message) {
+  if (const auto spare = spare_links_.find(link); spare != spare_links_.end()) {
+    spare->second.has_answered = true;
+    return;
+  }
   RequestPoll();
   endpoint_->HandleMessage(BootClock::now(), link, message);
 }
@@ -129,6 +171,7 @@ void LinkDriver::DeliverMessage(LinkId link, std::string_view message) {
 void LinkDriver::HandleClose(LinkId link) {
   if (!links_.contains(link)) return;
   Close(link);
+  if (endpoint_ == nullptr) return;
   RequestPoll();
   endpoint_->HandleClose(BootClock::now(), link);
 }

@@ -5,6 +5,7 @@
 //   driver.Start(subscriber);
 #pragma once
 
+#include <map>
 #include <memory>
 
 #include "absl/container/btree_map.h"
@@ -30,6 +31,9 @@ class LinkDriver final : public LinkTransport {
   // Repeats late messages in datagrams (link_repeater.h): on the links that switches and leaves open, and with
   // `is_switch_or_leaf` on this node's own. Call before Listen and Connect.
   void EnableDatagrams(bool is_switch_or_leaf);
+  // Before Start, opens a link to each of `relays`, which Connect will return. Runs the loop until each has answered
+  // or closed, for about `timeout` at most.
+  void OpenSpareLinks(const std::string& cluster_id, const std::vector<proto::Relay>& relays, Duration timeout);
   // Polls `endpoint` from now on, and gives it the events of all links. It must live while the loop runs.
   void Start(LinkEndpoint& endpoint);
   // Accepts links at `address`, and returns the bound address. Throws if it cannot be bound.
@@ -44,9 +48,15 @@ class LinkDriver final : public LinkTransport {
   void Close(LinkId link) override;
   Duration GetRoundTripTime(LinkId link) override;
   bool IsNetworkSlow(LinkId link) override;
+  Duration GetMaxRoundTripTime() const;
   void WriteMetrics(MetricsWriter& writer) const;
 
  private:
+  struct SpareLink {
+    proto::Relay relay;
+    bool has_answered = false;
+  };
+
   MessageLink::Handlers MakeHandlers(LinkId link);
   void HandleOpen(LinkId link, const std::string& relay_name);
   void DeliverMessage(LinkId link, std::string_view message);
@@ -60,6 +70,7 @@ class LinkDriver final : public LinkTransport {
   uint32_t local_address_;
   LinkEndpoint* endpoint_ = nullptr;
   absl::flat_hash_map<LinkId, std::unique_ptr<MessageLink>> links_;  // Null while a close is posted.
+  std::map<LinkId, SpareLink> spare_links_;
   uint64_t last_link_number_ = 0;
   std::unique_ptr<MessageListener> listener_;
   std::unique_ptr<ParallelSender> parallel_sender_;

@@ -27,6 +27,12 @@ std::vector<TenantId> ListEditedTenants(const policy::CommitResult& result) {
 
 }  // namespace
 
+std::vector<proto::Relay> SwitchCore::Options::ListRelays(const policy::Store& store) const {
+  const auto& relay_set = store.GetRelaySet();
+  if (!relay_set || relay_set->relays().empty()) return relays;
+  return {relay_set->relays().begin(), relay_set->relays().end()};
+}
+
 struct SwitchCore::PendingUpdate {
   // Returns false if `budget` is too small.
   bool Prepare(const SwitchCore& core, policy::WorkBudget budget) {
@@ -93,13 +99,9 @@ replication::Position SwitchCore::ReplayUpdateLog(Instant now) {
 
 replication::Subscriber::Options SwitchCore::MakeSubscriberOptions(const Options& options,
                                                                    const replication::Position& position) const {
-  std::vector<proto::Relay> relays = options.relays;
-  if (const auto& relay_set = store_.GetRelaySet(); relay_set && !relay_set->relays().empty()) {
-    relays.assign(relay_set->relays().begin(), relay_set->relays().end());
-  }
   return {.cluster_id = options.datapath.cluster_id,
           .host_id = options.datapath.host_id,
-          .relays = std::move(relays),
+          .relays = options.ListRelays(store_),
           .seed = std::mt19937_64(~options.datapath.seed)(),
           .position = position,
           .scopes = position.epoch == 0 ? std::vector<ScopeId>() : store_.ListScopes(),

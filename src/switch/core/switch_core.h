@@ -28,6 +28,8 @@ namespace epochwall::vswitch {
 class SwitchCore final : public replication::LinkEndpoint, private replication::Subscriber::Owner {
  public:
   struct Options {
+    std::vector<proto::Relay> ListRelays(const policy::Store& store) const;
+
     datapath::Config datapath;
     std::vector<proto::Relay> relays;  // Used unless the cached policy names a relay set.
     // An update with more changes and address group members than this is built in the background.

@@ -139,6 +139,7 @@ HandoverClient::HandoverClient(Endpoint tunnel_address, std::string_view identit
   predecessor_ = message->TakeDescriptor(offer.process_descriptor());
   segment_ = message->TakeDescriptor(offer.segment_descriptor());
   max_segment_size_ = offer.max_segment_size();
+  link_round_trip_ = Duration(offer.link_round_trip_nanoseconds());
 }
 
 HandoverClient::State HandoverClient::ClaimState(const std::function<void(const proto::HandoverState&)>& catch_up) {

@@ -1,7 +1,8 @@
 // Replaces a running switch by another process without losing a packet.
 //
 //   1. The successor connects and is offered the table's segment. It loads the policy cache and indexes the table, and
-//      writes to neither, while the running switch forwards.
+//      writes to neither, while the running switch forwards. On a slow machine it also opens its links, whose
+//      handshakes would outlast the leases.
 //   2. It requests the state. The running switch sends what it has read, stops, and passes its sockets, devices, locks,
 //      leases and held packets, with a token that can be read only once.
 //   3. The successor catches up and reads the token. If it has died or takes too long, the running switch reads it.
@@ -93,6 +94,7 @@ class HandoverClient {
 
   FileDescriptor TakeSegment() { return std::move(segment_); }
   size_t max_segment_size() const { return max_segment_size_; }
+  Duration link_round_trip() const { return link_round_trip_; }
 
   // Returns once this process owns the table. Calls `catch_up` before each attempt to read the token. After an
   // exception the predecessor, if it is alive, still owns the table.
@@ -111,6 +113,7 @@ class HandoverClient {
   FileDescriptor predecessor_;
   FileDescriptor segment_;
   size_t max_segment_size_ = 0;
+  Duration link_round_trip_{};
   bool awaits_backlog_ = false;
 };
 

@@ -136,6 +136,7 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
       segment_check_timer_(daemon.loop()),
       poll_timer_(daemon.loop()) {
   if (arguments.make_extension) extension_ = arguments.make_extension(daemon, options_.datapath);
+  links_.EnableDatagrams(/*is_switch_or_leaf=*/true);
   arguments.takes_over ? TakeOver() : StartAlone();
   if (extension_) {
     extension_->Start(core_->datapath(), *io_, arguments.takes_over);
@@ -162,7 +163,6 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
   });
   if (options_.datapath.is_gateway) heartbeat_.emplace(daemon.loop(), *core_, *attach_server_, io_->tun_ports());
   RegisterMonitoring();
-  links_.EnableDatagrams(/*is_switch_or_leaf=*/true);
   links_.Start(*this);
   MaintainSegment();
   segment_check_timer_.StartPeriodic(kSegmentCheckInterval, [this] { MaintainSegment(); });

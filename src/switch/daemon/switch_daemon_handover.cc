@@ -32,6 +32,12 @@ void RequireSpareDescriptors(size_t worker_count) {
   }
 }
 
+std::vector<proto::Relay> ListLinkPeers(const SwitchCore::Options& options, const policy::Store& store) {
+  std::vector<proto::Relay> peers = options.ListRelays(store);
+  peers.insert(peers.end(), options.leaves.begin(), options.leaves.end());
+  return peers;
+}
+
 void WriteOwnPidFile(const std::filesystem::path& pid_file) try {
   if (!pid_file.empty()) WritePidFile(pid_file, getpid());
 } catch (const std::system_error& error) {
@@ -45,6 +51,7 @@ void SwitchDaemon::MakeOffer(proto::HandoverOffer& offer, DescriptorList& descri
   if (segment_->IsPersistent()) offer.set_segment_descriptor(descriptors.Add(segment_->file()));
   is_offered_segment_current_ = true;
   offer.set_max_segment_size(segment_->GetMapping().size());
+  offer.set_link_round_trip_nanoseconds(links_.GetMaxRoundTripTime().count());
   core_->TrackPageChanges();
   core_->VerifyCacheFile();
 }
@@ -114,6 +121,10 @@ void SwitchDaemon::TakeOver() {
   load_policy();
   update_index({});
   malloc_trim(0);
+  if (const Duration round_trip = client.link_round_trip(); round_trip >= lease::kSlowRoundTrip) {
+    links_.OpenSpareLinks(options_.datapath.cluster_id, ListLinkPeers(options_, policy->store),
+                          lease::kFirstAnswerTimeout + lease::kHandshakeRoundTripCount * round_trip);
+  }
   load_policy();
 
   auto [state, message, request_time] = client.ClaimState([&](const proto::HandoverState& offered) {

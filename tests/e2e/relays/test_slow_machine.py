@@ -7,7 +7,6 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.slow_network import slow_down_machine
 from support.traffic import BackgroundTask, Traffic
@@ -87,7 +86,6 @@ def test_a_slow_holder_is_not_chosen_again(
     wait_until(lambda: slow_host_id in list_holders(), "it is chosen again once it is fast")
 
 
-@known_issue
 def test_a_handover_on_a_slow_machine_loses_no_packet(private_network: PrivateNetwork,
                                                       start_cluster: Callable[..., Cluster]) -> None:
     tenant = Tenant(cluster := start_cluster(1))
@@ -97,7 +95,7 @@ def test_a_handover_on_a_slow_machine_loses_no_packet(private_network: PrivateNe
     with slow_down_machine(cluster, ["switch-0"], ROUND_TRIP_SECONDS, loss_share=0):
         time.sleep(3)  # The leases from before the delay end.
         with Traffic([connection], interval=0.05) as traffic:
-            cluster.run_command("node", "restart", "switch-0", "--timeout", 5, check=False)
+            cluster.run_command("node", "restart", "switch-0")
             time.sleep(3)
         lost_count = traffic.count_lost_packets()
-    check_promise(lost_count == 0, f"{lost_count} of {traffic.sent_count} packets were lost")
+    assert lost_count == 0, f"{lost_count} of {traffic.sent_count} packets were lost"

@@ -56,7 +56,8 @@ Refreshing a port lazily, at its lookup, would make an edit's cost constant. It 
 One stream for each holder was not built either.
 
 On 32 cores, three runs lost nothing, with a longest stall of 458 to 523 ms and full redundancy after 1.5 to 1.6 s.
-The wipe with 44,000 ports now loses nothing, and all connections pass after 2.4 s, or 5.7 s with eight workers on one core. Six hosts with 50,000 VMs and 1,100 edits/s lose nothing either.
+The wipe with 44,000 ports now loses nothing, and all connections pass after 2.4 s, or 5.7 s with eight workers on one core. Six hosts with 50,000 VMs and 1,100 edits/s lose nothing either:
+at 1db331f4 three runs of three passed on 32 cores, with a longest stall of 38, 35 and 34 ms.
 
 ## Waiting for a holder
 

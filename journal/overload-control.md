@@ -58,7 +58,15 @@ There both switches were saturated, and the p99 includes the onset and its repet
 The whole workload passed one of three runs on 32 idle cores. The other two met the limits of rate, latency and loss, but failed because the generator
 offered 14.1 and 14.3 Mpps of the required 14.3 and 14.6. Each flooding VM has its own worker there, and a generator thread was barely twice as fast.
 It serialized every packet, although a batch's are equal. Copying the first raised a thread's rate from 6.6 and 7.7 Mpps to 12.5 and 12.2 on a loaded machine, where each needs 4.9.
-The whole workload has not been repeated on idle cores.
+The whole workload then passed three runs of three on 32 cores, at 1db331f4:
+
+| Capacity, offered and delivered, Mpps | p50 / p99 / max, ms | Neighbours' loss; p99, ms |
+| --- | --- | --- |
+| 7.8, 15.7, 8.8 | 19 / 70 / 159 | 0; 4.1 |
+| 8.9, 17.8, 9.3 | 17 / 66 / 145 | 0; 2.6 |
+| 7.5, 15.0, 8.9 | 18 / 71 / 157 | 0; 2.8 |
+
+Delivery exceeds the measured capacity, so that measurement is 5 to 18% too low, and the real overload was 1.7 to 1.9 times.
 
 ## What remains
 

@@ -71,3 +71,16 @@ Twelve partitions then took 219 to 255 ms, and the takeover began 55 to 76 ms af
 Redundancy seemed to take 33 s after survivors were wiped. The gauge also counted their replicas of the dead hosts' ports, which stay incomplete while a dead holder of
 those ports is unread. The benchmark now reads `switch_missing_holders`. It also dated every brief gap back to the last fault.
 It now reports 6.1 s in three runs of three, on 32 cores. Both partition workloads passed three times there too, and edits resumed after 211 to 245 ms.
+
+## Results on 32 cores
+
+| Figure | Before congestion control | At 1db331f4, six workloads at once |
+| --- | --- | --- |
+| the slowest evacuated VM's open with labels, s | 2.02, 2.03, 2.01 | 2.02, 2.02, 2.00 |
+| the same without | 2.23, 2.28, 2.04 | 2.06, 1.99, 2.01 |
+| edits resume after a partition, ms | 245, 222, 211 | 268, 240, 229 |
+| the same, one way | 231, 225, 213 | 253, 254, 233 |
+| the same after a wipe | under 300 | 94, 107, 172 |
+| redundancy returns after further wipes, with labels, s | 6.1, 6.1, 6.1 | 6.1, 6.5, 6.5 |
+| the same without | | 6.7, 6.5, 6.5 |
+| `restore-many-ports`: the longest stall, s | 0.46, 0.52, 0.48 | **failed** with 11.2, 7.6 and 17.3: [a regression](replication-congestion.md#the-first-version-lost-data) |

@@ -8,6 +8,7 @@ from support.api import Json
 from support.cluster import Cluster
 from support.connection import Connection, open_replicated_connection
 from support.etcd import replace_every_etcd_disk
+from support.known_issues import check_promise, known_issue
 from support.packets import SYN
 from support.vm import Tenant
 from support.waiting import wait_until
@@ -123,3 +124,16 @@ def test_a_vm_that_leaves_dead_holders_opens_a_connection(start_cluster: Callabl
     cluster.start()
     old_connection.wait_until_flowing()
     connection.assert_flowing()
+
+
+@known_issue
+def test_a_vm_that_leaves_dead_holders_opens_a_udp_flow(start_cluster: Callable[..., Cluster]) -> None:
+    old_connection = evacuate_from_dead_holders(start_cluster(7))
+    flow = Connection(old_connection.client, old_connection.server, "udp")
+
+    def is_datagram_delivered() -> bool:
+        packet = flow.build_packet(True)
+        flow.client.send(packet)
+        return flow.server.is_received(packet, 0.5)
+
+    check_promise(any(is_datagram_delivered() for _ in range(6)), "no datagram arrived within 3 s")

@@ -128,7 +128,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [An independent audit of the guarantees](audit.md)
 - [Making the datapath's fuzzers fast](fuzzing.md)
 - [Continuous integration](continuous-integration.md)
-- [Checks that changed between 0.2.0 and 0.3.0](changed-checks.md)
+- [Checks that changed between 0.2.0 and 0.3.0, and since](changed-checks.md)
 - [The faults that were known at version 0.2.0](earlier-bugs.md)
 
 ## Suspected faults, and what became of them

@@ -79,6 +79,20 @@ A switch's thread waited for a core 3.4 times as long as it ran, although a thir
 
 The slowest 1% of the *median* host is another cause: 81 of its 89 ms are in the active controller's machine, which had 24% stolen, while a standby's had 1%.
 
+## Copies without the delay
+
+The last host of the typical edit was 56 ms above its limit. That is about the 50 ms for which a link waited before it [repeated bytes in datagrams](slow-machines.md), and on these machines TCP was always
+behind a loss or a small window. Now a relay sends the first copy at once, if the link has had overdue bytes in the last 2 s. The copy counts among the three or nine, so a link that stays slow carries no more bytes.
+
+On one machine, one of 15 switches had a round trip of 200 ms and 5% loss in each direction. 103 denies a run, alternately with and without the change in the relay; the floor is 100 ms.
+
+| | p50 ms | p99 | Maximum |
+| --- | --- | --- | --- |
+| after 50 ms | 102, 102, 102 | 173, 173, 172 | 174, 174, 174 |
+| at once | 101, 101, 101 | 163, 132, 103 | 172, 171, 105 |
+
+An edit now waits only if both TCP's segment and the copy are lost. This link has a constant delay, so it shows the gain after a loss, and not that of a closed window.
+
 ## What stands in the way
 
 - **The tail is the slowest machine's own network queue.** The edit is there before the leaf reads it, and a bare datagram waits almost as long. Repeating the work does not help: the leaf

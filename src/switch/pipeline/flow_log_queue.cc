@@ -24,6 +24,7 @@ FlowLogAccount& FlowLogQueue::GetAccount(const std::string& project_id) {
 std::vector<FlowLogAccount*> FlowLogQueue::ListAccounts() {
   std::vector<FlowLogAccount*> accounts;
   const std::lock_guard lock(account_mutex_);
+  accounts.reserve(accounts_.size());
   for (auto& [project_id, account] : accounts_) accounts.push_back(&account);
   return accounts;
 }

@@ -13,11 +13,11 @@ class SlowUnderlayTest : public FleetTest {
   void AddJitter() {
     fleet.get_extra_delay = [this] { return Duration(random_() % (10ms / 1ns)); };
   }
-  // At 15,000 a second.
-  void OpenFlows() {
+  // A step is 10 ms.
+  void OpenFlows(int flows_per_step = 150) {
     for (uint16_t port = 1; port <= kFlowCount; ++port) {
       Send(client, Build(client, server, {port, kServerPort}));
-      if (port % 150 == 0) fleet.Run(10ms);
+      if (port % flows_per_step == 0) fleet.Run(10ms);
     }
   }
   size_t CountClientEntries(size_t host_index) {
@@ -40,9 +40,10 @@ TEST_P(SlowUnderlayTest, ReplicasKeepUpDespiteReordering) {
 TEST_P(SlowUnderlayTest, ReplicasKeepUpDespiteRandomLoss) {
   fleet.Run(100ms);
   fleet.latency = 6ms;
-  fleet.filter = [this](const TunnelSend&) { return random_() % 50 != 0; };
-  OpenFlows();
-  fleet.Run(200ms);
+  fleet.filter = [this](const TunnelSend&) { return random_() % 5 != 0; };
+  fleet.has_controller = false;
+  OpenFlows(/*flows_per_step=*/40);
+  fleet.Run(1s);
   for (const size_t holder : ListHolders(0)) EXPECT_EQ(CountClientEntries(holder), kFlowCount);
 }
 

@@ -160,13 +160,14 @@ class ApiWorkload:
     def _read_flow_records(self) -> None:
         client = ApiClient(self._cluster)
         for tenant, project in enumerate(self._projects):
-            result: Json = {"tenant": tenant, "project_id": project["id"], "flows": [], "omitted_count": 0}
+            result: Json = {"tenant": tenant, "project_id": project["id"], "flows": [], "omitted_count": 0,
+                            "unanswered_hosts": []}
             page: Json = {"has_more": True, "cursors": {}}
             while page["has_more"]:
                 page = client.get_response("POST", "/v1/flows?limit=1000", {"cursors": page["cursors"]},
                                            project["token"])
-                result["flows"] += page["flows"]
-                result["omitted_count"] += page["omitted_count"]
+                for name in "flows", "omitted_count", "unanswered_hosts":
+                    result[name] += page[name]
             self._write_call("flows", result)
 
     def _read_usage(self) -> None:

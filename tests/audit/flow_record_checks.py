@@ -1,13 +1,15 @@
 """Judges the flow records that the tenants have read after the run, by the epochs of their edits."""
 import bisect
+import math
 from collections import defaultdict
 
 from .plan import CLIENT, FIRST_CLIENT_PORT, FORBIDDEN_PORT, SERVER, TOGGLED_MECHANISMS, Pair
 from .record import Json, Record
 from .report import Report
 
-# Without a fault within this time of a denial, which lasts as long, its cut must have a record.
-QUIET_SECONDS = 3
+# A switch records an edit's cuts within this time of applying it.
+SCAN_SECONDS = 2
+FILE_FAULTS = ("wipe", "old_files", "corrupt_files", "power_loss")
 
 
 class FlowRecordChecker:
@@ -18,6 +20,7 @@ class FlowRecordChecker:
         for call in record.calls:
             if call["type"] == "edit" and call["status"] == 200:
                 self._edits[call["gate"]].append(call)
+        self._waits = {call["epoch"]: call for call in record.calls if call["type"] == "wait" and call["status"] == 200}
 
     def check(self) -> None:
         for call in self._record.calls:
@@ -39,7 +42,7 @@ class FlowRecordChecker:
                 self._check_verdict(pair, flow)
                 flows_by_pair[pair].append(flow)
         for pair, flows in flows_by_pair.items():
-            if pair.mechanism in TOGGLED_MECHANISMS and not call["omitted_count"]:
+            if pair.mechanism in TOGGLED_MECHANISMS and not call["omitted_count"] and not call["unanswered_hosts"]:
                 self._check_cuts(pair, flows)
 
     def _is_allowed(self, pair: Pair, epoch: int) -> bool:
@@ -60,17 +63,28 @@ class FlowRecordChecker:
         if is_allowed == self._is_allowed(pair, flow["first_epoch"] - 1):
             self._add_violation("wrong_flow_edit", flow)
 
+    def _is_scanned(self, pair: Pair, edit: Json, end_time: float) -> bool:
+        """Whether the client's switch has had the time to record `edit` before `end_time`, and still has its files."""
+        wait = self._waits.get(edit["epoch"])
+        host = pair.vms[CLIENT].hosts[0]
+        if not wait or f"host-{host}" in wait["response"]["fenced_hosts"] or wait["end"] + SCAN_SECONDS > end_time:
+            return False
+        return not any(f"switch-{host}" in fault.nodes and fault.end + SCAN_SECONDS > edit["start"]
+                       and (fault.kind in FILE_FAULTS or fault.start < wait["end"] + SCAN_SECONDS)
+                       for fault in self._record.faults)
+
     def _check_cuts(self, pair: Pair, flows: list[Json]) -> None:
         """For the pair's first TCP connection, which lasts for the whole run."""
         flows = [flow for flow in flows
                  if flow["protocol"] == "tcp" and flow["source"]["l4_port"] == FIRST_CLIENT_PORT]
-        # A wipe of the switch erases its records, so only those after a surviving one are certain to be there.
-        first_epoch = min((flow["epoch"] for flow in flows if flow["event"] in ("cut", "resume")), default=None)
+        # An earlier record shows that the connection was open.
+        first_epoch = min((flow["epoch"] for flow in flows if flow["event"] in ("cut", "resume")), default=math.inf)
         edits = self._edits[pair.gate]
-        for edit, end_time in zip(edits, [*(each["start"] for each in edits[1:]), self._record.plan.end_time]):
-            if first_epoch is None or edit["epoch"] <= first_epoch or end_time < edit["end"] + QUIET_SECONDS or any(
-                    fault.start < edit["end"] + QUIET_SECONDS and fault.end > edit["start"] - QUIET_SECONDS
-                    for fault in self._record.faults):
+        end_times = [*(each["start"] for each in edits[1:]), self._record.plan.end_time]
+        is_scanned = [self._is_scanned(pair, edit, end_time) for edit, end_time in zip(edits, end_times)]
+        for index, edit in enumerate(edits):
+            # If the previous edit's change was missed, this one only undoes it.
+            if edit["epoch"] <= first_epoch or not is_scanned[index - 1] or not is_scanned[index]:
                 continue
             self._report.counts["edits that must have a flow record"] += 1
             if not any(flow["event"] in ("cut", "resume") and flow["first_epoch"] <= edit["epoch"] <= flow["epoch"]

@@ -155,11 +155,12 @@ class TraceRenderer {
     if ((events & policy::kDropEvents) != 0) names.emplace_back("DROP");
     body["is_logged"] = std::ranges::any_of(answers.by_host, [&](const auto& each) {
       const proto::TraceAnswer& trace = each.second.trace();
-      // A packet that has no receiver, or that its VM may not send, gets no verdict.
+      // A packet for a router or for no receiver, or one that its VM may not send, opens no connection.
       const auto is_dropped_as = [&](datapath::DropReason reason) {
         return trace.drop_reason() == GetDropReasonName(reason);
       };
-      return !is_dropped_as(datapath::DropReason::kNoRoute) && !is_dropped_as(datapath::DropReason::kSpoofedSource) &&
+      return trace.verdict_reason() != "answered_by_router" && !is_dropped_as(datapath::DropReason::kNoRoute) &&
+             !is_dropped_as(datapath::DropReason::kSpoofedSource) &&
              (trace.is_source_local() || answers.CountHosts() == 1) &&
              (events & (trace.verdict().allowed() ? policy::kAcceptEvents : policy::kDropEvents)) != 0;
     });

@@ -168,6 +168,15 @@ def test_trace_history_rollback_and_dry_runs_cover_logs(tenant: Tenant, cli: Cli
     assert [each["id"] for each in tenant.api.call("GET", LOGS_PATH)["logs"]] == [log["id"]]
 
 
+def test_trace_shows_that_a_ping_to_a_router_is_not_logged(tenant: Tenant, cli: Cli) -> None:
+    WebPair(tenant)
+    router_id = tenant.api.create_resource("router")["id"]
+    tenant.api.call("PUT", f"/v2.0/routers/{router_id}/add_router_interface", {"subnet_id": tenant.subnet_id})
+    create_log(tenant.api)
+    trace = cli.run_json("trace", "client", "10.0.0.1", "--protocol", "icmp")
+    assert (trace["logged_events"], trace["is_logged"]) == (["ACCEPT", "DROP"], False)
+
+
 def test_records_and_counts_survive_restarts_a_migration_and_a_restore(
         start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     cluster = start_cluster(3)

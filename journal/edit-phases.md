@@ -93,6 +93,10 @@ On one machine, one of 15 switches had a round trip of 200 ms and 5% loss in eac
 
 An edit now waits only if both TCP's segment and the copy are lost. This link has a constant delay, so it shows the gain after a loss, and not that of a closed window.
 
+## The second table
+
+Do early copies bring the last host to its limit on real machines, and does replication's congestion control keep the starved ones' leases? The same run answers that, on new machines.
+
 ## What stands in the way
 
 - **The tail is the slowest machine's own network queue.** The edit is there before the leaf reads it, and a bare datagram waits almost as long. Repeating the work does not help: the leaf

@@ -30,8 +30,10 @@ def measure_clock(client: socket.socket) -> tuple[int, int] | None:
     exchanges = []
     for _ in range(CLOCK_EXCHANGE_COUNT):
         with suppress(OSError):
-            client.send(struct.pack("q", read_clock()))
-            send_time, remote_time = struct.unpack("qq", client.recv(16))
+            send_time, echoed_time = read_clock(), None
+            client.send(struct.pack("q", send_time))
+            while echoed_time != send_time:  # Skips the late replies to earlier requests.
+                echoed_time, remote_time = struct.unpack("qq", client.recv(16))
             receive_time = read_clock()
             exchanges.append((receive_time - send_time, remote_time - (send_time + receive_time) // 2))
     return min(exchanges, default=None)

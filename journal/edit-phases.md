@@ -95,7 +95,37 @@ An edit now waits only if both TCP's segment and the copy are lost. This link ha
 
 ## The second table
 
-Do early copies bring the last host to its limit on real machines, and does replication's congestion control keep the starved ones' leases? The same run answers that, on new machines.
+Do early copies bring the last host to its limit on real machines, and does replication's congestion control keep the starved ones' leases? The same run was repeated once at e9fa479d, on new machines.
+The hypervisors stole a median of 16%, 61% from the worst machine, and again 24% from the active controller's.
+
+**It passed.** No denied packet passed, no lease lapsed, and all 31,758 lost packets were proved lost in the underlay.
+
+| Phase | Half of the nodes | 90% | The last | Tail |
+| --- | --- | --- | --- | --- |
+| the sequencer reads the request | | | 2.4 / 13 | |
+| the etcd write starts | | | 3.1 / 17 | |
+| the etcd write returns | | | 10.2 / 38 | |
+| a relay reads it | 11.6 / 41 | | 12.8 / 42 | |
+| a leaf reads it | 14.2 / 46 | 23 / 58 | 64 / 833 | 37 / 807 |
+| a switch reads it | 15.5 / 47 | 25 / 76 | 92 / 1,100 | 67 / 1,073 |
+| the switch has applied it | 15.7 / 48 | 26 / 76 | 93 / 1,100 | 68 / 1,073 |
+| **the last packet with the old verdict** | 13.8 / 45 | 20 / 57 | **66 / 1,033** | 45 / 1,011 |
+| a bare datagram | 2.7 / 8.1 | | 51 / 408 | |
+
+| Against the limit with the loaded last trip | First run | Second run |
+| --- | --- | --- |
+| the median host of the typical edit | 2.0 times | 2.4 times |
+| the last host of the typical edit | 56 ms above it, or 1.5 times | 12 ms above it, or 1.2 times |
+| the last host of the slowest 1% | 1.04 times | **2.5 times** |
+
+Up to the 90%, the 25.6 ms were 0.6 computing, 0.7 on disk, 3.6 sending, and 20.7 waiting: 7.8 for the control plane's threads, 10.3 to get into a machine and 2.6 for a core there, by rounded medians.
+The host machines' shares were as before. The five that were last in 128 edits had 38 to 61% stolen.
+
+The typical edit moved as predicted. But these are single runs on different machines, of which the second set was less starved: the floor itself halved. So neither that gain nor the pass is proved to come from the changes.
+The slowest 1% is two edits. One machine had delays of 0.8 s before its leaf, which the datagram nearest to the submission did not see, and another between its leaf and its switches.
+
+The recorder had a fault in both runs: after a timeout it took each reply for that to a later request, which shifted up to three machines' clocks, by as much as 0.5 s. Correcting the extracted times
+with each machine's best exchange moves no figure of the switches' rows by more than 4%. The rows of packets come from the benchmark's own clocks.
 
 ## What stands in the way
 

@@ -152,14 +152,15 @@ I had set a start time when the remaining machine time would just cover the load
 | | Before the opens | Saturated | 50 s after the last tenant's packet |
 | --- | --- | --- | --- |
 | idle; stolen | 84%; 1% | 0; 14% | 0; 14% |
-| shortest round trip of ten | 2 ms | 1.3 to 7 s | 8 to 10 s |
 | its 98 switches' share of the machine | 5% | 55% | 57% |
 | wake-ups of one switch a second | 15 | about 100 | about 115 |
 | CPU time for each | 90 us | 170 us | 150 us |
 
+Its leaf logged 686 slow round trips to a relay, with a median of 0.56 s and a maximum of 2 s. I first wrote 1.3 to 10 s, from the recorder, which after a timeout took each reply for that to a later request.
+
 The last column overlaps the scheduled wipe of another zone, which the machines injected although no load ran, so it does not prove that the state lasts without any cause.
 In it the tunnel's own process took 16% of the machine, the switches' system calls 19%, and holder planning about 15%, mostly as cache misses in its trees. The rest is flat.
 
-A switch whose holders answer after seconds retries, pings and plans, at 1.7% of a core and about 120 datagrams a second. That is harmless with one switch on a machine. With 98 on three cores it is
-the whole machine, and the machine's queue is what makes the holders slow. Limiting plans to ten a second would free about a tenth of it, and was not built. The retries would have to follow a measured round trip of seconds,
+A switch whose holders answer that late retries, pings and plans, at 1.7% of a core and about 120 datagrams a second. That is harmless with one switch on a machine. With 98 on three cores it is
+the whole machine, and the machine's queue is what makes the holders slow. Limiting plans to ten a second would free about a tenth of it, and was not built. The retries would have to follow a measured round trip of a second or two,
 which conflicts with replacing a dead holder in 3 s, or the region needs about three times the cores.

@@ -11,6 +11,8 @@ constexpr Duration kTimePerEntry = 30ns;
 constexpr Duration kTimePerPort = 200ns;
 // Lets the switch report the edit as applied first, and is the pause while the rate limit defers records.
 constexpr Duration kScanDelay = 1ms;
+constexpr size_t kMaxUnbindingRecordCount = 4096;  // About 1 ms.
+constexpr Slot kRowsPerPage = std::tuple_size_v<decltype(conntrack::CounterPage::rows)>;
 
 }  // namespace
 
@@ -50,10 +52,23 @@ void FlowLogger::AddPort(LocalPort& port) {
 
 void FlowLogger::RemovePort(LocalPort& port) {
   if (port.flow_log == nullptr) return;
-  table_.Scan(*port.partition, 0, SIZE_MAX, [&](Slot slot) {
-    RecordLoggedClose(port, slot, CloseReason::kPortUnbound);
-    return true;
-  });
+  // Every packet waits meanwhile, so this reads only the counters of the connections beyond the limit.
+  size_t connection_count = 0;
+  uint64_t omitted_count = 0;
+  for (const conntrack::PageNumber page : port.partition->pages) {
+    const Slot first = page << conntrack::Table::kSlotBits;
+    if (!table_.HasCounterPage(first)) continue;
+    for (Slot slot = first; slot < first + kRowsPerPage; ++slot) {
+      const conntrack::FlowCounters* const counters = table_.FindCounters(slot);
+      if (counters == nullptr || counters->is_closed) continue;
+      if (++connection_count > kMaxUnbindingRecordCount) {
+        omitted_count += (counters->events & policy::kAcceptEvents) != 0 ? 1 : 0;
+      } else if (table_.HasEntry(*port.partition, slot)) {
+        RecordLoggedClose(port, slot, CloseReason::kPortUnbound);
+      }
+    }
+  }
+  if (omitted_count != 0) queue_->CountOmittedRecords(*port.flow_log->account, OmissionCause::kBacklog, omitted_count);
   SetProject(port, nullptr);
 }
 

@@ -223,6 +223,15 @@ TEST_P(FlowLogTest, MigrationClosesAtTheOldHostAndContinuesAtTheNew) {
   EXPECT_EQ(records[0].original, MakeCount(1));
 }
 
+TEST_P(FlowLogUdpTest, UnbindingOfABusyPortCountsTheClosesThatItHasNoTimeFor) {
+  constexpr uint16_t kCount = 5000;
+  for (uint16_t port = 0; port < kCount; ++port) Send(client, Build(client, server, {port, kServerPort}));
+  ASSERT_EQ(TakeEvents(100ms).size(), kCount);
+  fleet.Commit(1, {DeletePort(client)});
+  EXPECT_EQ(TakeEvents().size(), 4096);
+  EXPECT_EQ(CountOmissions(OmissionCause::kBacklog), kCount - 4096);
+}
+
 TEST_P(FlowLogTest, CutOfAnIdleConnectionIsRecordedAfterAWipe) {
   ConnectAndDiscardRecord();
   fleet.Run(1s);

@@ -54,7 +54,7 @@ through a B-tree in each checkpoint step, is now a bisection. Neither target is 
 
 ## At 10,000 hosts
 
-[The manual](../docs/performance.md#a-region) has one run of 2af0a120 beside 0.3.0. The cold start had not become slower: 18 s against 20. The changes below came later, and were measured only on four cores of a busy machine, or not at all.
+[The manual](../docs/performance.md#control-plane) has one run of 2af0a120 beside 0.3.0. The cold start had not become slower: 18 s against 20, after which 0.3.0 left 9,311 hosts fenced at 30 s. The changes below came later, and were measured only on four cores of a busy machine, or not at all.
 
 **A returning zone** raised the other hosts' p99 from 13 to 83 ms. A relay built all first updates of its 670 returning switches in the queue of ordinary updates, where each counted as one. A switch that lacks over
 8,192 epochs now gets its update in the snapshots' queue, one in each turn. That is a reading of the code, and its gain has not been measured.
@@ -73,3 +73,20 @@ The cause was not traced; the last step of `LogServer::ContinueSnapshot` visits 
 
 **The sequencer** needs about 105 us for a rule with 30,000 projects, against 50 with 200, so it saturates at 9,000 edits/s. The profile is cache misses spread over some forty lookups: the catalog is two thirds of the thread,
 checkpoints 7%, and no function has over 6%. Huge pages did nothing for the same lookups in the load. The target of 0.2 of a thread at 3,000 edits/s needs a third of that time, which only executing projects on several threads would give. That was not built.
+
+## A second profile
+
+With 460,000 ports, a policy checkpoint of 167 MB and 60,000 later edits, two cold starts took 17 and 18 s on five busy cores. The phases are serial:
+
+| Phase | Time, s | Most of it |
+| --- | --- | --- |
+| etcd starts, and the controllers read the checkpoint | 4.5 | parsing rows, and the log that was written beside the checkpoint |
+| exporting the policy and building the relays' copy, beside the indexes | 4 to 5 | 2.7 s and 1.3 s of CPU time on one thread, 3.3 s on the other |
+| replaying the log | 3.5 | `Catalog::Apply` |
+| the relays' snapshot | 4.7 | exporting it, parsing it, and loading it on each relay's thread |
+
+The takeover in the last phase is [traced and gone](relay-overload.md#binding-a-regions-ports), and a relay no longer decodes the snapshot into messages first, which was a quarter of its time. One more start showed no gain:
+the controllers load their history on the same cores meanwhile. It was not repeated on an idle machine.
+
+At 3,000 edits/s and 10,000 hosts the sequencer used 0.38 of a core, on a machine where it also waited for one. The catalog was about 45% of that, the hosts' reports 12%, checkpoints 8% and routing 6%.
+So the target of 0.2 would need everything but the catalog to be free.

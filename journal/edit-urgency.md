@@ -32,3 +32,17 @@ So edits of ports and shared groups, rules with any remote or an address group, 
 
 The timed edits change verdicts on every host, and did not get faster. The workload's address edits and new rules mostly name
 addresses that no port has, which favours this change, and they no longer exercise revalidation.
+
+## The cost of a reach in a large tenant
+
+To find a bounded reach's hosts, a relay tested every port of the tenant, once for its subscriptions and once for its hedges. For 64,000 ports that took 5 ms each time, ahead of all other edits.
+No benchmark showed it, because their urgent rules had no remote. `bench/region.py large-tenant-rules` creates 20 rules a second that name the tenant's own group.
+A reach that includes half of the ports so far, from the 256th on, now wakes all hosts. Single runs with 2,000 hosts and three relays, on five cores of a busy machine:
+
+| | Relays' cores | The tenant's rule on all hosts, p50 / p99 ms | Others' on 100 to 850 hosts |
+| --- | --- | --- | --- |
+| rules without a remote | 0.73 | 16 / 40 | 7.9 / 32 |
+| rules with the group, before | 1.25 | 30 / 90 | 12.6 / 63 |
+| after (a1ac6648) | 0.76 | 16 / 35 | 9.0 / 34 |
+
+A narrow reach still tests every port, which costs less than waking 2,000 hosts. An index of each group's hosts would remove that, and was not built.

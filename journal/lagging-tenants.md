@@ -50,3 +50,8 @@ That needed no new message or state, and nobody is fenced: 199,000 new members o
 
 **Cost.** The whole group crosses the link in place of the edit, and its tenants' connections are revalidated twice. So a group is reloaded only if the edit is at least a fourteenth of it.
 A smaller share of a group of a million members can still be 500 kB, and the limits of partial groups apply.
+
+## Bulk edits beside 0.3.0
+
+[In three alternating runs](../docs/performance.md#control-plane), the neighbours' p99 alone was 5.1, 4.1 and 4.6 ms with 0.3.0, and 5.5, 4.5 and 5.4 with 98ee69a1. Beside the bulk edits it is now about 2x instead of 6x.
+The median rises by 1.7 to 1.9x in both versions, from 3 to 5 ms. So what is left is a delay of every edit rather than a stall. It was not traced; each edit's etcd write may wait behind [one with parts](large-requests.md).

@@ -33,6 +33,19 @@ An exact set of each port's peers would cost a hash insertion for every open, an
 but an entry whose other port exists is renewed without a verdict: one lookup. With shared addresses the active owner may change, and entries are reclassified as before. So they are after a port's
 creation in a tenant with a router.
 
+## Deletions beside 0.3.0
+
+Four hosts had 100,000 connections and 250,000 packets/s, nine tenths of them in one tenant. That tenant created and deleted unbound ports of another network, for 10 s at each rate.
+Three alternating runs on five cores of a busy machine, with no loss:
+
+| Requests/s | 0.3.0: revalidations/s | A switch's cores | 0.4.0: revalidations/s | A switch's cores |
+| --- | --- | --- | --- | --- |
+| 0 | 0 | 0.17, 0.15, 0.12 | 0 | 0.22, 0.21, 0.24 |
+| 100 | 149,000, 152,000, 134,000 | 0.21, 0.17, 0.15 | 0 | 0.24, 0.22, 0.25 |
+| 1,000 | 264,000, 258,000, 251,000 | 0.21, 0.18, 0.18 | 0 | 0.23, 0.22, 0.24 |
+
+The lookup that renews an entry is not counted as a revalidation. It adds up to 8% of CPU time, against 16 to 47%. The switch costs more than 0.3.0's at rest, [mostly for encryption](cost-of-0.4.0.md).
+
 ## Results
 
 Single runs of `bench/region.py --hosts 2000 --threads 2` on 4 cores of a busy machine, with all changes together. Latencies under that load mean nothing.

@@ -104,3 +104,40 @@ The windows of all links forget a fragment after 15 or 200 ms, so on a slow link
 Every turn of a relay also visited each preloading stream twice, which was 15% of its time at 100 streams, and would be most of it at 2,000. Streams now wait for an event, and one choice among many transfers sends up to 16 fragments.
 
 **Open.** A leaf that gets no pong for 0.5 s releases its switches, which then try all relays. Repeated datagrams are limited to 8,000 a second for each process, not for each machine.
+
+## Binding a region's ports
+
+On real machines, creating the region's ports in requests of 1,000 left hosts fenced for minutes. `bench/region.py bind-ports` does the same to subscribers that preload and lag as switches do.
+With one relay, 2,000 hosts and a tenant of 64,000 ports, the relay has its share of a region: 6.3 MB for each host, or 12.5 GB, most of it the same for all. Five cores of a busy machine:
+
+| Version | All hosts have all ports after, s | Longest fencing, s | The relay's CPU time, s |
+| --- | --- | --- | --- |
+| before | 86 | 64 | 54 |
+| cb4ba907 | 25, 26 | 18, 20 | 15, 17 |
+
+Creating the ports took 13 to 15 s in each run. The changes were measured together. Their shares are of the relay's profile before:
+
+| Cost | Share | Change |
+| --- | --- | --- |
+| cutting each switch's fragment into chunks by its content, and sending the two at its ends | 12% | A chunk is now a flat of the message's Cord, which the switches' messages share already. Pieces and fragments end with whole chunks. |
+| copying each piece and fragment five times | over 9% | Headers are prepended to Cords. Uncommitted deltas for preloading switches travel so too. |
+| visiting every transfer to choose 16 fragments | 12% | The ready transfers are kept sorted. A turn builds eight pieces instead of one. |
+
+The leaf's end and the wire format are unchanged. A snapshot of 1.05 MB for 100 switches now puts 1.74 MB on their leaf's link, against 2.98.
+
+| Option | Outcome |
+| --- | --- |
+| the leaf paces each switch's transfer, and the relay names byte ranges | constant work for each switch, but a second protocol beside that of 0.3.0's leaves. Not built. |
+| identify a chunk by its address | saves comparing it, 9% of the relay now. Not built. |
+| a fragment is slightly under 8 KiB, so a window of one admitted two | a fault of the first version, seen in a trace |
+
+**What remains** is at the receivers. The benchmark's own took 33 s of CPU time, half of it copying, and got 1.3 cores. Sixty real switches among 10,000 registered hosts took 1.4 s each for all 460,000 ports, with no lapse.
+Of that, 40% compacted the policy cache as it doubled, and 17% was pings to holders that did not exist. So a machine with a hundred switches on three cores needs most of a minute.
+A host whose own port is in every request cannot let the tenant lag, and is fenced while it is over 1.8 s behind.
+
+**A leaf that its relay did not hear.** The new timing made seed 4 of `shared-groups` fail, through an older bug. After a one-way cut, the upstream's edits excused its missing pongs, and the leaf told its switches
+to stay until their leases had lapsed. Frames now excuse pongs for 0.5 s, and after that only if they have a grant or chunks.
+
+**Takeovers. Wrong guess:** that a long turn of the sequencer caused them. While 460,000 ports were bound, its longest was about 40 ms, and a takeover needs 390. In a cold start, where one happened every time, the controller had no stall either.
+It asked to be replaced, because a majority of the relays were silent for 450 ms while they loaded its snapshot. A relay that has been sent a snapshot now counts as heard for 200 ns a byte.
+Overloaded relays would cause the same request, which may explain the takeovers on real machines; their logs are gone.

@@ -162,3 +162,22 @@ A large tenant did cost more than it had to. A compaction of the policy cache bu
 | `malloc_trim` after a large compaction | 33, 36 |
 
 That is a gain over this release's earlier builds only. In `bench/port_burst.py` such a switch has 55 to 57 MiB resident, and had 58 with 0.3.0.
+
+## fleet-2000 beside 0.3.0
+
+Three alternating runs of 7e6f8972 and 98ee69a1 on an idle machine of 32 vCPUs. [The manual](../docs/performance.md#control-plane) has the other figures.
+
+| | 0.3.0 | 98ee69a1 |
+| --- | --- | --- |
+| time that the vCPUs waited for their host, s | 350, 134, 27 | 297, 9, 36 |
+| acknowledgement p99, ms | 110, 40, 15 | 42, 16, 44 |
+| forwarding p50 / p99 / max, ms | 0.9 / 98 / 1,201; 0.5 / 66 / 788; 0.6 / 61 / 856 | 1.8 / 123 / 2,004; 1.0 / 66 / 962; 1.4 / 98 / 1,195 |
+| relays' cores | 1.55, 1.48, 1.47 | 1.88, 1.65, 1.77 |
+
+The switches take 16% more CPU time than 0.3.0's. That was not profiled. With their hosts they use 21 of the 24 vCPUs that the workload leaves them, and the tail of a wide edit was
+[a preempted switch](slowest-host.md#one-machine-the-switch-is-preempted) when it was last traced. So the target of 25 ms depends on that of 7 cores.
+
+My filter of the output was too long, and cut off the enforcement times of five runs. The first of 98ee69a1 had p50 16, p99 99 and a maximum of 115 ms on 100+ hosts.
+
+**That run failed.** It lost 14 packets outside its faults, and the example was of a short connection. No logs were kept. Its slowest packet took 2,004 ms, and both a keeper and a wait for a restore give up after 2 s,
+so a restart that was too slow would explain it. That is a guess.

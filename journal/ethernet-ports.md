@@ -68,3 +68,13 @@ and 3.05. That is too noisy to call them equal.
 On an idle machine, at 3bfc7599 and 4d1d3361, one stream carried 4.1 to 5.3 against 4.4 to 5.8. Eight streams with four workers carried 7.1 to 9.0 against 8.6 to 16.2, so Ethernet ports
 scale worse. On two cores they did not differ (4.4 against 3.7), which points at a serial part and not at the cost of a packet. That part is not identified.
 There, 24 migrations added 10 to 43 ms, and 24 on a bridge 11 to 47, so the 149 ms were the load's.
+
+**The serial part was the benchmark's.** `iperf3 -P 8` has one thread, which was 96 to 99% busy in every slow run, half of it in the kernel's copy. Both kinds of port then carried either 7 to 10 Gbit/s or 13 to 15,
+and veth had the higher rate in three runs of seven. We guess that the level depends on which cores share a cache. With a process for each stream, five runs in turn gave:
+
+| | Ethernet | TUN |
+| --- | --- | --- |
+| 8 streams, 4 workers, Gbit/s | 19.3, 17.5, 18.4, 14.3, 15.4 | 18.0, 19.0, 21.3, 19.9, 17.3 |
+
+The medians differ by 8%, which is less than either range, but Ethernet was lower in four turns of five. The profiles of the two switches had the same functions at the top. Ethernet adds a header for each delivered segment, about 1% of the time,
+and a pass through the veth's backlog queue. Each run also hashes its 8 streams anew to a device's 4 queues. A cache of the header was not built, because these runs could not show its gain.

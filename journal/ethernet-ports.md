@@ -70,7 +70,7 @@ scale worse. On two cores they did not differ (4.4 against 3.7), which points at
 There, 24 migrations added 10 to 43 ms, and 24 on a bridge 11 to 47, so the 149 ms were the load's.
 
 **The serial part was the benchmark's.** `iperf3 -P 8` has one thread, which was 96 to 99% busy in every slow run, half of it in the kernel's copy. Both kinds of port then carried either 7 to 10 Gbit/s or 13 to 15,
-and veth had the higher rate in three runs of seven. We guess that the level depends on which cores share a cache. With a process for each stream, five runs in turn gave:
+and veth had the higher rate in five turns of seven. We guess that the level depends on which cores share a cache. With a process for each stream, five runs in turn gave:
 
 | | Ethernet | TUN |
 | --- | --- | --- |

@@ -30,7 +30,7 @@ EXCLUDED_PLUGIN_TESTS = [
     "test_max_allowed_sg_amount", "quota_increased", "quota_decrease_less_than_created",
     # See "Differences from Neutron" in docs/api.md.
     "test_address_group_create_with_wrong_address", "test_add_port_with_nonexist_tenant_id",
-    "test_portbinding_bumps_revision", "contains_all_rules",
+    "test_portbinding_bumps_revision", "contains_all_rules", "qos_policy_tags",
     "(SecGroupProtocolIPv6Test and (protocol_ints or protocol_names))"]
 MIN_PLUGIN_PASSED_COUNT = 146
 

@@ -46,6 +46,11 @@ Call Call::Parse(std::string_view method, std::string_view target) {
     segments[1] += "/" + segments[2];
     segments.erase(segments.begin() + 2);
   }
+  // Neutron routes the tags of a QoS policy without the prefix too.
+  if (call.segments.size() > 3 && call.segments[0] == "v2.0" && call.segments[1] == "policies" &&
+      call.segments[3] == "tags") {
+    call.segments[1] = "qos/policies";
+  }
   // Neutron accepts a format suffix on a collection or an ID. In a tag or a host ID it is part of the name.
   constexpr std::string_view kSuffix = ".json";
   if ((call.HasPath({"v2.0", "*"}) || call.HasPath({"v2.0", "*", "*"})) && call.segments.back().ends_with(kSuffix)) {

@@ -66,6 +66,12 @@ TEST_F(QosTest, BadRulesAreRefused) {
   EXPECT_THAT(Send(admin_, "GET /v2.0/qos/policies/$5/packet_rate_limit_rules/$7"), IsError(404, "QosRuleNotFound"));
 }
 
+TEST_F(QosTest, TagsAreAlsoRoutedWithoutThePrefix) {
+  EXPECT_EQ(Send(admin_, "PUT /v2.0/policies/$5/tags/red").status, 201);
+  EXPECT_EQ(Send("GET /v2.0/qos/policies/$5/tags/red").status, 204);
+  EXPECT_EQ(Send("GET /v2.0/policies/$5").status, 404);
+}
+
 TEST_F(QosTest, OnlyTheOperatorWritesPolicies) {
   Call(admin_, FormatPolicy(fmt::format(R"("id": "$8", "project_id": "{}")", tenant_.id)));
   EXPECT_EQ(Send(FormatPolicy("")).status, 403);

@@ -252,3 +252,10 @@ By a reader (a model) who wrote none of them.
 | dc859822: `test_port_identity.py` waits for `NO-CARRIER`, and `test_rolling_upgrade.py` expects 0.3.0 to lack two QoS fields. | **As strict.** The holder must still exit, and the device must still lose its carrier. The two fields must have their defaults in the new release's response, and every other field must be equal. |
 | 3721b44c: `NewHostOpensNothingUntilTheBindingIsCommitted` moves its port to a host that is no holder. | **Changed with the design.** A holder may now act at once. New cases check that it awaits its listing's commit, and releases no holder. The end-to-end test lost its mark. |
 | 3721b44c: the model's new action `MigrateWithoutCommit` drops the moved port's waiting SYN-ACKs. | **Stricter** than before, since the action is new, but **it was narrowed after a failure:** at seed 329,565 a waiting SYN-ACK replaced a later connection. That [case](bugs/uncommitted-migration-stalls-port.md) needs the wipe of a host and all of its holders, and is not fixed. The model has no check that excuses it, so another seed can still fail. |
+
+## Two failures of the full check
+
+| Test | Cause | Change |
+| --- | --- | --- |
+| Neutron's Tempest plugin | With the `qos` extension, two tests of a policy's tags were no longer skipped. They use `/v2.0/policies/ID/tags`, and tag the operator's shared policy as a project. | That path is now routed. The project still gets 403, by design, so the two are excluded and the difference is documented. |
+| `test_restore_that_fills_etcd_deletes_its_chunks` | The restore succeeded. The test relied on one chunk that exceeds the quota, but chunks are now at most 256 KiB, and etcd counts a write only at its next backend commit. | The backup has 800,000 addresses instead of 120,000, so the restore outlasts that commit. The assertions are unchanged. |

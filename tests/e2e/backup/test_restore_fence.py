@@ -61,8 +61,9 @@ def test_restore_over_a_damaged_store_keeps_concurrent_migrations(start_cluster:
 
 def test_restore_that_fills_etcd_deletes_its_chunks(cluster: Cluster, start_cluster: Callable[..., Cluster],
                                                     tmp_path: Path) -> None:
-    for count in (20_000, 100_000):  # The first group's chunk fits the quota, and the second's alone exceeds it.
-        addresses = [str(ipaddress.IPv6Address(b"\x20" + random.randbytes(15))) for _ in range(count)]
+    # The first chunks fit the quota. etcd updates its size only every 100 ms, so the others must take longer than that.
+    for _ in range(8):
+        addresses = [str(ipaddress.IPv6Address(b"\x20" + random.randbytes(15))) for _ in range(100_000)]
         cluster.admin.call("POST", "/v2.0/address-groups?fields=id", {"address_group": {"addresses": addresses}})
     cluster.run_command("backup", tmp_path / "backup")
     small_cluster = start_cluster(1)

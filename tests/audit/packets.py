@@ -119,7 +119,9 @@ def decrement_hop_limit(packet: bytes) -> bytes:
     if packet[0] >> 4 == 6:
         return packet[:7] + bytes([packet[7] - 1]) + packet[8:]
     header = packet[:8] + bytes([packet[8] - 1, packet[9]])
-    return header + compute_checksum(header + packet[12:20]) + packet[12:]
+    checksum = compute_checksum(header + packet[12:20])
+    # Only UDP writes a checksum of 0 as 0xFFFF (RFC 1624).
+    return header + checksum.replace(b"\xff\xff", bytes(2)) + packet[12:]
 
 
 def is_address_probe(packet: bytes) -> bool:

@@ -7,7 +7,7 @@ import pytest
 from .checker import check_record
 from .connection_state import list_holder_shortages
 from .failure_table import FailureTable
-from .packets import Kind, Marker
+from .packets import Kind, Marker, decrement_hop_limit
 from .plan import (CLIENT, FORBIDDEN_PORT, REUSED_UDP_CLIENT_PORT, SERVER, TCP, UDP, Flow, Mechanism, Parameters, Plan,
                    Variant)
 from .record import Fault, Json, Packet, PacketLog, Record
@@ -421,3 +421,8 @@ def test_small_cluster_needs_only_one_other_switch(host_count: int, failed_count
     fault = Fault("kill", [f"switch-{1 + index}" for index in range(failed_count)], 20, 25)
     table = FailureTable(Record(plan, make_record().nodes, {}, [], [fault], []), Allowances())
     assert bool(list_holder_shortages(table, host=0)) == is_excused
+
+
+def test_routed_header_may_have_a_checksum_of_zero() -> None:
+    header = bytes.fromhex("4500002c 02b90003 4011feff 0a006502 0a010003")
+    assert decrement_hop_limit(header)[8:12] == bytes.fromhex("3f110000")

@@ -7,6 +7,7 @@ import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.known_issues import check_promise, known_issue
 from support.packets import ACK, RST, SYN, build_icmp, build_tcp, build_udp
 from support.programs import BUILD_DIRECTORY
 from support.upgrade import wait_until_upgraded
@@ -159,6 +160,20 @@ def test_a_connection_deleted_at_one_end_keeps_its_owner_if_the_upgraded_table_i
     wait_until_upgraded(shared.cluster)
     lose_server_table(shared, fault)
     assert_delivered(shared.server, shared.standby, reply)
+
+
+@known_issue
+def test_a_new_flow_reaches_the_active_owner_while_a_standbys_switch_is_down_after_the_upgrade(
+        shared: SharedAddress) -> None:
+    shared.upgrade_switches(0, 1, 2, 3)
+    wait_until_upgraded(shared.cluster)
+    lose_server_table(shared, "migration")
+    shared.cluster.wait_until_replicated()
+    shared.cluster.kill_nodes("switch-2")
+    assert_delivered(shared.server, shared.preferred, shared.build_reply(SYN, 1))
+    request = build_udp(shared.server.address, VIRTUAL_ADDRESS, 4000, 53)
+    shared.server.send(request)
+    check_promise(shared.preferred.is_received(request, 3), "the datagram did not reach the active owner")
 
 
 def test_the_previous_release_finds_an_upgraded_owner_of_a_flow_that_it_has_deleted(shared: SharedAddress) -> None:

@@ -32,7 +32,57 @@ These were scripts outside the repository, on three cores of a busy machine.
 | 20% | 2,000 | 0 of 6,000, twice | 104 and 765 |
 | 20% | 10,000 | 0 of 30,000 | 19,111 |
 
-The audit could not have found that, because its network loses nothing.
+The audit could not have found that, because its network loses nothing. After d762e174 none is lost in six cases, up to 30% loss, a round trip of 30 ms or 25,000 opens a second.
+The replicas are complete again 5 to 21 s after the wipe, against 1 to 5 s before congestion control.
+
+Prepared migrations (3721b44c) held on 9 hosts: conditional and keyed races, 400 concurrent migrations of one port, moves to and from a dead host, and six transactions of 1,000 migrations with wipes.
+So did four handovers while a worker was paused in an outdated shard.
+
+### Runs
+
+All ran on one machine, on three or four cores each, at load averages of 30 to 300. They have 6 hosts unless noted. The shares are of the packets that bound VMs sent, and the first two omit external ones.
+The code of the last three commits differs only in the flow records of an unbinding, and in the path of a QoS policy's tags.
+
+| Code | Seed, seconds | Workload | Had to arrive | Had to be dropped | Excused | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| `05e66285` | 901, 100 | paused workers | 36% | 32% | 7.6% | passed |
+| `e5de42ab` | 902, 130 | paused workers, gateways, Ethernet | 30% | 30% | 3.7% | passed |
+| | 903, 115 | upgrade | 53% | 34% | 0.0% | passed |
+| `6a6e0312` | 904, 130 | restarts, leaves | 51% | 34% | 2.3% | **6 SYNs lost** (1) |
+| `6116e206` | 905, 115 | flow logs, Ethernet | 42% | 34% | 5.1% | passed |
+| `2babaf43` | 906, 115 | flow logs, 9 hosts | 41% | 31% | 7.7% | passed |
+| `be5ba101` | 911, 115 | flow logs, Ethernet | 46% | 27% | 5.9% | passed |
+| | 904, 130 | restarts, leaves | 49% | 30% | 3.0% | **10 packets lost** (2) |
+| | 904, 130 | the same, on cores of its own | 51% | 33% | 2.1% | passed |
+| | 912, 230 | gateways, flow logs, faults of hosts | 45% | 35% | 2.0% | passed |
+| | 913, 130 | upgrade | 55% | 35% | 0.5% | **7 datagrams lost** (3) |
+| | 914, 230 | clock steps, 9 hosts | 46% | 39% | 1.4% | passed |
+| | 915, 130 | paused workers, flow logs | 33% | 32% | 4.4% | **208 forbidden datagrams** (4), **a changed packet** (5) |
+| | 916, 130 | restarts, 2M entries | 47% | 36% | 2.6% | passed |
+| `9b6890b4` | 921, 130 | gateways, Ethernet, flow logs | 35% | 33% | 5.8% | passed |
+| | 922, 130 | upgrade | 47% | 37% | 4.4% | passed |
+| | 924, 130 | restarts, leaves, 4 workers | 47% | 37% | 2.5% | passed |
+| | 925, 230 | clock steps, flow logs, 9 hosts | 47% | 37% | 2.2% | **damaged flow records** (6) |
+| | 927, 115 | flood | 38% | 30% | 9.2% | passed |
+| `748ddb44` | 915, 130 | as above, with (4) and (5) corrected | 37% | 32% | 2.9% | passed |
+| | 931, 115 | flow logs, Ethernet | 40% | 33% | 9.1% | passed |
+
+Of the 16.1M packets of the last 15 runs, **3.2% needed an excuse.** That includes about 35,000 denied packets (0.2%) that passed when every copy of their entry may have been wiped.
+
+1. **An error of the audit.** Both leaves were cut off when a switch restarted, so its SYNs waited 1 s for a lease, and a deny was committed meanwhile. The other 97 arrived.
+2. **A starved recorder.** It shared three cores with the bug scripts, and sent 2,708 packets up to 9.7 s after it had dated them, when every switch was dead. The check of claims does not allow for that, and was left so.
+3. **Open: the wait in the upgrade window.** A standby's switch was down, and new UDP flows to the active owner waited for it. The manual describes that wait, but the table of failures does not allow it.
+   It is a [known issue](../docs/known-issues.md#shared-addresses), and the audit does not excuse it.
+4. **A fault that outlasted the audit's assumptions.** A worker's pause lasted 16 s instead of at most 7, probably because it stopped the control thread in a blocking lock. Four servers' denied datagrams waited in its sockets until
+   their clients had opened allowed flows on the same tuples, and then passed as replies. No switch can tell them from replies. The burst also overflowed a recorder's socket.
+5. **An error of the audit.** It expected a routed header's checksum to be 0xFFFF. The switch wrote 0, as RFC 1624 requires.
+6. **Open: flow records have no checksum.** The fault `corrupt_files` flipped bits in five switches' files, and the API returned such lines, one with the address `10.0.5.:`. The checker stopped at a missing field.
+   Without its flow records, the same record has no violation of a packet or an edit.
+
+**The scripts of the 131 earlier bugs** all held at `be5ba101` and at `9b6890b4`. At `05e66285` five needed a second run: three lacked a program, one got a 503 in its set-up, and the restore of 44,000 ports
+lost packets while its switch ran for 6.8 s and waited 18.9 s for a core.
+
+**Not checked by the audit:** QoS limits, loss or delay in the underlay, and real machines. With the default faults, `missing_flow_record` judges only 1 to 3 edits in a run; with `--faults hosts` or `workers`, 101 to 358.
 
 ## Handovers, deletions and workers
 

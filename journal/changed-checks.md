@@ -252,6 +252,12 @@ By a reader (a model) who wrote none of them.
 | dc859822: `test_port_identity.py` waits for `NO-CARRIER`, and `test_rolling_upgrade.py` expects 0.3.0 to lack two QoS fields. | **As strict.** The holder must still exit, and the device must still lose its carrier. The two fields must have their defaults in the new release's response, and every other field must be equal. |
 | 3721b44c: `NewHostOpensNothingUntilTheBindingIsCommitted` moves its port to a host that is no holder. | **Changed with the design.** A holder may now act at once. New cases check that it awaits its listing's commit, and releases no holder. The end-to-end test lost its mark. |
 | 3721b44c: the model's new action `MigrateWithoutCommit` drops the moved port's waiting SYN-ACKs. | **Stricter** than before, since the action is new, but **it was narrowed after a failure:** at seed 329,565 a waiting SYN-ACK replaced a later connection. That [case](bugs/uncommitted-migration-stalls-port.md) needs the wipe of a host and all of its holders, and is not fixed. The model has no check that excuses it, so another seed can still fail. |
+| 4e697baf, b082be9a, a56e6d7a, 2f0a90ee: four tests gain cases or conditions. | **Stricter.** A slow handover must now also exit with 0. `missing_flow_record` exempts only faults of the logging switch, after two runs had each judged just two edits. |
+| 0bcfa729: the new `ReplicasKeepUpDespiteRandomLoss` has 20% loss at 4,000 opens a second, and 1 s to catch up, instead of 2%, 15,000 and 200 ms. | **Stricter** about the window, since its author saw the former version pass with the bug. **Looser** in time: no repository test checks the 100 ms under loss. |
+| The audit expects an IPv4 checksum of 0 where it had expected 0xFFFF. | **Corrected** by this reader, and read by a second one. The switch follows RFC 1624, and every byte is still compared. |
+| The audit's pause of a worker ends at a timeout of the switch's metrics. | **Corrected** by this reader, and read by a second one. One pause had lasted 16 s, into the next flow on a reused tuple ([seed 915](audit.md#the-audit-of-040)). No verdict's check changed. |
+| f8f4ec2b: Tempest's two tests of a QoS policy's tags are excluded. | **As strict** as before, when they were skipped; the least count of passes is the same. A unit test covers the path, but no stock client does. |
+| 748ddb44: the restore that fills etcd has 800,000 addresses instead of 120,000. | **Corrected** trigger, with the same assertions. It depends on the restore outlasting etcd's 100 ms, so a much faster machine would fail the test, and not pass it wrongly. |
 
 ## Two failures of the full check
 

@@ -49,7 +49,7 @@ The changes accumulate. "Mild" is the case above, with a queue of 40 datagrams. 
 ## The first version lost data
 
 An independent tester (a model) opened UDP flows over a link with a round trip of 10 ms and random loss, waited 140 ms, and wiped both ends. The window gave changes only TCP's rate, so replicas were seconds behind.
-Also, `restore-many-ports` failed three times of three beside other workloads, with stalls of 7 to 17 s: a busy holder's late answers had shrunk the windows of a restore. My tests had no case of random loss at a high rate of opens.
+Also, `restore-many-ports` failed three times of three beside other workloads, with stalls of 7 to 17 s. I blamed the window for that too, but [it still fails there](zones.md#misses-beside-other-workloads). My tests had no case of random loss at a high rate of opens.
 
 | Loss; opens/s | Flows lost without a window | First version | Now | Replicas complete after the wipe: without a window; now |
 | --- | --- | --- | --- | --- |

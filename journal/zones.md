@@ -83,4 +83,28 @@ It now reports 6.1 s in three runs of three, on 32 cores. Both partition workloa
 | the same after a wipe | under 300 | 94, 107, 172 |
 | redundancy returns after further wipes, with labels, s | 6.1, 6.1, 6.1 | 6.1, 6.5, 6.5 |
 | the same without | | 6.7, 6.5, 6.5 |
-| `restore-many-ports`: the longest stall, s | 0.46, 0.52, 0.48 | **failed** with 11.2, 7.6 and 17.3: [a regression](replication-congestion.md#the-first-version-lost-data) |
+| `restore-many-ports`: the longest stall, s | 0.46, 0.52, 0.48 | **failed** with 11.2, 7.6 and 17.3: see below |
+
+## Misses beside other workloads
+
+At 9b6890b4, seven workloads ran at once, among them one with 50,000 VMs on six hosts and 1,100 edits/s. They kept 24 of 32 cores busy on average. In the first of the three rounds, the virtual CPUs also waited 51 s for the hypervisor.
+
+| Workload | Passed | Misses |
+| --- | --- | --- |
+| `zone-partition` | 2 of 3 | edits stopped for just over 300 ms in the first round |
+| `slow-machine` | 2 of 3 | 8 lapses and 4 `lease_expired` drops in the first round |
+| `restore-many-ports` | 0 of 3 | 14,000 to 23,000 packets lost, with stalls of 9 to 11 s and up to 15 placement epochs a second |
+| 50,000 VMs | 0 of 3 | 663, 385 and 4 packets lost without a fault, with stalls of 5 to 10 s |
+| the other six | 3 of 3 | |
+
+I had blamed the earlier failures of `restore-many-ports` on the congestion window. That was a wrong guess, or at most a part of the cause: they remained after restores were exempted.
+These runs were on cores of the shared machine, with the two versions in turn:
+
+| Run | Before congestion control | 0.4.0 |
+| --- | --- | --- |
+| `restore-many-ports`, five workers in each switch, four cores | 3 of 3, with stalls of 2.6, 3.4 and 3.7 s | 3 of 3, with 2.1, 3.1 and 2.5 s |
+| the same on two cores | neither of two runs ended within 150 s; the one that I read had not opened its connections | 0 of 2: over 200,000 packets lost |
+| 50,000 VMs, one worker, four cores | not run | 3 of 3, with stalls of 430, 142 and 119 ms |
+
+So a lack of CPU causes such failures, with or without congestion control. That it caused those on 32 cores is an inference: no profile was taken, and the older version did not run there beside the others.
+Placement epochs appear only in failed runs, which suggests that late holders are replaced, and that their fills add to the load.

@@ -70,3 +70,20 @@ No planned restart lost a packet, and each row's 18 other restarts lost 3 to 16 
 
 One-way latency had a p50 of 156 to 172 us at 1,000 packets/s and 279 to 295 us at 100,000. An idle switch took 0.21 to 0.24% of a core and 31 MB, and a copy of an entry 108 bytes.
 In one run of the 24 floods at a load average of 70 to 180, the neighbour lost nothing, with a p50 of 0.4 to 14 ms and a p99 of 4.7 to 36 ms.
+
+## `baseline` before the release (0eb4735c)
+
+Each version ran its own benchmark on the same workload file, 279,400 packets/s. The vCPUs together waited at most 6 s in a run. All nine runs passed without a loss.
+
+| | 2a33c10 | 0.3.0 | 0eb4735c |
+| --- | --- | --- | --- |
+| 100+ hosts, p50 / p99 / max ms | 19.2 / 37.3 / 40.8, 16.3 / 30.9 / 33.5, 15.7 / 29.3 / 29.8 | 11.4 / 22.5 / 29.6, 10.0 / 18.9 / 20.4, 9.8 / 21.7 / 21.9 | 7.8 / 15.1 / 16.0, 8.2 / 14.9 / 15.2, 9.1 / 16.7 / 20.1 |
+| the revocation, ms | 29.4, 20.7, 13.5 | 22.5, 11.7, 18.3 | 12.1, 7.5, 10.8 |
+| acknowledgement, p50 / p99 ms | 9.2 / 30.8, 7.5 / 27.2, 7.2 / 23.6 | 5.8 / 15.5, 5.4 / 12.7, 5.7 / 15.3 | 5.4 / 13.1, 5.5 / 12.1, 5.9 / 14.1 |
+| longest delay of a packet, ms | 26, 17, 18 | 13, 14, 16 | 11, 11, 13 |
+| switches' cores | 11.5, 10.9, 10.7 | 8.2, 7.9, 8.4 | 8.7, 8.8, 9.2 |
+| their summed resident memory, MiB | 3,711, 3,693, 3,703 | 4,176, 4,199, 4,182 | 4,799, 4,797, 4,798 |
+
+So enforcement's p99 fell by about 30% since 0.3.0, for 8% more CPU time in the switches.
+
+With a pause of 2 s before the search, so that no port is new, one worker's peak of small packets was 2.7, 2.5 and 1.8 Mpps. [Without it](packet-costs.md) it was 2.7, 1.9 and 1.9, so new ports do not explain the low runs.

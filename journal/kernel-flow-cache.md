@@ -63,7 +63,11 @@ eb7988e5 with 8 workers. The hypervisor withheld 30% of the CPU time in the firs
 | HTTP with 64 clients, thousands/s | 196, 233, 235 | 115, 161, 181 | 1.45 |
 | small packets, Mpps | 0.05, 0.65, 0.70 | 0.36, 0.50, 0.53 | 1.30 |
 
-At the peak of small packets the switch still uses 7.5 cores, because its workers poll for the flows below the threshold.
+At the peak of small packets the switch still uses 7.5 cores, probably because its workers poll for the flows below the threshold.
+
+**The streams are limited by the receiving switch.** In one more run (39.8 Gbit/s), the sender's kernel forwarded all but 935 of 11.1M segments. The receiver's forwarded 8, although it had the entries, and its switch delivered the rest
+in 21 s of CPU time, while the machine was 60% idle. On three cores of another machine, both kernels forwarded over 99.9% of them. Two causes fit, and I did not separate them: that machine's kernel may be unable to remove
+a burst's headers, as Linux 6.1 is, or a saturating stream may never get its turn (the first guess below, which would then be right).
 
 ## Wrong guesses
 

@@ -65,4 +65,6 @@ With the new one, runs without a control gave 91, 95 and 90 ns, and 186, 170 and
 | light, an edit of one prefix | 0.05 | 31,000 | 2.6 / 3.1, 1.4 / 4.1 |
 | light, an edit of 30,000 | 0.05 | 53,000 | 2.0 / 5.2, 1.4 / 5.8 |
 
+A third run, at 0eb4735c, gave 2.8 / 3.8 ms at 8.2 Mpps, 3.3 / 4.5 at 6.9, 1.5 / 4.5 and 3.1 / 7.1, in the order of the rows.
+
 At 70% of the peak the worst ratio is 1.47. The two values of 8 ms precede their edits, so the machine's own stalls are larger than an edit's effect, and those two ratios say little.

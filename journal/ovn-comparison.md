@@ -43,3 +43,5 @@ eb7988e5, `--seconds 15`, so a run has 51 timed edits. In a first run the hyperv
 | enforced, p50 / max ms | 217 / 306, 224 / 301 | 9.2 / 19, 11.2 / 16 |
 | background edit acknowledged, p50 / p99 ms | 1.0 / 12, 1.0 / 12 | 3.9 / 14, 4.5 / 15 |
 | cores | 14.8, 14.5 | 1.7, 1.9 |
+
+A third run, at 0eb4735c, gave OVN 239 / 340 ms, 1.0 / 12 ms and 14.1 cores, and Epochwall 11.4 / 21 ms, 4.6 / 14 ms and 1.9 cores.

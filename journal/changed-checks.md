@@ -259,9 +259,10 @@ By a reader (a model) who wrote none of them.
 | f8f4ec2b: Tempest's two tests of a QoS policy's tags are excluded. | **As strict** as before, when they were skipped; the least count of passes is the same. A unit test covers the path, but no stock client does. |
 | 748ddb44: the restore that fills etcd has 800,000 addresses instead of 120,000. | **Corrected** trigger, with the same assertions. It depends on the restore outlasting etcd's 100 ms, so a much faster machine would fail the test, and not pass it wrongly. |
 
-## Two failures of the full check
+## Three failures of the full check
 
 | Test | Cause | Change |
 | --- | --- | --- |
 | Neutron's Tempest plugin | With the `qos` extension, two tests of a policy's tags were no longer skipped. They use `/v2.0/policies/ID/tags`, and tag the operator's shared policy as a project. | That path is now routed. The project still gets 403, by design, so the two are excluded and the difference is documented. |
 | `test_restore_that_fills_etcd_deletes_its_chunks` | The restore succeeded. The test relied on one chunk that exceeds the quota, but chunks are now at most 256 KiB, and etcd counts a write only at its next backend commit. | The backup has 800,000 addresses instead of 120,000, so the restore outlasts that commit. The assertions are unchanged. |
+| `ethernet_frame_fuzz` | It required the port to own every address of an announcement. Since 454ec6df, a solicitation for an unknown neighbour gives a denial, which may name any address and claims none. | Only denials are exempt. No second reader has checked this. |

@@ -48,7 +48,8 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   const EtherType type = kind == kArpKind ? EtherType::kArp : EtherType::kIpv4;
   const Response response = RespondToFrame(link, {kBroadcastMacAddress, link.port.mac_address, type}, payload);
   for (const IpAddress& address : response.announcement.addresses) {
-    if (!link.port.OwnsAddress(address)) std::abort();
+    // A denial comes from a solicitation for any address, and claims nothing.
+    if (!response.announcement.is_denial && !link.port.OwnsAddress(address)) std::abort();
   }
   if (const std::optional<Frame>& reply = response.reply) {
     if (response.status != Response::Status::kHandled || reply->payload.size() > link.port.mtu) std::abort();

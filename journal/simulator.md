@@ -456,3 +456,13 @@ which [pins](pins.md#the-oracle) have replaced. The seeds pass, but claims have 
 | `workers` 810007273 | A SYN waited behind a RST's owner query, and its switch was killed meanwhile. The oracle exempts SYNs from that wait. |
 
 A lead from the first, not reproduced: the client's retransmissions never matched the abandoned entry's number. That would matter if an entry were abandoned wrongly.
+
+## New seeds on 0.4.0
+
+2,000 seeds of each profile from 7100000 ran at 0eb4735c. `default`, `recovery`, `collisions`, `workers`, `ethernet`, `routers`, `routers-recovery`, `zones` and `flow-logs` finished, and two of those 18,000 failed.
+Neither is a wrong verdict, and **neither is traced to its cause**, so either may be the product's or the oracle's.
+
+| Seed | Report | What the replay shows |
+| --- | --- | --- |
+| `default` 7101670 | P2 and liveness: two packets are lost at 12.4 s | All switches are killed at 10.7 s, just after a relay's restart and cuts among the relays and controllers. One switch subscribes to the restarted relay, and then has no lease that it can use until 15 s, although its links work. |
+| `routers-recovery` 7100405 | P2: a packet is late | It waits 570 ms at its switch, until new holders of both ports are listed. One of the ports has deferred holders. |

@@ -459,10 +459,11 @@ A lead from the first, not reproduced: the client's retransmissions never matche
 
 ## New seeds on 0.4.0
 
-2,000 seeds of each profile from 7100000 ran at 0eb4735c. `default`, `recovery`, `collisions`, `workers`, `ethernet`, `routers`, `routers-recovery`, `zones` and `flow-logs` finished, and two of those 18,000 failed.
-Neither is a wrong verdict, and **neither is traced to its cause**, so either may be the product's or the oracle's.
+2,000 seeds of each profile but `long-idle`, from 7100000, ran at 0eb4735c. Three of those 24,000 failed.
+None passed a denied packet. **None is traced to its cause**, so each may be the product's or the oracle's.
 
 | Seed | Report | What the replay shows |
 | --- | --- | --- |
 | `default` 7101670 | P2 and liveness: two packets are lost at 12.4 s | All switches are killed at 10.7 s, just after a relay's restart and cuts among the relays and controllers. One switch subscribes to the restarted relay, and then has no lease that it can use until 15 s, although its links work. |
 | `routers-recovery` 7100405 | P2: a packet is late | It waits 570 ms at its switch, until new holders of both ports are listed. One of the ports has deferred holders. |
+| `gateways` 7101074 | P2: a flow is translated anew | A flow's first datagram leaves while a floating IP of its tenant is being removed, and waits 1.2 s at a paused gateway. It then passes with another translation than the oracle had recorded for the flow. |

@@ -1,5 +1,5 @@
 cmake_minimum_required(VERSION 3.25)
-project(epochwall VERSION 0.4.0 LANGUAGES C CXX)
+project(epochwall VERSION 0.5.0 LANGUAGES C CXX)
 
 option(EPOCHWALL_TESTS "Build unit tests, the simulator and microbenchmarks" ON)
 set(EPOCHWALL_SANITIZE "" CACHE STRING "Value for -fsanitize=, such as address,undefined or thread")

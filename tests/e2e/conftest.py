@@ -173,11 +173,16 @@ def release_0_2_0_directory() -> Path:
 
 @pytest.fixture(scope="session")
 def previous_build_directory() -> Path:
-    """The release from which a rolling upgrade starts."""
+    """The oldest release from which a rolling upgrade starts."""
     return get_release_directory("0.3.0")
 
 
-@pytest.fixture(scope="session", params=["0.1.0", "0.2.0", "0.3.0"])
+@pytest.fixture(scope="session")
+def release_0_4_0_directory() -> Path:
+    return get_release_directory("0.4.0")
+
+
+@pytest.fixture(scope="session", params=["0.1.0", "0.2.0", "0.3.0", "0.4.0"])
 def release_directory(request: pytest.FixtureRequest) -> Path:
     """Each earlier release in turn."""
     return get_release_directory(request.param)

@@ -21,11 +21,19 @@ def run_audit(output_directory: Path, *options: str | Path) -> None:
     assert result.returncode == 0, result.stdout + result.stderr
 
 
-def test_promises_hold_under_seeded_faults(tmp_path: Path) -> None:
+def list_feature_options() -> list[str]:
     gateway_options = ["--gateways", "2"] if shutil.which("bird") else []
-    run_audit(tmp_path, "--duration", "40", "--flow-logs",
-              *([] if os.geteuid() else ["--ethernet-share", "0.4", *gateway_options]))
+    return ["--flow-logs", *([] if os.geteuid() else ["--ethernet-share", "0.4", *gateway_options])]
+
+
+def test_promises_hold_under_seeded_faults(tmp_path: Path) -> None:
+    run_audit(tmp_path, "--duration", "40", *list_feature_options())
 
 
 def test_promises_hold_during_a_rolling_upgrade(tmp_path: Path, previous_build_directory: Path) -> None:
     run_audit(tmp_path, "--duration", "50", "--upgrade-from", previous_build_directory / "bin/epochwall")
+
+
+def test_promises_hold_during_a_rolling_upgrade_from_0_4_0(tmp_path: Path, release_0_4_0_directory: Path) -> None:
+    run_audit(tmp_path, "--duration", "50", "--upgrade-from", release_0_4_0_directory / "bin/epochwall",
+              *list_feature_options())

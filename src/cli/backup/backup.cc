@@ -16,7 +16,7 @@ constexpr uint64_t kMaxGeneration = 511;
 // One restore must not use them up.
 constexpr uint64_t kMaxGenerationStep = 64;
 
-constexpr uint32_t kBackupFormatVersion = 4;  // See docs/formats.md, "Versions".
+constexpr uint32_t kBackupFormatVersion = 5;  // See docs/formats.md, "Versions".
 constexpr size_t kChecksumBytes = 32;
 constexpr size_t kChunkBytes = size_t{256} << 10;
 constexpr uint64_t kMaxChunkOffset = uint64_t{1} << (kGenerationShift - 1);

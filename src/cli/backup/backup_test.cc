@@ -134,7 +134,7 @@ TEST(BackupTest, AnyDamageIsDetected) {
 
 TEST(BackupTest, NewerVersionIsRefused) {
   proto::Backup backup = DecodeBackup(ReadFile(kVersion1File));
-  backup.set_format_version(5);
+  backup.set_format_version(6);
   EXPECT_THROW(DecodeBackup(EncodeBackup(backup)), std::invalid_argument);
 }
 

@@ -253,7 +253,7 @@ class CatalogBuilder {
 
   // The ports of a backup from before the upgrade may have Ethernet devices by now. See api/resources/link_settings.h.
   void PublishLinkSettings() {
-    if (result_.catalog.GetClusterVersion() < policy::kClusterVersion) return;
+    if (result_.catalog.GetClusterVersion() < policy::kClusterVersion4) return;
     UpdateResources([](Resource& resource) {
       if (resource.has_port()) resource.mutable_port()->set_has_link_in_policy(true);
       if (resource.has_subnet()) resource.mutable_subnet()->set_is_in_policy(true);

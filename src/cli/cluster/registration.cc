@@ -15,6 +15,7 @@
 #include "common/command_error.h"
 #include "common/crypto.h"
 #include "common/http_client.h"
+#include "protocol/policy/cluster_version.h"
 
 namespace epochwall::cluster {
 namespace {
@@ -217,7 +218,7 @@ void RegistrationClient::RequireFinishedUpgrade(const std::string& subject) {
   if (response.status != 404) {  // As from a controller of release 0.3.0.
     CheckSuccess(response, "show the upgrade");
     const json::value upgrade = json::parse(response.body);
-    if (upgrade.at("cluster_version") == upgrade.at("max_cluster_version")) return;
+    if (upgrade.at("cluster_version").to_number<uint32_t>() >= policy::kClusterVersion4) return;
   }
   throw CommandError(ExitCode::kFailure, subject + " needs a finished upgrade; see `epochwall upgrade status`");
 }

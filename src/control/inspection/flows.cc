@@ -274,7 +274,7 @@ class FlowListing : public std::enable_shared_from_this<FlowListing> {
 void ListFlows(Inspection& inspection, const HttpRequest& request, const api::RequestTime&) {
   proto::SwitchQuery query = ReadQuery(inspection);
   // No log exists before the upgrade has finished, and a switch of the previous release would not know the query.
-  const HostIds hosts = inspection.catalog().GetClusterVersion() >= policy::kClusterVersion
+  const HostIds hosts = inspection.catalog().GetClusterVersion() >= policy::kClusterVersion4
                             ? SelectLogHosts(inspection, TenantId{query.tenant()})
                             : HostIds();
   proto::FlowQuery& flows = *query.mutable_flows();

@@ -15,7 +15,7 @@ bool CanTenantLag(const replication::PolicyHistory& policy, HostNumber host, Ten
     return std::ranges::binary_search(whole_scopes, group) && !policy.HasChangedAfter(group, epoch);
   };
   // The host's own ports follow its placement scope, which does not lag.
-  return store.GetClusterVersion() >= policy::kClusterVersion && is_tenant(tenant) &&
+  return store.GetClusterVersion() >= policy::kClusterVersion4 && is_tenant(tenant) &&
          std::ranges::any_of(whole_scopes, [&](ScopeId id) { return id != tenant && is_tenant(id); }) &&
          policy.GetLastPortChangeEpoch({host, tenant}) <= epoch && policy.GetLastReferenceEpoch(tenant) <= epoch &&
          std::ranges::all_of(store.ListSharedGroups(tenant), is_unchanged);

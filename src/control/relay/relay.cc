@@ -64,8 +64,10 @@ void Relay::RefuseLink(LinkId link, std::string reason) {
 }
 
 void Relay::RefuseOutdatedLinks() {
-  while (!outdated_links_.empty() && replica_.store().GetClusterVersion() == policy::kClusterVersion) {
-    RefuseLink(*outdated_links_.begin(), kOutdatedNodeRefusal);
+  const uint32_t version = replica_.store().GetClusterVersion();
+  if (std::exchange(checked_cluster_version_, version) == version) return;
+  for (const auto& [link, max_version] : std::map(outdated_links_)) {
+    if (max_version < version && outdated_links_.contains(link)) RefuseLink(link, kOutdatedNodeRefusal);
   }
 }
 
@@ -176,8 +178,9 @@ std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& pee
     return fmt::format("cluster_id '{}' is not the relay's, '{}'", hello.cluster_id(), cluster_id_);
   }
   if (hello.max_cluster_version() < policy::kClusterVersion) {
-    if (replica_.store().GetClusterVersion() == policy::kClusterVersion) return kOutdatedNodeRefusal;
-    outdated_links_.insert(link);
+    const uint32_t max_version = std::max(hello.max_cluster_version(), policy::kPreviousClusterVersion);
+    if (max_version < replica_.store().GetClusterVersion()) return kOutdatedNodeRefusal;
+    outdated_links_[link] = max_version;
   }
   if (hello.is_hedge()) {
     if (!LeafTransport::IsChannel(link)) return "only a channel of a leaf may set is_hedge";
@@ -368,7 +371,7 @@ void Relay::StartRound(Instant now) {
   peers_.Broadcast(message);
   if (!quorum_leases_.NeedsWriteBasedLease(now)) message.clear_head_request();
   message.set_max_cluster_version(policy::kClusterVersion);
-  for (const LinkId link : outdated_links_) {
+  for (const auto& [link, max_version] : outdated_links_) {
     if (const PeerIdentity& peer = accepted_links_.at(link).peer; peer.role == kLeafRole)
       message.add_outdated_leaves(peer.name);
   }

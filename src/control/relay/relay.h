@@ -7,6 +7,7 @@
 // fragments) is done by Poll in slices.
 #pragma once
 
+#include <map>
 #include <set>
 #include <string>
 #include <vector>
@@ -103,7 +104,8 @@ class Relay final : public replication::LinkEndpoint {
 
   absl::node_hash_map<replication::LinkId, AcceptedLink> accepted_links_;
   std::set<replication::LinkId> controller_links_;
-  std::set<replication::LinkId> outdated_links_;  // From nodes of the previous release.
+  std::map<replication::LinkId, uint32_t> outdated_links_;  // From earlier releases, with their newest versions.
+  uint32_t checked_cluster_version_ = 0;                    // All of those support it.
   std::optional<Instant> start_time_;
   bool awaits_switches_ = switch_reconnect_time_ > Duration::zero();
   Instant next_round_ = Instant::min();

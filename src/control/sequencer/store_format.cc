@@ -27,9 +27,9 @@ Head Head::Parse(std::string bytes, const std::string& cluster_id) {
 }
 
 Head Head::Serialize(proto::StoreHead fields, bool has_outdated_controller) {
-  const bool stays_compatible = has_outdated_controller && fields.format_version() != 0 &&
-                                fields.format_version() <= kCompatibleStoreFormatVersion;
-  fields.set_format_version(stays_compatible ? kCompatibleStoreFormatVersion : kStoreFormatVersion);
+  const bool stays_compatible = has_outdated_controller && fields.format_version() != 0;
+  fields.set_format_version(stays_compatible ? std::max(fields.format_version(), kCompatibleStoreFormatVersion)
+                                             : kStoreFormatVersion);
   std::string bytes = replication::EncodeHead(fields);
   return {std::move(fields), std::move(bytes)};
 }

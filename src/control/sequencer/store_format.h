@@ -31,7 +31,7 @@ inline const KeySeries& GetChunkKeys(CheckpointKind kind) {
 struct Head {
   // Empty `bytes` are the head of an empty store. Throws StoreError.
   static Head Parse(std::string bytes, const std::string& cluster_id);
-  // With `has_outdated_controller`, keeps kCompatibleStoreFormatVersion for as long as `fields` allow it.
+  // With `has_outdated_controller`, keeps the version in `fields`, but at least kCompatibleStoreFormatVersion.
   static Head Serialize(proto::StoreHead fields, bool has_outdated_controller = false);
 
   replication::Position GetPosition() const { return {fields.epoch(), fields.hash()}; }

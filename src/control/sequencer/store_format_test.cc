@@ -31,7 +31,7 @@ TEST_F(StoreFormatTest, NewerVersionIsRefused) {
   store.values[kHeadKey] = head.SerializeAsString();
   const auto original_values = store.values;
   StartAll();
-  EXPECT_THAT(controllers[0]->sequencer.log().DescribeProblem(network.now()), ::testing::HasSubstr("format_version 5"));
+  EXPECT_THAT(controllers[0]->sequencer.log().DescribeProblem(network.now()), ::testing::HasSubstr("format_version 6"));
   EXPECT_EQ(store.values, original_values);
 }
 
@@ -43,8 +43,10 @@ TEST(HeadTest, Version3IsKeptOnlyForAnOutdatedControllerThatCanUseTheStore) {
   };
   EXPECT_EQ(get_written_version(1, true), 3);
   EXPECT_EQ(get_written_version(3, true), 3);
-  EXPECT_EQ(get_written_version(3, false), 4);
-  EXPECT_EQ(get_written_version(0, true), 4);
+  EXPECT_EQ(get_written_version(3, false), 5);
+  EXPECT_EQ(get_written_version(4, false), 5);
+  EXPECT_EQ(get_written_version(0, true), 5);
+  EXPECT_EQ(get_written_version(5, true), 5);
   EXPECT_EQ(get_written_version(4, true), 4);
 }
 

@@ -11,8 +11,8 @@
 namespace epochwall::sequencer {
 
 // See docs/formats.md, "Versions".
-inline constexpr uint32_t kStoreFormatVersion = 4;
-// The newest that a controller of 0.3.0 reads. It is written until every controller has been upgraded.
+inline constexpr uint32_t kStoreFormatVersion = 5;
+// The newest that a controller of 0.3.0 reads, and the oldest that is written.
 inline constexpr uint32_t kCompatibleStoreFormatVersion = 3;
 
 // Keys that are numbered without gaps.

@@ -86,8 +86,8 @@ void HostDirectory::CheckEnforcement(Instant now, Epoch epoch, bool waits, Enfor
   }
   if (!waits || now >= GetFinishTime(now, waiter)) return waiter.callback(GetEnforcement(now, waiter));
   // Switches otherwise report only with their renewals. Those also make up for a watch that is lost.
-  // A relay of the previous release ignores `awaited_epochs`.
-  if (!IsWatchPrepared(epoch) || replica_.store().GetClusterVersion() < policy::kClusterVersion) {
+  // A relay of release 0.3.0 ignores `awaited_epochs`.
+  if (!IsWatchPrepared(epoch) || replica_.store().GetClusterVersion() < policy::kClusterVersion4) {
     proto::ControlMessage message;
     message.mutable_epoch_watch()->set_epoch(epoch);
     message.mutable_epoch_watch()->mutable_host_ids()->Assign(waiter.pending_hosts.begin(), waiter.pending_hosts.end());

@@ -35,7 +35,7 @@ bool MayBeDhcp(const packet::Tuple& tuple) {
 bool IsCacheable(const Core& core, const LocalPort& port, const packet::Tuple& tuple, const Entry& entry) {
   return entry.IsAllowed() && entry.HasAll(Entry::kConfirmed | Entry::kResolved) && !entry.IsExternal() &&
          !entry.HasAction(Entry::kRouted) && port.udp_address == Endpoint{} && port.has_ethernet_device &&
-         !port.policers && !MayBeDhcp(tuple) && core.context.store.GetClusterVersion() >= policy::kClusterVersion &&
+         !port.policers && !MayBeDhcp(tuple) && core.context.store.GetClusterVersion() >= policy::kClusterVersion4 &&
          core.locations.Resolve(port.id, {port.binding}).binding == port.binding &&
          !(HasSharedAddresses(port) && HasOtherOwner(port, tuple, entry.remote_port));
 }

@@ -347,7 +347,7 @@ void TunnelCodec::OpenSealed(SealedDatagram& sealed, ByteSpan datagram, uint8_t*
     return;
   }
   // Only a switch with a policy sends packets, so this one shows that the upgrade is over.
-  state_->RaiseClusterVersion(policy::kClusterVersion);
+  state_->RaiseClusterVersion(policy::kClusterVersion4);
   ReadPacketFields(datagram.data(), header);
   header.tenant = CombineTenant(sealed.tenant_bits, GenevePrefix(datagram.data()).vni());
   if (header.Has(PacketHeader::kRedirected)) header.sender.address = sealed.session.id_and_port >> 32;

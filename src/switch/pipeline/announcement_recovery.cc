@@ -171,7 +171,7 @@ void AnnouncementRecovery::AdvanceOwnerChecks(Instant now, Messages& messages) {
 AnnouncementRecovery::Messages AnnouncementRecovery::Poll(Instant now, const policy::Store& store, bool is_current) {
   if (is_current && !has_pending_tenants_) is_starting_ = false;
   // A switch of release 0.3.0 neither makes claims nor knows the query.
-  const bool can_start = is_current && store.GetClusterVersion() >= policy::kClusterVersion;
+  const bool can_start = is_current && store.GetClusterVersion() >= policy::kClusterVersion4;
   if (now < GetNextDeadline() && (unchecked_ports_.empty() || !can_start)) return {};
   const std::lock_guard lock(mutex_);
   if (now < next_poll_time_) {

@@ -202,7 +202,7 @@ ClaimRequester::Messages ClaimRequester::Poll(Instant now, const policy::Store& 
   if (has_relay_lease && !inherited_rows_.empty()) ResumeInheritedAnnouncements(now, store);
   if (now < GetNextDeadline()) return {};
   const std::lock_guard lock(mutex_);
-  if (store.GetClusterVersion() < policy::kClusterVersion) ports_.clear();
+  if (store.GetClusterVersion() < policy::kClusterVersion4) ports_.clear();
   std::vector<std::pair<Instant, PortId>> port_order;
   port_order.reserve(ports_.size());
   for (const auto& [id, state] : ports_) port_order.emplace_back(state.last_send_time, id);

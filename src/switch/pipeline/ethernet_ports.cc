@@ -129,7 +129,7 @@ std::vector<packet::Bytes> ReplicateVrrp(Core& core, LocalPort& port, const IpPa
   DropReason reason = DropReason::kLinkRateLimit;
   if (TryTakeTokens(port.vrrp_limiter, core.context.now, 1)) {
     // A switch of release 0.3.0 would deliver the outer packet.
-    if (core.context.store.GetClusterVersion() >= policy::kClusterVersion)
+    if (core.context.store.GetClusterVersion() >= policy::kClusterVersion4)
       packets = ethernet::EncapsulateVrrp(GetLink(port), advertisement);
     reason = DropReason::kNoRoute;
   }

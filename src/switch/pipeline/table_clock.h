@@ -18,7 +18,7 @@ class TableClock {
     if (fraction_ >= 1s) context.pages.progress().clock += fraction_ / 1s;
     fraction_ %= 1s;
     // A store that lacks this host may lack the cluster version too.
-    if (context.host != HostNumber{} && context.store.GetClusterVersion() < policy::kClusterVersion)
+    if (context.host != HostNumber{} && context.store.GetClusterVersion() < policy::kClusterVersion4)
       conntrack::RenewUpgradeWindow(context.pages.progress());
     due_time_ = context.now + std::min(kMaxUpdateInterval, 1s - fraction_);
   }

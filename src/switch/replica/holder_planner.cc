@@ -147,7 +147,7 @@ bool HolderPlanner::NeedsDeferral(const ReplicatedPort& port, const Stream& stre
   return port.HasWaitingHandshake() && stream.needs_read() && stream.listing.deferred_by == 0 &&
          stream.GetSilence() >= kMinDeferralSilence && !port.IsReading() &&
          CountOtherHolders(port, stream) >= GetMinHolderCount() &&
-         context_.store.GetClusterVersion() >= policy::kClusterVersion;
+         context_.store.GetClusterVersion() >= policy::kClusterVersion4;
 }
 
 // Whether `port` can do without the holder of `stream`.

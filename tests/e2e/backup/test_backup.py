@@ -341,7 +341,7 @@ def test_a_recovery_without_one_controller_keeps_the_stores_version(start_cluste
     restore_without_live_bindings(cluster, tmp_path / "backup")
     cluster.start_nodes("controller-0", "controller-1", *cluster.get_node_names("relay"))
     cluster.wait_until_healthy("controller-0")
-    assert cluster.fetch_metrics("controller-0")["epochwall_controller_store_format_version"] == 4
+    assert cluster.fetch_metrics("controller-0")["epochwall_controller_store_format_version"] == 5
 
 
 def test_recovery_is_refused_while_the_relays_are_silent(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:

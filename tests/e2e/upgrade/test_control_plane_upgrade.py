@@ -15,9 +15,9 @@ from support.vm import Tenant
 from support.waiting import wait_until
 
 
-@pytest.fixture
-def cluster(start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> Cluster:
-    return start_cluster(3, build_directory=previous_build_directory)
+@pytest.fixture(params=["previous_build_directory", "release_0_4_0_directory"], ids=["0.3.0", "0.4.0"])
+def cluster(start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> Cluster:
+    return start_cluster(3, build_directory=request.getfixturevalue(request.param))
 
 
 def test_released_switches_enforce_edits_at_every_step(cluster: Cluster) -> None:
@@ -58,7 +58,7 @@ def test_a_host_that_is_down_delays_the_raise_until_the_operator_finishes(cluste
     cluster.kill_nodes("switch-2")
     wait_until(lambda: re.search("host-2 +unreachable", cluster.run_command("upgrade", "status").stdout),
                "host-2 is unreachable")
-    assert "version is 4" in cluster.run_command("upgrade", "finish").stdout
+    assert "version is 5" in cluster.run_command("upgrade", "finish").stdout
 
     previous_cluster.start_nodes("switch-2")
     wait_until(lambda: "install release" in cluster.run_command("node", "list", check=False).stdout,

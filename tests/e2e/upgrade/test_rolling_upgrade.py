@@ -1,4 +1,4 @@
-"""The upgrade from version 0.3.0: its etcd store, backups, cluster directory, policy caches and connection tables."""
+"""The upgrades from 0.3.0 and 0.4.0: their stores, backups, cluster directories, policy caches and tables."""
 
 import time
 from collections.abc import Callable
@@ -17,8 +17,13 @@ from support.waiting import wait_until
 
 
 @pytest.fixture
-def cluster(start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> Cluster:
-    return start_cluster(5, "--leaves", 1, build_directory=previous_build_directory)
+def cluster(start_cluster: Callable[..., Cluster], request: pytest.FixtureRequest) -> Cluster:
+    build_directory = request.getfixturevalue(getattr(request, "param", "previous_build_directory"))
+    return start_cluster(5, "--leaves", 1, build_directory=build_directory)
+
+
+from_both_releases = pytest.mark.parametrize("cluster", ["previous_build_directory", "release_0_4_0_directory"],
+                                             ids=["0.3.0", "0.4.0"], indirect=True)
 
 
 def open_revoked_pair(tenant: Tenant, client_host_index: int, server_host_index: int) -> VmPair:
@@ -27,6 +32,7 @@ def open_revoked_pair(tenant: Tenant, client_host_index: int, server_host_index:
     return pair
 
 
+@from_both_releases
 def test_one_node_at_a_time_loses_no_packet(cluster: Cluster, tenant: Tenant) -> None:
     pairs = [open_revoked_pair(tenant, 0, index) for index in (0, 1, 0, 4, 0, 1)]
     allowed = pairs[0].allowed + pairs[1].allowed
@@ -48,6 +54,7 @@ def test_one_node_at_a_time_loses_no_packet(cluster: Cluster, tenant: Tenant) ->
         pair.assert_orientations_kept()
 
 
+@from_both_releases
 @pytest.mark.parametrize("is_killed", [False, True])
 def test_a_stopped_cluster_resumes_whole(cluster: Cluster, tenant: Tenant, is_killed: bool) -> None:
     pairs = [open_revoked_pair(tenant, 0, index) for index in (0, 1)]
@@ -103,13 +110,13 @@ def test_the_store_changes_its_version_with_the_last_controller(
     cluster.admin.create_resource("network")
     cluster.start_nodes("controller-0", "controller-1")
     cluster.run_command("node", "restart", "controller-2")
-    wait_until(lambda: fetch_store_version(cluster, "controller-0") == 4, "the store has version 4")
+    wait_until(lambda: fetch_store_version(cluster, "controller-0") == 5, "the store has version 5")
 
     cluster.kill_nodes("controller-2")
     previous_cluster.start_nodes("controller-2")
-    wait_until(lambda: "etcd holds format_version 4" in cluster.read_log("controller-2"), "0.3.0 refuses the store")
+    wait_until(lambda: "etcd holds format_version 5" in cluster.read_log("controller-2"), "0.3.0 refuses the store")
     result = previous_cluster.run_command("restore", tmp_path / "backup", check=False)
-    assert result.returncode != 0 and "format_version is 4" in result.stderr
+    assert result.returncode != 0 and "format_version is 5" in result.stderr
     assert cluster.admin.get_resource("network", network["id"]) == network
 
 

@@ -36,7 +36,7 @@ def test_a_stopped_cluster_and_its_backup_open_whole(start_cluster: Callable[...
 
     tenant.create_security_group("discarded")
     cluster.run_command("restore", tmp_path / "backup")
-    assert cluster.admin.call("GET", "/v1/upgrade")["cluster_version"] == 4
+    assert cluster.admin.call("GET", "/v1/upgrade")["cluster_version"] == 5
     assert_contains(list_resources(tenant), expected_state[0])
     cluster.wait_until_switches_recovered()
     Connection(pair.client, pair.server).open()

@@ -25,7 +25,7 @@ void UpdatePortPlacement(Edit& edit, const Resource& before, const Resource& aft
   if (after.port().reboot_epoch() == edit.GetEpoch()) record.reset();
   if (record) {
     policy::ChangeHost(*record, edit.GetStore().GetPlacements().GetHostPlacement(record->host), host, edit.GetEpoch());
-    if (ReadClusterVersion(edit.GetStore()) < policy::kClusterVersion) record->prepared_epoch = 0;
+    if (ReadClusterVersion(edit.GetStore()) < policy::kClusterVersion4) record->prepared_epoch = 0;
   } else if (host != HostNumber{}) {
     record = policy::MakeFirstRecord(TenantId{after.project().number()}, host, edit.GetEpoch());
   }
@@ -143,7 +143,7 @@ std::vector<Migration> ListUnpreparedMigrations(const RowStore& store,
                                                 const std::vector<proto::ResourceChange>& changes,
                                                 Epoch committed_epoch) {
   std::vector<Migration> migrations;
-  if (changes.empty() || ReadClusterVersion(store) < policy::kClusterVersion) return migrations;
+  if (changes.empty() || ReadClusterVersion(store) < policy::kClusterVersion4) return migrations;
   for (const proto::ResourceChange& change : changes) {
     const proto::PortResource& port = change.after().port();
     const Migration migration{PortId{change.after().number()}, HostNumber{port.host().number()}};

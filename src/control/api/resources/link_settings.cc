@@ -8,7 +8,7 @@
 namespace epochwall::api {
 namespace {
 
-bool IsUpgradeFinished(const View& view) { return ReadClusterVersion(view.GetStore()) >= policy::kClusterVersion; }
+bool IsUpgradeFinished(const View& view) { return ReadClusterVersion(view.GetStore()) >= policy::kClusterVersion4; }
 
 std::string CompileMacAddress(const std::string& text) { return EncodeMacAddress(ParseMacAddress(text).value()); }
 

@@ -22,7 +22,7 @@ void WriteClusterVersion(Edit& edit, uint32_t version) {
 }
 
 void RequireFinishedUpgrade(const View& view, std::string_view feature) {
-  if (ReadClusterVersion(view.GetStore()) >= policy::kClusterVersion) return;
+  if (ReadClusterVersion(view.GetStore()) >= policy::kClusterVersion4) return;
   throw ApiError(409, "UpgradeInProgress",
                  fmt::format("{} cannot be used until every node of the cluster has been upgraded.", feature));
 }

@@ -11,7 +11,7 @@ namespace epochwall::api {
 uint32_t ReadClusterVersion(const RowStore& store);
 std::string EncodeClusterVersion(uint32_t version);
 void WriteClusterVersion(Edit& edit, uint32_t version);
-// Throws a 409 while a node of the previous release, which lacks `feature`, may run.
+// Throws a 409 while a node of release 0.3.0, which lacks `feature`, may run.
 void RequireFinishedUpgrade(const View& view, std::string_view feature);
 
 }  // namespace epochwall::api

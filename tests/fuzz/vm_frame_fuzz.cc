@@ -1,31 +1,81 @@
 // VM-link frames, several per input so that fragments and connections interact. Whatever they hold, only the ports of
-// the sender's own network may receive anything.
+// the sender's own tenant may receive anything, and only what its rules allow.
 #include "fuzz_input.h"
 #include "reused_fixture.h"
 #include "tests/fixtures/pipeline/test_fleet.h"
+#include "tests/fixtures/policy/router_changes.h"
 
 using namespace epochwall;
 using namespace epochwall::datapath::testing;
 
 namespace {
 
-// For each address family, a VM with one peer on another host and one on its own. Each has a neighbour: a VM of
-// another tenant with the same host and address.
+constexpr uint16_t kAllowedPort = 53;
+constexpr uint32_t kServerMtu = 1280;
+
+// For each address family, a client with one peer on another host and one on its own, and likewise two servers. Those
+// are behind a router, have a smaller MTU, open nothing, and accept only UDP to kAllowedPort. Each VM has a neighbour:
+// a VM of another tenant with the same host and address.
 struct Scenario {
   static constexpr uint64_t kFirstNeighbourPort = 100;
+  static constexpr uint64_t kClientNetwork = 2;
+  static constexpr uint64_t kServerNetwork = 3;
+  static constexpr size_t kVmsPerFamily = 5;
 
   Scenario() {
-    uint64_t port = 10;
-    for (const std::string prefix : {"10.0.0.", "fd00::"}) {
-      for (const size_t host_index : {0, 1, 0}) {
-        ++port;
-        const Vm& vm = vms.emplace_back(Vm{port, host_index, prefix + std::to_string(port)});
-        for (const Vm& added : {vm, Vm{kFirstNeighbourPort + port, host_index, vm.address, 5, 6}}) {
-          fleet.Commit(added.tenant,
-                       {added.PutPort(), added.PutRule(proto::Rule::EGRESS), added.PutRule(proto::Rule::INGRESS)});
-        }
-      }
+    for (const bool is_ipv6 : {false, true}) {
+      for (const size_t host_index : {0, 1, 0}) AddVm(host_index, is_ipv6 ? "fd00::" : "10.0.0.", kClientNetwork);
+      for (const size_t host_index : {1, 0}) AddVm(host_index, is_ipv6 ? "fd01::" : "10.1.0.", kServerNetwork);
     }
+    fleet.Commit(1, {policy::testing::PutRouter(50, {{kClientNetwork, "10.0.0.1/24"},
+                                                     {kClientNetwork, "fd00::1/64"},
+                                                     {kServerNetwork, "10.1.0.1/24"},
+                                                     {kServerNetwork, "fd01::1/64"}})});
+  }
+
+  void AddVm(size_t host_index, const std::string& prefix, uint64_t network) {
+    const uint64_t port = 11 + vms.size();
+    const Vm& vm = vms.emplace_back(Vm{port, host_index, prefix + std::to_string(port), 1, network});
+    for (const Vm& added : {vm, Vm{kFirstNeighbourPort + port, host_index, vm.address, 5, network + 4}}) {
+      std::vector changes{added.PutPort(), added.PutRule(proto::Rule::INGRESS), added.PutRule(proto::Rule::EGRESS)};
+      if (added.network == kServerNetwork) {
+        changes[0].mutable_put_port()->set_mtu(kServerMtu);
+        proto::Rule& rule = *changes[1].mutable_put_rule();
+        rule.set_protocol(IPPROTO_UDP);
+        rule.set_port_range_min(kAllowedPort);
+        rule.set_port_range_max(kAllowedPort);
+        changes[2].mutable_put_rule()->set_action(proto::Rule::DENY);
+      }
+      fleet.Commit(added.tenant, changes);
+    }
+  }
+
+  bool IsServerAddress(const IpAddress& address) const {
+    return std::ranges::any_of(
+        vms, [&](const Vm& vm) { return vm.network == kServerNetwork && vm.GetAddress() == address; });
+  }
+
+  // Judges the bytes that a VM receives, whatever the switch took them for.
+  bool IsAllowed(const Delivery& delivery) const {
+    const uint64_t port = packet::Load<uint64_t>(delivery.frame.data());
+    const auto receiver = std::ranges::find(vms, port, &Vm::port);
+    if (receiver == vms.end()) return false;
+    const bool is_to_server = receiver->network == kServerNetwork;
+    const packet::ByteSpan bytes = packet::ByteSpan(delivery.frame).subspan(packet::kVmLinkHeaderSize);
+    if (bytes.size() > (is_to_server ? kServerMtu : packet::kOverlayMtu)) return false;
+    const std::optional<packet::IpPacket> ip = packet::ParseIpPacket(bytes);
+    if (!ip) return !is_to_server;  // A switch's error quotes any packet, and a client accepts anything.
+    const packet::Tuple& tuple = ip->tuple;
+    const bool is_from_server = IsServerAddress(packet::GetSourceAddress(*ip));
+    if (!is_to_server && !is_from_server) return true;
+    // A switch answers for its router, and about a packet that is too big.
+    if (tuple.IsIcmp() && tuple.source.low % 256 == 1) return true;
+    if (ip->is_icmp_error && !is_from_server && packet::GetSourceAddress(*ip) != tuple.source) return true;
+    // An IPv6 datagram has the protocol of its first fragment.
+    if (ip->fragment == packet::FragmentKind::kLater)
+      return tuple.source.family == IpFamily::kV6 || tuple.protocol == IPPROTO_UDP;
+    return tuple.protocol == IPPROTO_UDP &&
+           (is_to_server ? tuple.ports.dst_port : tuple.ports.src_port) == kAllowedPort;
   }
 
   Fleet fleet{2, 1000};
@@ -35,11 +85,13 @@ struct Scenario {
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
-  auto& [fleet, all_vms] = GetReusedFixture<Scenario>(data, size);
+  auto& scenario = GetReusedFixture<Scenario>(data, size);
+  Fleet& fleet = scenario.fleet;
   FuzzInput input(data, size);
   const bool is_ipv6 = input.ReadBool();
-  const size_t first_index = is_ipv6 ? 3 : 0;
-  const std::array vms{all_vms[first_index], all_vms[first_index + (input.ReadBool() ? 2 : 1)]};
+  const size_t first_index = is_ipv6 ? Scenario::kVmsPerFamily : 0;
+  const std::array vms{scenario.vms[first_index],
+                       scenario.vms[first_index + 1 + input.ReadBelow(Scenario::kVmsPerFamily - 1)]};
   while (!input.rest().empty()) {
     const size_t sender = input.ReadBool() ? 1 : 0;
     Bytes bytes = input.ReadUpTo(input.Read<uint16_t>() % 2000);
@@ -53,8 +105,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
   }
   fleet.Run(5ms);
   for (const Delivery& delivery : fleet.TakeDeliveries()) {
-    if (packet::Load<uint64_t>(delivery.frame.data()) >= Scenario::kFirstNeighbourPort) __builtin_trap();
-    if (delivery.frame.size() > packet::kVmLinkHeaderSize + packet::kOverlayMtu) __builtin_trap();
+    if (!scenario.IsAllowed(delivery)) __builtin_trap();
   }
   return 0;
 }

@@ -182,7 +182,8 @@ bool ParseIpPacket(ByteSpan bytes, IpPacket& packet) {
   if (layout.transport == 0) return false;
   if (packet.fragment != FragmentKind::kNone) [[unlikely]] {
     packet.fragment_size = bytes.size() - layout.fragmentable;
-    if (packet.fragment == FragmentKind::kLater) return true;
+    // Splitting a fragment that ends beyond any datagram would overflow its pieces' offsets into the flags.
+    if (packet.fragment == FragmentKind::kLater) return packet.fragment_offset + packet.fragment_size <= UINT16_MAX;
   }
 
   const ByteSpan transport = bytes.subspan(layout.transport);

@@ -71,6 +71,16 @@ TEST_P(IpPacketTest, ParsesFragments) {
   EXPECT_EQ(later.fragment_offset, GetParam() == IpFamily::kV4 ? 1256 : 1232);
 }
 
+TEST_P(IpPacketTest, RejectsAFragmentThatEndsBeyondTheLargestDatagram) {
+  const bool is_ipv4 = GetParam() == IpFamily::kV4;
+  Bytes fragment = SplitIntoFragments(builder.BuildUdp(1, 2, Bytes(4000)), 1280, 77)[1];
+  const size_t size = ParseIpPacket(fragment).value().fragment_size;
+  for (size_t offset = 8; offset <= UINT16_MAX; offset += 8) {
+    Store<uint16_t>(&fragment[is_ipv4 ? 6 : kIpv6HeaderSize + 2], is_ipv4 ? offset / 8 : offset);
+    ASSERT_EQ(ParseIpPacket(fragment).has_value(), offset + size <= UINT16_MAX) << offset;
+  }
+}
+
 TEST(Ipv6Test, SkipsExtensionHeadersUpToALimit) {
   const auto build_chain = [](int header_count, uint8_t type, uint8_t fourth_byte) {
     Bytes payload;

@@ -251,6 +251,18 @@ TEST_P(RouterFragmentTest, PacketWithoutDontFragmentIsSplitForTheSmallerMtu) {
   }
 }
 
+TEST_P(RouterFragmentTest, OverflowingOffsetYieldsNoWholePacket) {
+  ReduceRightMtu();
+  ASSERT_TRUE(ConnectTo(right));
+  const std::vector<Bytes> fragments = packet::SplitIntoFragments(BuildData(left, right, 3000), 1400, 77);
+  ASSERT_FALSE(Exchange(left, fragments[0]).empty());
+  // The second piece would get offset 0, and the carry would clear its MF flag.
+  Bytes fragment = fragments[1];
+  const size_t offset = 65536 - (kSmallMtu - packet::kIpv4HeaderSize);
+  packet::Store<uint16_t>(&fragment[6], packet::kIpv4MoreFragments | offset / 8);
+  EXPECT_EQ(Exchange(left, WithIpv4Checksum(fragment)).size(), 0);
+}
+
 class RouterSkewTest : public RouterHopTest {};
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(RouterSkewTest, !scenario.is_same_host);
 

@@ -222,6 +222,8 @@ void PreviousFormatCodec::EncodeMessages(Endpoint sender, ByteSpan body, uint8_t
   WriteTag(datagram, kMessagesOffset + body.size());
 }
 
+uint64_t PreviousFormatCodec::ReadTag(ByteSpan datagram) { return Load<uint64_t>(&datagram[kTagOffset]); }
+
 void PreviousFormatCodec::DecodeDatagram(ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result) const {
   result = {};
   if (datagram.size() < kMessagesOffset) return;
@@ -233,7 +235,7 @@ void PreviousFormatCodec::DecodeDatagram(ByteSpan datagram, uint8_t* plaintext, 
   const size_t payload_offset = has_messages ? kMessagesOffset : kPacketHeaderSize;
   const ByteSpan covered = datagram.first(payload_offset + payload->size()).subspan(kCoveredOffset);
   const auto mac = macs_.find(covered.front());
-  if (mac == macs_.end() || mac->second->ComputeTag(covered) != Load<uint64_t>(&datagram[kTagOffset])) {
+  if (mac == macs_.end() || mac->second->ComputeTag(covered) != ReadTag(datagram)) {
     result.kind = Kind::kForged;
     return;
   }

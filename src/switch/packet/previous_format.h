@@ -1,5 +1,5 @@
 // The tunnel format of release 0.3.0, which is authenticated but not encrypted. A switch sends it while the cluster
-// version is kPreviousClusterVersion, and always reads it. The release after 0.4.0 deletes this file.
+// version is kPreviousClusterVersion, and reads it later too (see previous_format_tags.h).
 #pragma once
 
 #include <map>
@@ -24,6 +24,8 @@ class PreviousFormatCodec {
   void EncodePacket(const PacketHeader& header, ByteSpan ip_packet, uint8_t* datagram);
   void EncodeMessages(Endpoint sender, ByteSpan body, uint8_t* datagram) const;
   void DecodeDatagram(ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result) const;
+  // `datagram` has been decoded without an error.
+  static uint64_t ReadTag(ByteSpan datagram);
 
  private:
   class Pmac;

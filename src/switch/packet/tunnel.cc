@@ -8,7 +8,6 @@
 #include <utility>
 
 #include "common/crypto.h"
-#include "protocol/policy/cluster_version.h"
 #include "switch/packet/binding_distance.h"
 #include "switch/packet/ecn.h"
 #include "switch/packet/previous_format.h"
@@ -324,7 +323,7 @@ TunnelDatagram TunnelCodec::InspectDatagram(Endpoint outer_source, Endpoint rece
 
 void TunnelCodec::OpenSealed(SealedDatagram& sealed, ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result) {
   if (HasPreviousFormat(datagram)) [[unlikely]]
-    return previous_format_->DecodeDatagram(datagram, plaintext, result);
+    return OpenPreviousFormat(sealed.checks_replay, datagram, plaintext, result);
   result.kind = Kind::kMalformed;
   if (!sealed.ParseFraming(datagram)) return;
   sealed.output = plaintext + sealed.header_size;
@@ -352,6 +351,16 @@ void TunnelCodec::OpenSealed(SealedDatagram& sealed, ByteSpan datagram, uint8_t*
   header.tenant = CombineTenant(sealed.tenant_bits, GenevePrefix(datagram.data()).vni());
   if (header.Has(PacketHeader::kRedirected)) header.sender.address = sealed.session.id_and_port >> 32;
   if (!result.payload.empty() && GetIpPacketSize(result.payload) == result.payload.size()) result.kind = Kind::kPacket;
+}
+
+[[gnu::noinline]] void TunnelCodec::OpenPreviousFormat(bool checks_replay, ByteSpan datagram, uint8_t* plaintext,
+                                                       TunnelDatagram& result) {
+  previous_format_->DecodeDatagram(datagram, plaintext, result);
+  const bool is_authentic = result.kind == Kind::kPacket || result.kind == Kind::kMessage;
+  if (is_authentic && checks_replay && state_->cluster_version() > policy::kPreviousClusterVersion &&
+      !state_->previous_tags().AddTag(PreviousFormatCodec::ReadTag(datagram))) {
+    result.kind = Kind::kReplayed;
+  }
 }
 
 TunnelCodec::ReceiveSession* TunnelCodec::DecryptDatagram(SealedDatagram& sealed) {

@@ -10,7 +10,9 @@
 #include <string>
 
 #include "common/prefetch_list.h"
+#include "protocol/policy/cluster_version.h"
 #include "switch/packet/aes_gcm.h"
+#include "switch/packet/previous_format_tags.h"
 #include "switch/packet/replay_windows.h"
 #include "switch/packet/tunnel_key.h"
 #include "switch/packet/tunnel_layout.h"
@@ -25,15 +27,20 @@ class TunnelState {
   // Selects the format to send. The version comes from the policy, or from a peer that has heard of it sooner.
   void RaiseClusterVersion(uint32_t version) {
     uint32_t known = cluster_version();
+    if (known >= version) [[likely]]
+      return;
+    if (known == policy::kPreviousClusterVersion) previous_tags_.StartGracePeriod();
     while (known < version && !cluster_version_.compare_exchange_weak(known, version, std::memory_order_relaxed)) {
     }
   }
   // 0 until it is known.
   uint32_t cluster_version() const { return cluster_version_.load(std::memory_order_relaxed); }
   ReplayWindows& windows() { return windows_; }
+  PreviousFormatTags& previous_tags() { return previous_tags_; }
 
  private:
   std::atomic<uint32_t> cluster_version_ = 0;
+  PreviousFormatTags previous_tags_;
   alignas(64) ReplayWindows windows_;
 };
 
@@ -79,6 +86,7 @@ class TunnelCodec {
   TunnelDatagram InspectDatagram(Endpoint outer_source, Endpoint receiver, ByteSpan datagram, Bytes& plaintext);
   // Ages the replay windows and frees unused keys. Call it before each batch of OpenDatagram.
   void AdvanceTime(Instant now) {
+    state_->previous_tags().AdvanceTime(now);
     if (now >= sweep_time_) [[unlikely]]
       SweepSessions(now);
   }
@@ -113,6 +121,7 @@ class TunnelCodec {
   void EndSendSessions();
   std::unique_ptr<AesGcm> DeriveCipher(const TunnelKey& key, const SessionName& session) const;
   void OpenSealed(SealedDatagram& sealed, ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result);
+  void OpenPreviousFormat(bool checks_replay, ByteSpan datagram, uint8_t* plaintext, TunnelDatagram& result);
   // These two return null if no key authenticates `sealed`.
   ReceiveSession* DecryptDatagram(SealedDatagram& sealed);
   ReceiveSession* DecryptWithNewSession(SealedDatagram& sealed);

@@ -393,6 +393,28 @@ TEST_F(UpgradeTest, PreviousFormatIsAuthenticated) {
   }
 }
 
+TEST_F(UpgradeTest, PreviousFormatIsAcceptedOnceAfterTheRaise) {
+  const std::array datagrams{SealPacket(), SealMessages(sender)};
+  const auto count_accepted = [&](TunnelCodec& codec, Instant now) {
+    codec.AdvanceTime(now);
+    int count = 0;
+    for (int index = 0; index < 6; ++index) count += OpenDatagram(codec, datagrams[index % 2]) != Kind::kReplayed;
+    return count;
+  };
+  receiver.state().RaiseClusterVersion(policy::kPreviousClusterVersion);
+  EXPECT_EQ(count_accepted(receiver, Instant(1s)), 6);
+  receiver.state().RaiseClusterVersion(policy::kClusterVersion);
+  EXPECT_EQ(count_accepted(receiver, Instant(60s)), 6) << "equal packets that were sent before the raise";
+  EXPECT_EQ(count_accepted(receiver, Instant(62s)), 2);
+  EXPECT_EQ(count_accepted(receiver, Instant(1h)), 0);
+  inner = builder.BuildUdp(8, 10, {});
+  EXPECT_EQ(OpenDatagram(SealPacket()), Kind::kPacket) << "the sender has missed the raise";
+
+  TunnelCodec restarted{{"cluster", kReceiver}, keys};
+  restarted.state().RaiseClusterVersion(policy::kClusterVersion);
+  EXPECT_EQ(count_accepted(restarted, Instant(2h)), 2);
+}
+
 TEST_F(UpgradeTest, CutOffSwitchEncryptsOnceAPeerHasShownTheRaise) {
   ASSERT_EQ(OpenDatagram(sender, SealMessages(receiver, kSender), kReceiver), Kind::kMessage);
   EXPECT_TRUE(HasPreviousFormat(SealPacket())) << "the peer had no policy";

@@ -33,7 +33,7 @@ void BusyPoller::StartIdlePeriod(Instant now, bool is_closed_loop) {
 
 // While a handler is queued, the loop checks its descriptors without blocking.
 void BusyPoller::KeepLoopBusy() {
-  const Instant now = BootClock::now();
+  const Instant now = read_clock_();
   if (is_idle_ && now - std::exchange(check_time_, now) > kMaxCheckInterval)
     preemption_debt_time_ = std::max(preemption_debt_time_, now) + kDebtPerPreemption;
   is_posted_ = is_idle_ && IsPolling(now);

@@ -11,8 +11,8 @@ namespace epochwall::vswitch {
 class BusyPoller {
  public:
   // Polls for `fixed_time` after every pass, unless that is 0.
-  BusyPoller(EventLoop& loop, Duration fixed_time, bool is_adaptive)
-      : loop_(loop), fixed_time_(fixed_time), is_adaptive_(is_adaptive) {}
+  BusyPoller(EventLoop& loop, Duration fixed_time, bool is_adaptive, Instant (*read_clock)() = BootClock::now)
+      : loop_(loop), fixed_time_(fixed_time), is_adaptive_(is_adaptive), read_clock_(read_clock) {}
 
   // The worker has work again, or has finished it. In a closed loop, senders wait for replies, so a wake-up costs
   // them throughput too, and polling is worth longer idle periods. See journal/tun-ports.md.
@@ -28,6 +28,7 @@ class BusyPoller {
   EventLoop& loop_;
   const Duration fixed_time_;
   const bool is_adaptive_;
+  Instant (*const read_clock_)();
   bool is_idle_ = false;
   bool is_posted_ = false;
   int time_scale_ = 1;  // Of the limits, in this idle period.

@@ -40,6 +40,17 @@ class FloatingIpsTest : public CatalogTest {
   json::value GetFloatingIp() { return Call("GET /v2.0/floatingips/$31").at("floatingip"); }
 };
 
+TEST_F(FloatingIpsTest, ProjectCannotChangeTheSubnetsOfAnExternalNetworkThatItOwns) {
+  Call(admin_,
+       FormatCreate("network", fmt::format(R"("id": "$13", "router:external": true, "project_id": "{}")", tenant_.id)));
+  Call(admin_, FormatCreate("subnet", R"("id": "$14", "network_id": "$13", "cidr": "198.51.100.0/24")"));
+  for (const char* request : {R"(PUT /v2.0/subnets/$14 {"subnet": {"gateway_ip": null}})",
+                              "PUT /v2.0/subnets/$14/tags/red", "DELETE /v2.0/subnets/$14"}) {
+    EXPECT_EQ(Send(request).status, 403) << request;
+    Call(admin_, request);
+  }
+}
+
 TEST_F(FloatingIpsTest, ExternalNetworkIsReadableByAllAndWritableByTheOperator) {
   for (const char* query : {"", "?name=public", "?router:external=true", "?id=$11"})
     EXPECT_EQ(ListField(neighbour_, std::string("/v2.0/networks") + query, "name"), "public") << query;

@@ -84,6 +84,7 @@ Resource GetForWrite(Edit& edit, const ResourceType& type, const Call& call) {
   Resource resource = edit.Get(type.names.kind, call.segments[2]);
   if (resource.address_group().shared()) edit.RequireOperator("change a shared address group");
   if (resource.network().is_external()) edit.RequireOperator("change an external network");
+  if (resource.subnet().is_external()) edit.RequireOperator("change a subnet of an external network");
   if (resource.has_subnet_pool()) edit.RequireOperator("change a subnet pool");
   if (resource.has_qos_policy()) edit.RequireOperator("change a QoS policy");
   if (call.method != "DELETE" || call.segments.size() != 3) RefuseIfPartlyDeleted(resource);

@@ -19,6 +19,11 @@ bool IsVoting(const std::optional<rpc::StatusResponse>& status) {
   return status && status->leader() != 0 && !status->is_learner();
 }
 
+bool IsWorking(const rpc::Member& member, const EtcdStore::MemberStatuses& statuses) {
+  return std::ranges::any_of(
+      statuses, [&](const auto& status) { return IsVoting(status) && status->header().member_id() == member.id(); });
+}
+
 bool HasRole(std::string_view name, std::string_view role) {
   constexpr size_t kMaxDigitCount = 10;
   const std::string prefix = fmt::format("{}-", role);
@@ -63,11 +68,12 @@ std::string NodeRemoval::DescribeObstacle(const std::string& name, const rpc::Me
     return std::ranges::any_of(daemon_.config().controller().controllers(), remains) ? ""
                                                                                      : "no other controller answers";
   }
+  // Also after RemoveDuringSpaceAlarm, when the member that has cleared the alarm briefly lacks its key.
+  if (std::ranges::count(list.members(), name, &rpc::Member::name) == 0) return "";
   int voter_count = 0;
   int working_count = 0;
   for (const rpc::Member& member : list.members()) {
-    const bool is_working = std::ranges::any_of(
-        statuses, [&](const auto& status) { return IsVoting(status) && status->header().member_id() == member.id(); });
+    const bool is_working = IsWorking(member, statuses);
     if (is_working && !upgraded_names.contains(member.name()))
       return member.name() + " runs an earlier release, or has just joined";
     if (member.name() == name || member.is_learner()) continue;
@@ -83,7 +89,6 @@ void NodeRemoval::FetchUpgradedMembers(const std::string& name, const EtcdStore:
                                        HttpServer::Responder respond) {
   const auto voter = std::ranges::find_if(statuses, IsVoting);
   if (voter == statuses.end()) return respond(MakeUnavailableResponse("no member has a leader"));
-  if (etcd::HasSpaceAlarm(**voter)) return respond(api::MakeErrorResponse(507, "OutOfSpace", "etcd is out of space."));
   const auto index = static_cast<int>(voter - statuses.begin());
   store_.client().Call(
       index, etcd::kRange, etcd::MakeUpgradedMembersRequest(), kCallTimeout,
@@ -103,6 +108,8 @@ void NodeRemoval::RemoveNode(const std::string& name, int member_index, const Et
       return respond(
           api::MakeErrorResponse(409, "NodeInUse", fmt::format("{} cannot be removed: {}.", name, obstacle)));
     }
+    if (etcd::HasSpaceAlarm(*statuses[member_index]))
+      return RemoveDuringSpaceAlarm(name, member_index, list, statuses, respond);
     const bool is_pending = std::ranges::count(list.members(), name, &rpc::Member::name) > 0 ||
                             name == daemon_.config().name() || !router_.IsControllerSilent(name);
     store_.client().Call(
@@ -112,6 +119,38 @@ void NodeRemoval::RemoveNode(const std::string& name, int member_index, const Et
         });
   };
   store_.client().Call(member_index, etcd::kMemberList, {}, kCallTimeout, handle_list);
+}
+
+// The alarm refuses the key, and the others clear a member's alarm only once they no longer list that member. So the
+// member leaves first, and the caller's repetition of the request writes the key.
+void NodeRemoval::RemoveDuringSpaceAlarm(const std::string& name, int member_index, const rpc::MemberListResponse& list,
+                                         const EtcdStore::MemberStatuses& statuses, HttpServer::Responder respond) {
+  const auto handle_alarms = [=, this, respond = std::move(respond)](const etcd::CallStatus& alarm_status,
+                                                                     const rpc::AlarmResponse& alarms) {
+    if (!alarm_status.IsOk()) return respond(MakeUnavailableResponse(alarm_status.error));
+    const rpc::Member* removed = nullptr;
+    std::vector<std::string> other_names;
+    for (const rpc::Member& member : list.members()) {
+      if (std::ranges::count(alarms.alarms(), member.id(), &rpc::AlarmResponse::Alarm::member_id) == 0) continue;
+      if (member.name() == name) {
+        removed = &member;
+      } else {
+        other_names.push_back(member.name());
+      }
+    }
+    if (!other_names.empty() && (removed == nullptr || IsWorking(*removed, statuses))) {
+      return respond(api::MakeErrorResponse(507, "OutOfSpace",
+                                            fmt::format("etcd is out of space on {}.", fmt::join(other_names, ", "))));
+    }
+    if (removed == nullptr) return respond({202});
+    rpc::MemberRequest request;
+    request.set_id(removed->id());
+    store_.client().Call(member_index, etcd::kMemberRemove, request, kCallTimeout,
+                         [respond](const etcd::CallStatus& status, const auto&) {
+                           respond(status.IsOk() ? HttpResponse{202} : MakeUnavailableResponse(status.error));
+                         });
+  };
+  store_.client().Call(member_index, etcd::kAlarm, {}, kCallTimeout, handle_alarms);
 }
 
 void NodeRemoval::CheckOwnRemoval() {

@@ -31,6 +31,8 @@ class NodeRemoval {
                             HttpServer::Responder respond);
   void RemoveNode(const std::string& name, int member_index, const EtcdStore::MemberStatuses& statuses,
                   const std::set<std::string>& upgraded_names, HttpServer::Responder respond);
+  void RemoveDuringSpaceAlarm(const std::string& name, int member_index, const etcd::rpc::MemberListResponse& list,
+                              const EtcdStore::MemberStatuses& statuses, HttpServer::Responder respond);
   void CheckOwnRemoval();
 
   Daemon& daemon_;

@@ -117,6 +117,29 @@ def test_edits_resume_when_disk_space_returns(small_disk: Path, start_cluster: C
     cluster.wait_until_healthy(*MEMBERS)
 
 
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_member_without_disk_space_can_be_removed(small_disk: Path, start_cluster: Callable[..., Cluster],
+                                                    is_running: bool) -> None:
+    cluster = start_cluster(0)
+    cluster.kill_nodes("etcd-0")
+    shutil.rmtree(get_state_directory(cluster, "etcd-0"))
+    get_state_directory(cluster, "etcd-0").symlink_to(small_disk)
+    cluster.start_nodes("etcd-0")
+    wait_for_promotion(cluster, "etcd-0")
+    with open(small_disk / "filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(small_disk).free - (100 << 20))
+    wait_until(lambda: try_create_network(cluster).status == 507, "etcd-0 has raised its alarm")
+    if not is_running:
+        cluster.kill_nodes("etcd-0")
+
+    assert "out of space on etcd-0" in cluster.run_command("node", "remove", "controller-0", "--timeout", 3,
+                                                           check=False).stderr
+    cluster.run_command("node", "remove", "etcd-0")
+    cluster.admin.create_resource("network")
+    command = make_etcdctl_command(cluster, "etcd-1", "get", "--keys-only", "--prefix", "removed/")
+    assert subprocess.check_output(command, text=True).split() == ["removed/etcd-0"]
+
+
 def test_each_member_without_disk_space_raises_its_own_alarm(small_disk: Path,
                                                              start_cluster: Callable[..., Cluster]) -> None:
     """Otherwise writes resume on its full disk as soon as another member clears its alarm."""

@@ -61,7 +61,8 @@ def test_restore_over_a_damaged_store_keeps_concurrent_migrations(start_cluster:
 
 def test_restore_that_fills_etcd_deletes_its_chunks(cluster: Cluster, start_cluster: Callable[..., Cluster],
                                                     tmp_path: Path) -> None:
-    # The first chunks fit the quota. etcd updates its size only every 100 ms, so the others must take longer than that.
+    # The first chunks fit the quota. etcd updates its size only every 100 ms, so the others must take longer than that:
+    # each of the 50 waits for a delayed sync.
     for _ in range(8):
         addresses = [str(ipaddress.IPv6Address(b"\x20" + random.randbytes(15))) for _ in range(100_000)]
         cluster.admin.call("POST", "/v2.0/address-groups?fields=id", {"address_group": {"addresses": addresses}})
@@ -71,7 +72,8 @@ def test_restore_that_fills_etcd_deletes_its_chunks(cluster: Cluster, start_clus
     edit_configs(small_cluster, "etcd", lambda config: config["etcd"].update(quota_bytes=1_500_000))
     small_cluster.wait_until_healthy(*MEMBERS)
 
-    result = small_cluster.run_command("restore", tmp_path / "backup", "--other-cluster", check=False)
+    with delay_syncs(small_cluster, "etcd-0", 20), delay_syncs(small_cluster, "etcd-1", 20):
+        result = small_cluster.run_command("restore", tmp_path / "backup", "--other-cluster", check=False)
     assert result.returncode == 1 and "quota" in result.stderr
     assert not list_restored_chunks(small_cluster)
     small_cluster.admin.update_resource("network", network["id"], name="edited")

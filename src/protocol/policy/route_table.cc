@@ -1,9 +1,53 @@
 #include "protocol/policy/route_table.h"
 
 #include <set>
+#include <span>
+
+#include "protocol/policy/visit_meter.h"
 
 namespace epochwall::policy {
+
+// A port's prefixes, which are sorted only if a lookup meets an extra route.
+class OwnedPrefixes {
+ public:
+  explicit OwnedPrefixes(const Port& port) : port_(port) {}
+
+  NetworkId network() const { return port_.network; }
+  // The prefix that contains `address`, or else the next one above it, or null.
+  const IpPrefix* FindAtOrAbove(const IpAddress& address) {
+    if (prefixes_.empty()) SortPrefixes();
+    const auto* const next = std::ranges::upper_bound(prefixes_, address, {}, &IpPrefix::address);
+    if (next != prefixes_.begin() && std::prev(next)->Contains(address)) return std::prev(next);
+    return next != prefixes_.end() ? next : nullptr;
+  }
+
+ private:
+  void SortPrefixes() {
+    prefixes_.assign(port_.addresses.begin(), port_.addresses.end());
+    std::ranges::sort(prefixes_);
+    size_t count = 0;
+    for (const IpPrefix& prefix : prefixes_) {
+      if (count == 0 || !prefixes_[count - 1].Contains(prefix.address)) prefixes_[count++] = prefix;
+    }
+    prefixes_.resize(count);
+  }
+
+  const Port& port_;
+  absl::InlinedVector<IpPrefix, 4> prefixes_;  // Ascending and disjoint.
+};
+
 namespace {
+
+constexpr uint32_t kVisitsPerSearch = 4;
+
+// The routes of one length to `address`, by ascending next hop.
+std::span<const Router::ExtraRoute> FindRoutes(const Router& router, const IpAddress& address, int length) {
+  if (length > GetBitCount(address.family)) return {};
+  VisitMeter::AddVisits(2 * kVisitsPerSearch);
+  const auto [first, last] = std::ranges::equal_range(router.routes, IpPrefix::FromAddress(address, length), {},
+                                                      &Router::ExtraRoute::destination);
+  return {first, last};
+}
 
 size_t CountItems(const Router* router) { return router ? router->interfaces.size() + router->routes.size() : 0; }
 
@@ -17,30 +61,38 @@ std::set<NetworkId> ListNetworks(const Router* router) {
 }  // namespace
 
 const Router::Interface* Router::FindInterface(const IpAddress& address) const {
+  VisitMeter::AddVisits(kVisitsPerSearch);
   const auto next =
       std::ranges::upper_bound(interfaces, address, {}, [](const Interface& each) { return each.subnet.address; });
   return next != interfaces.begin() && std::prev(next)->subnet.Contains(address) ? &*std::prev(next) : nullptr;
 }
 
-const Router::Interface* Router::FindInterfaceToPort(const Port& port, const IpAddress& address) const {
+const Router::Interface* Router::FindInterfaceToPort(OwnedPrefixes& port, const IpAddress& address) const {
   const auto find_on_network = [&](const IpAddress& each) {
     const Interface* const interface = FindInterface(each);
-    return interface != nullptr && interface->network == port.network ? interface : nullptr;
+    return interface != nullptr && interface->network == port.network() ? interface : nullptr;
   };
-  const Interface* found = find_on_network(address);
-  if (found != nullptr) return found;
-  VisitRoutes(address, [&](const ExtraRoute& route) {
-    if (port.OwnsAddress(route.next_hop)) found = find_on_network(route.next_hop);
-    return found == nullptr;
-  });
-  return found;
+  if (const Interface* const found = find_on_network(address)) return found;
+  for (const int length : route_lengths) {
+    // The next hops and the port's prefixes are both sorted, so each search skips what the other list lacks.
+    const std::span<const ExtraRoute> matches = FindRoutes(*this, address, length);
+    for (auto route = matches.begin(); route != matches.end();) {
+      VisitMeter::AddVisits(kVisitsPerSearch);
+      const IpPrefix* const prefix = port.FindAtOrAbove(route->next_hop);
+      if (prefix == nullptr) break;
+      if (route->next_hop < prefix->address) {
+        route = std::ranges::lower_bound(route, matches.end(), prefix->address, {}, &ExtraRoute::next_hop);
+      } else if (const Interface* const found = find_on_network(route++->next_hop)) {
+        return found;
+      }
+    }
+  }
+  return nullptr;
 }
 
 void Router::VisitRoutes(const IpAddress& address, absl::FunctionRef<bool(const ExtraRoute&)> visit) const {
   for (const int length : route_lengths) {
-    if (length > GetBitCount(address.family)) continue;
-    for (const ExtraRoute& route :
-         std::ranges::equal_range(routes, IpPrefix::FromAddress(address, length), {}, &ExtraRoute::destination)) {
+    for (const ExtraRoute& route : FindRoutes(*this, address, length)) {
       if (!visit(route)) return;
     }
   }
@@ -63,9 +115,11 @@ void RouteTable::VisitRouters(NetworkId network, Function visit) const {
 
 bool RouteTable::ConnectsPorts(const Port& initiator, const Port& responder, const Flow& flow) const {
   bool connects = false;
+  OwnedPrefixes initiator_prefixes(initiator);
+  OwnedPrefixes responder_prefixes(responder);
   VisitRouters(initiator.network, [&](const Router& router) {
-    connects = router.FindInterfaceToPort(initiator, flow.initiator_address) != nullptr &&
-               router.FindInterfaceToPort(responder, flow.responder_address) != nullptr;
+    connects = router.FindInterfaceToPort(initiator_prefixes, flow.initiator_address) != nullptr &&
+               router.FindInterfaceToPort(responder_prefixes, flow.responder_address) != nullptr;
     return !connects;
   });
   return connects;
@@ -74,8 +128,9 @@ bool RouteTable::ConnectsPorts(const Port& initiator, const Port& responder, con
 std::optional<Route> RouteTable::FindRoute(const Port& source, const IpAddress& source_address,
                                            const IpAddress& destination) const {
   std::optional<Route> best;
+  OwnedPrefixes prefixes(source);
   VisitRouters(source.network, [&](const Router& router) {
-    const Router::Interface* const source_interface = router.FindInterfaceToPort(source, source_address);
+    const Router::Interface* const source_interface = router.FindInterfaceToPort(prefixes, source_address);
     if (source_interface == nullptr) return true;
     const auto add_candidate = [&](const Router::Interface* interface, const IpAddress& next_hop, int length) {
       if (!best || length > best->prefix_length) best = Route{source_interface, interface, next_hop, length};
@@ -95,11 +150,23 @@ std::optional<Route> RouteTable::FindRoute(const Port& source, const IpAddress& 
   return best;
 }
 
+const Router::Interface* RouteTable::FindAttachedInterface(NetworkId network, const IpAddress& address) const {
+  const Router::Interface* best = nullptr;
+  VisitRouters(network, [&](const Router& router) {
+    const Router::Interface* const interface = router.FindInterface(address);
+    if (interface == nullptr || interface->network != network) return true;
+    if (best == nullptr || interface->address == address) best = interface;
+    return best->address != address;
+  });
+  return best;
+}
+
 bool RouteTable::HasRouteToNetwork(const Port& source, const IpAddress& source_address, const IpAddress& destination,
                                    absl::FunctionRef<bool(NetworkId)> matches) const {
   bool has_match = false;
+  OwnedPrefixes prefixes(source);
   VisitRouters(source.network, [&](const Router& router) {
-    if (router.FindInterfaceToPort(source, source_address) == nullptr) return true;
+    if (router.FindInterfaceToPort(prefixes, source_address) == nullptr) return true;
     const auto check_next_hop = [&](const IpAddress& next_hop) {
       const Router::Interface* const interface = router.FindInterface(next_hop);
       has_match = interface != nullptr && matches(interface->network);

@@ -15,6 +15,8 @@
 
 namespace epochwall::policy {
 
+class OwnedPrefixes;
+
 struct Router {
   struct Interface {
     bool operator==(const Interface&) const = default;
@@ -35,7 +37,7 @@ struct Router {
   const Interface* FindInterface(const IpAddress& address) const;
   // The interface towards `address` at `port`: that of an attached subnet of the port's network, or that of a route
   // whose next hop is the port. Null if the router does not reach it there.
-  const Interface* FindInterfaceToPort(const Port& port, const IpAddress& address) const;
+  const Interface* FindInterfaceToPort(OwnedPrefixes& port, const IpAddress& address) const;
   // Calls `visit` for each route to `address`, by descending prefix length and ascending next hop, until it returns
   // false.
   void VisitRoutes(const IpAddress& address, absl::FunctionRef<bool(const ExtraRoute&)> visit) const;
@@ -61,6 +63,7 @@ struct Route {
   int prefix_length = 0;
 };
 
+// Its lookups add their work to the thread's VisitMeter.
 class RouteTable {
  public:
   using Changes = std::vector<std::pair<uint64_t, std::shared_ptr<const Router>>>;  // Null deletes.
@@ -71,6 +74,9 @@ class RouteTable {
   // which a VM reaches without a router.
   std::optional<Route> FindRoute(const Port& source, const IpAddress& source_address,
                                  const IpAddress& destination) const;
+  // Of a router that is attached to the subnet of `address` in `network`: the interface with that address, or else the
+  // oldest router's. Reads no extra route.
+  const Router::Interface* FindAttachedInterface(NetworkId network, const IpAddress& address) const;
   // Whether `matches` holds for the network at the end of any route, of any length.
   bool HasRouteToNetwork(const Port& source, const IpAddress& source_address, const IpAddress& destination,
                          absl::FunctionRef<bool(NetworkId)> matches) const;

@@ -23,10 +23,14 @@ const Port* FindMacAddressOwner(const Link& link, MacAddress address) {
   return port;
 }
 
-// Of a router that is attached to the subnet of `address` in the guest's network, or null.
-const policy::Router::Interface* FindInterface(const Link& link, const IpAddress& address) {
-  const std::optional<policy::Route> route = link.tenant.route_table().FindRoute(link.port, address, address);
-  return route && route->interface->network == link.port.network ? route->interface : nullptr;
+// The interface from which a routed packet to `address` comes. An appliance gets those to a routed prefix at its fixed
+// IP. Every delivery calls this, so it must not search the extra routes.
+const policy::Router::Interface* FindDeliveryInterface(const Link& link, const IpAddress& address) {
+  const policy::RouteTable& routes = link.tenant.route_table();
+  if (const auto* const interface = routes.FindAttachedInterface(link.port.network, address)) return interface;
+  const auto* const first = std::ranges::find(link.port.addresses, address.family,
+                                              [](const IpPrefix& prefix) { return prefix.address.family; });
+  return first != link.port.addresses.end() ? routes.FindAttachedInterface(link.port.network, first->address) : nullptr;
 }
 
 MacAddress GetInterfaceMacAddress(const policy::Router::Interface& interface) {
@@ -52,7 +56,7 @@ bool Link::OwnsMacAddress(MacAddress address) const { return HasMacAddress(port,
 std::optional<Neighbor> Link::FindNeighbor(const IpAddress& address) const {
   if (address == kSwitchLinkLocalAddress) return Neighbor{kSwitchMacAddress, true};
   if (IsLinkLocal(address)) return std::nullopt;
-  if (const auto* const interface = FindInterface(*this, address);
+  if (const auto* const interface = tenant.route_table().FindAttachedInterface(port.network, address);
       interface != nullptr && interface->address == address)
     return Neighbor{GetInterfaceMacAddress(*interface), true};
   const auto is_gateway = [&](const FixedIp& each) { return GetDhcpServerAddress(*each.subnet) == address; };
@@ -81,7 +85,7 @@ EthernetHeader Link::MakeDeliveryHeader(const Port* sender, const IpAddress& sou
   MacAddress source_mac_address = kSwitchMacAddress;
   if (sender != nullptr && sender->network == port.network) {
     source_mac_address = GetMacAddress(*sender, source);
-  } else if (const auto* const interface = FindInterface(*this, destination)) {
+  } else if (const auto* const interface = FindDeliveryInterface(*this, destination)) {
     source_mac_address = GetInterfaceMacAddress(*interface);
   }
   return {IsGroupAddress(destination) ? GetGroupMacAddress(destination) : GetMacAddress(port, destination),

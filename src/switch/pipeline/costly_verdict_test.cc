@@ -1,5 +1,8 @@
 // The limit on the time that one tenant's costly verdicts take.
+#include <fmt/format.h>
+
 #include "tests/fixtures/pipeline/costly_rules.h"
+#include "tests/fixtures/policy/router_changes.h"
 
 namespace epochwall::datapath::testing {
 namespace {
@@ -53,6 +56,30 @@ TEST_P(CostlyVerdictTest, ListingDoesNotDelayNewConnections) {
   OpenFlowsAndAddCostlyRules();
   ASSERT_GE(ListConnections(0).size(), kFlowCount);
   EXPECT_TRUE(Passes(client, server, client.BuildTo(server).BuildTcp({1, 2, packet::kTcpSyn}), 5ms));
+}
+
+TEST_P(CostlyVerdictTest, RouteLookupsOfDroppedPacketsAreCharged) {
+  // The client's pair covers every next hop, but they are in another network.
+  std::vector changes{client.PutPort()};
+  changes[0].mutable_put_port()->add_addresses(policy::testing::ParsePrefix("192.168.0.0/16").Encode());
+  std::vector<policy::testing::RouteFields> routes;
+  for (int index = 0; index < 1000; ++index)
+    routes.push_back({"192.168.255.0/24", fmt::format("192.168.{}.{}", index / 200, 2 + index % 200)});
+  for (uint64_t router = 500; router < 510; ++router) {
+    changes.push_back(
+        policy::testing::PutRouter(router, {{client.network, "10.9.0.1/24"}, {77, "192.168.0.1/17"}}, routes));
+  }
+  fleet.Commit(1, changes);
+  fleet.Run(1s);
+  const auto count_drops = [&] {
+    return fleet.GetDatapath(client.host_index).GetDropCounts({})[static_cast<size_t>(DropReason::kNoRoute)];
+  };
+  const packet::PacketBuilder builder(policy::testing::ParseAddress("192.168.255.1"),
+                                      policy::testing::ParseAddress("10.9.0.9"));
+  for (uint16_t port = 1; port <= 64; ++port) Send(client, builder.BuildUdp(port, 53));
+  EXPECT_LT(count_drops(), 8);
+  fleet.Run(2s);
+  EXPECT_EQ(count_drops(), 64);
 }
 
 }  // namespace

@@ -10,6 +10,7 @@
 #include "switch/pipeline/external_outbound.h"
 #include "switch/pipeline/ingress.h"
 #include "switch/pipeline/outside_opens.h"
+#include "switch/pipeline/visit_charge.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -60,7 +61,9 @@ PacketDisposition TranslateTuple(Core& core, InboundPacket& packet) {
     tuple.ports.dst_port = *private_port;
     return kForward;
   }
-  if (port.replicas->IsRestored() || packet.ip.IsSyn()) return {DropReason::kNoConnection};
+  if (packet.ip.IsSyn()) return {DropReason::kNoConnection};
+  if (port.replicas->IsRestored())
+    return port.GetExternalState().snat.is_complete ? PacketDisposition{DropReason::kNoConnection} : kSnatIndexWait;
   port.replicas->PollRestore(key);  // Lets the planner delist a silent holder.
   return kRestoreWait;
 }
@@ -146,6 +149,7 @@ void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
 PacketDisposition Inbound::AdmitOutsideOpen(const InboundPacket& packet, InboundPlan& plan) {
   LocalPort& port = *packet.port;
   const PortId assignment = packet.header.source_port;
+  const VisitCharge charge(core_.context, port);
   if (!IsOutsideAddress(MakeReceiverQuery(port, packet.ip.tuple.Reverse()))) return {DropReason::kSpoofedSource};
   const bool is_new = plan.flow[EntryType::kReceivedSyn] == kNoSlot && packet.ip.fragment != FragmentKind::kLater;
   const bool is_charged = is_new || !packet.ip.IsSyn();

@@ -1,8 +1,11 @@
 // What a port keeps about its connections with the outside, beside their entries. A restart may lose any of it.
 #pragma once
 
+#include <bit>
 #include <deque>
 #include <memory>
+#include <optional>
+#include <vector>
 
 #include "absl/container/flat_hash_map.h"
 #include "protocol/replication/rate_limiter.h"
@@ -28,13 +31,36 @@ struct SnatIndex {
     uint16_t kind = 0;
   };
 
-  absl::flat_hash_map<PublicTuple, uint16_t> private_ports;  // Only hints: the entry may be gone.
-  size_t prune_size = 0;
-  bool is_complete = false;  // The table has been scanned since the end of its restore.
+  // The hints are split, so that pruning or growing one part takes at most a few milliseconds.
+  struct Part {
+    absl::flat_hash_map<PublicTuple, uint16_t> private_ports;  // Only hints: the entry may be gone.
+    size_t prune_size = 0;
+  };
+  // A search through all ports for one destination, which its opens share and continue.
+  struct Search {
+    uint32_t port_count = 0;
+    uint32_t next_index = 0;
+    uint32_t used_count = 0;                  // Of the consecutive ports before `next_index`.
+    std::optional<uint32_t> tombstone_index;  // One of those whose deletion a holder lacks.
+    Instant retry_time = Instant::min();      // Of a search that has found no free port.
+    Instant use_time;
+  };
+
+  static constexpr size_t kPartCount = 64;
+
+  // The local L4 port is random, or the destination varies.
+  Part& GetPart(const PublicTuple& tuple) {
+    if (parts.empty()) parts.resize(kPartCount);
+    return parts[(tuple.addresses + tuple.l4_ports) * 0x9e3779b97f4a7c15 >> (65 - std::bit_width(kPartCount))];
+  }
+
+  std::vector<Part> parts;
+  absl::flat_hash_map<PublicTuple, Search> searches;  // By destination, with a SNAT port of 0.
+  bool is_complete = false;                           // The table has been scanned since the end of its restore.
   Instant next_scan = Instant::min();
-  // The last destination for which no port was free, with a SNAT port of 0.
-  PublicTuple exhausted_destination;
-  Instant exhausted_until = Instant::min();
+  uint32_t scan_cursor = 0;
+  uint64_t scan_layout_version = 0;
+  bool is_scan_after_restore = false;
 };
 
 // See outside_opens.h.

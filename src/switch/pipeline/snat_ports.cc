@@ -1,5 +1,7 @@
 #include "switch/pipeline/snat_ports.h"
 
+#include "protocol/policy/visit_meter.h"
+
 namespace epochwall::datapath {
 namespace {
 
@@ -7,9 +9,16 @@ using conntrack::Key;
 
 constexpr Duration kMinScanInterval = 20ms;
 constexpr Duration kScanIntervalPerEntry = 100ns;
+constexpr size_t kPagesPerScanStep = 4;
 // Trying every port costs a lookup for each, so further opens to that destination fail at once for this long.
-constexpr Duration kExhaustionRetryInterval = 20ms;
-constexpr size_t kMinPruneSize = 1024;
+constexpr Duration kMinExhaustionRetryInterval = 20ms;
+constexpr Duration kExhaustionRetryIntervalPerPort = 4us;
+constexpr uint32_t kMaxProbesPerPacket = 512;
+constexpr uint32_t kVisitsPerLookup = 30;  // Of a hint and its entry, which miss the cache.
+constexpr Duration kSearchTimeout = 10s;
+constexpr PacketDisposition kSearchWait{
+    .reason = DropReason::kSnatPortsExhausted, .timeout = kMaxWait, .retry_interval = 1ms, .awaits_budget = true};
+constexpr size_t kMinPruneSize = 16;
 // A search meets this many used ports once a destination has about two thirds of them, and hardly ever below a third.
 constexpr uint32_t kGrowthProbeCount = 32;
 // A VM alone must not use up its project's public addresses.
@@ -41,47 +50,179 @@ Slot FindUser(const conntrack::Table& table, const conntrack::SlotList& slots, c
   return user;
 }
 
-bool HasUser(const Context& context, const LocalPort& port, const SnatIndex::PublicTuple& tuple,
-             uint16_t private_port) {
+Slot FindUser(const Context& context, const LocalPort& port, const SnatIndex::PublicTuple& tuple,
+              uint16_t private_port) {
   const HashedKey key = MakePrivateKey(context, port, tuple, private_port);
-  return FindUser(context.table, context.table.FindAll(*port.partition, key), tuple) != kNoSlot;
+  return FindUser(context.table, context.table.FindAll(*port.partition, key), tuple);
 }
 
-void ScanTable(const Context& context, const LocalPort& port, SnatIndex& index) {
-  index.is_complete = port.replicas->IsRestored();
-  index.next_scan = context.now + kMinScanInterval + kScanIntervalPerEntry * port.partition->usage.entry_count;
-  index.private_ports.clear();
-  // Of two tombstones with one public tuple, only the later can be undeleted at a holder.
-  absl::flat_hash_map<SnatIndex::PublicTuple, uint64_t> ranks;
-  context.table.Scan(*port.partition, 0, SIZE_MAX, [&](Slot slot) {
-    const Entry& entry = context.table.GetEntry(slot);
-    if (entry.GetPublicL4Port() == 0) return true;
-    const SnatIndex::PublicTuple tuple = MakePublicTuple(PublicEnd::FromEntry(entry), context.table.GetKey(slot));
-    const uint64_t rank = entry.GetType() == EntryType::kTombstone ? uint64_t{entry.version} : UINT64_MAX;
-    if (uint64_t& best_rank = ranks[tuple]; rank >= best_rank) {
-      best_rank = rank;
-      index.private_ports[tuple] = entry.l4_ports >> 16;
-    }
-    return true;
-  });
+// Of two tombstones with one public tuple, only the later can be undeleted at a holder.
+uint64_t GetRank(const Entry& entry) {
+  return entry.GetType() == EntryType::kTombstone ? uint64_t{entry.version} : UINT64_MAX;
+}
+
+void AddScannedHint(const Context& context, const LocalPort& port, Slot slot, SnatIndex& index) {
+  const Entry& entry = context.table.GetEntry(slot);
+  if (entry.GetPublicL4Port() == 0) return;
+  const SnatIndex::PublicTuple tuple = MakePublicTuple(PublicEnd::FromEntry(entry), context.table.GetKey(slot));
+  const uint16_t private_port = entry.l4_ports >> 16;
+  uint16_t& hint = index.GetPart(tuple).private_ports.try_emplace(tuple, private_port).first->second;
+  if (hint == private_port) return;
+  const Slot user = FindUser(context, port, tuple, hint);
+  if (user == kNoSlot || GetRank(entry) >= GetRank(context.table.GetEntry(user))) hint = private_port;
+}
+
+// Uses what is left of the tenant's slice.
+void ContinueScan(const Context& context, const LocalPort& port, SnatIndex& index) {
+  const conntrack::Partition& partition = *port.partition;
+  const bool is_restored = port.replicas->IsRestored();
+  const bool have_entries_moved =
+      std::exchange(index.scan_layout_version, partition.layout_version) != partition.layout_version;
+  if (std::exchange(index.is_scan_after_restore, is_restored) != is_restored || have_entries_moved)
+    index.scan_cursor = 0;
+  TenantClassifier& classifier = port.tenant_shard->classifier;
+  while (index.scan_cursor != conntrack::Table::kScanEnd) {
+    if (classifier.IsRevalidationThrottled(context.now)) return;
+    uint32_t entry_count = 0;
+    index.scan_cursor = context.table.Scan(partition, index.scan_cursor, kPagesPerScanStep, [&](Slot slot) {
+      AddScannedHint(context, port, slot, index);
+      ++entry_count;
+      return true;
+    });
+    classifier.ChargeSlice(context.now, kVisitsPerLookup * entry_count, context.costly_tenants);
+  }
+  index.scan_cursor = 0;
+  index.is_complete = is_restored;
+  index.next_scan = context.now + kMinScanInterval + kScanIntervalPerEntry * partition.usage.entry_count;
 }
 
 void AddHint(const Context& context, const LocalPort& port, const Key& key, PublicEnd end, SnatIndex& index) {
-  if (index.private_ports.size() >= index.prune_size) {
-    absl::erase_if(index.private_ports,
-                   [&](const auto& hint) { return !HasUser(context, port, hint.first, hint.second); });
-    index.prune_size = 2 * index.private_ports.size() + kMinPruneSize;
+  const SnatIndex::PublicTuple tuple = MakePublicTuple(end, key);
+  SnatIndex::Part& part = index.GetPart(tuple);
+  if (part.private_ports.size() >= part.prune_size) {
+    absl::erase_if(part.private_ports,
+                   [&](const auto& hint) { return FindUser(context, port, hint.first, hint.second) == kNoSlot; });
+    // The parts fill evenly, so with equal factors they would all be pruned within a few batches.
+    const size_t size = part.private_ports.size();
+    part.prune_size = 2 * size + size * (&part - index.parts.data()) / SnatIndex::kPartCount + kMinPruneSize;
   }
-  index.private_ports[MakePublicTuple(end, key)] = key.l4_ports >> 16;
+  part.private_ports[tuple] = key.l4_ports >> 16;
 }
 
-void RequestMorePorts(Core& core, const LocalPort& port, std::span<const policy::Assignment* const> blocks) {
-  uint32_t port_count = 0;
-  for (const policy::Assignment* const block : blocks) port_count += block->l4_port_count;
-  if (port_count >= kMaxGrownPortCount) return;
-  core.claims.RequestSnatPorts(core.context.now, *port.policy, std::min(2 * port_count, kMaxGrownPortCount));
-  core.context.worker->deadline = std::min(core.context.worker->deadline, core.claims.GetNextDeadline());
-}
+// Chooses a port for one open. The ports of all blocks of its source address are numbered from 0.
+class PortAllocator {
+ public:
+  PortAllocator(Core& core, LocalPort& port, const Key& key, PublicEnd& end)
+      : core_(core), context_(core.context), port_(port), index_(port.GetExternalState().snat), key_(key), end_(end) {
+    port.scope->assignment_table().VisitByPrivateAddress(port.network, key.ToTuple().source,
+                                                         [&](const policy::Assignment& assignment) {
+                                                           if (!assignment.IsBlock()) return;
+                                                           blocks_.push_back(&assignment);
+                                                           port_count_ += assignment.l4_port_count;
+                                                         });
+  }
+
+  PacketDisposition AllocatePort() {
+    if (port_count_ == 0) return {DropReason::kSnatPortsExhausted};
+    const SnatIndex::PublicTuple destination = MakePublicTuple({}, key_);
+    const auto found = index_.searches.find(destination);
+    const bool is_searching = found != index_.searches.end() && found->second.used_count != 0;
+    if (is_searching) return ContinueSearch(found->second);
+
+    // A random port is hard to guess, so only a busy destination shares a search.
+    SnatIndex::Search search{.port_count = port_count_,
+                             .next_index = static_cast<uint32_t>(core_.context.random() % port_count_),
+                             .use_time = context_.now};
+    if (ProbePorts(search, kGrowthProbeCount)) return kForward;
+    if (port_count_ > kGrowthProbeCount) RequestMorePorts();
+    if (found != index_.searches.end()) return ContinueSearch(found->second);
+    if (std::has_single_bit(index_.searches.size()))
+      absl::erase_if(index_.searches,
+                     [&](const auto& each) { return each.second.use_time + kSearchTimeout < context_.now; });
+    return ContinueSearch(index_.searches[destination] = search);
+  }
+
+ private:
+  PacketDisposition ContinueSearch(SnatIndex::Search& search) {
+    // Ports may have been freed or added since.
+    const bool is_outdated = search.retry_time != Instant::min() ? search.retry_time <= context_.now
+                                                                 : search.use_time + kMaxWait < context_.now;
+    if (is_outdated || search.port_count != port_count_) {
+      search = {.port_count = port_count_, .next_index = search.next_index};
+      if (port_count_ > kGrowthProbeCount) RequestMorePorts();
+    }
+    search.use_time = context_.now;
+    if (ProbePorts(search, kMaxProbesPerPacket)) return kForward;
+    if (search.used_count < port_count_) return kSearchWait;
+    if (search.retry_time == Instant::min())
+      search.retry_time = context_.now + kMinExhaustionRetryInterval + kExhaustionRetryIntervalPerPort * port_count_;
+    if (!search.tombstone_index) return {DropReason::kSnatPortsExhausted};
+    Slot tombstone = kNoSlot;
+    if (!IsFree(*search.tombstone_index, tombstone) &&
+        (tombstone == kNoSlot || !port_.replicas->PollDeletion(tombstone)))
+      return kHolderWait;
+    TakePort(search);
+    return kForward;
+  }
+
+  // Returns whether it has taken a port.
+  bool ProbePorts(SnatIndex::Search& search, uint32_t max_probe_count) {
+    for (; max_probe_count > 0 && search.used_count < port_count_; --max_probe_count, ++search.used_count) {
+      const uint32_t port_index = search.next_index % port_count_;
+      search.next_index = port_index + 1;
+      Slot tombstone = kNoSlot;
+      if (IsFree(port_index, tombstone)) {
+        TakePort(search);
+        return true;
+      }
+      if (tombstone != kNoSlot) search.tombstone_index = port_index;
+    }
+    return false;
+  }
+
+  // Sets `end_`. Sets `tombstone` if the port only waits for a holder to delete its connection.
+  bool IsFree(uint32_t port_index, Slot& tombstone) {
+    policy::VisitMeter::AddVisits(kVisitsPerLookup);
+    port_index %= port_count_;
+    const policy::Assignment* const* block = blocks_.data();
+    for (; port_index >= (*block)->l4_port_count; ++block) port_index -= (*block)->l4_port_count;
+    end_ = {PortId{(*block)->number}, static_cast<uint16_t>((*block)->first_l4_port + port_index)};
+    const SnatIndex::PublicTuple tuple = MakePublicTuple(end_, key_);
+    const auto& hints = index_.GetPart(tuple).private_ports;
+    const auto found = hints.find(tuple);
+    if (found == hints.end()) return true;
+    conntrack::SlotList slots;
+    // It ends an expired connection.
+    if (!core_.tracker.FindAll(port_, MakePrivateKey(context_, port_, tuple, found->second), slots).is_forward)
+      return false;
+    if (const Slot user = FindUser(context_.table, slots, tuple); user != kNoSlot) {
+      const Entry& entry = context_.table.GetEntry(user);
+      if (entry.GetType() != EntryType::kTombstone) return false;
+      if (!port_.replicas->IsDeletedEverywhere(entry)) tombstone = user;
+    }
+    return tombstone == kNoSlot;
+  }
+
+  void TakePort(SnatIndex::Search& search) {
+    search = {.port_count = port_count_, .next_index = search.next_index, .use_time = context_.now};
+    AddHint(context_, port_, key_, end_, index_);
+  }
+
+  void RequestMorePorts() {
+    if (port_count_ >= kMaxGrownPortCount) return;
+    core_.claims.RequestSnatPorts(context_.now, *port_.policy, std::min(2 * port_count_, kMaxGrownPortCount));
+    context_.worker->deadline = std::min(context_.worker->deadline, core_.claims.GetNextDeadline());
+  }
+
+  Core& core_;
+  const Context& context_;
+  LocalPort& port_;
+  SnatIndex& index_;
+  const Key& key_;
+  PublicEnd& end_;
+  absl::InlinedVector<const policy::Assignment*, 8> blocks_;
+  uint32_t port_count_ = 0;
+};
 
 }  // namespace
 
@@ -89,71 +230,26 @@ std::optional<uint16_t> FindPrivatePort(Context& context, LocalPort& port, Publi
   SnatIndex& index = port.GetExternalState().snat;
   const SnatIndex::PublicTuple tuple = MakePublicTuple(end, key);
   const auto find_port = [&]() -> std::optional<uint16_t> {
-    const auto found = index.private_ports.find(tuple);
-    if (found == index.private_ports.end() || !HasUser(context, port, tuple, found->second)) return std::nullopt;
+    const auto& hints = index.GetPart(tuple).private_ports;
+    const auto found = hints.find(tuple);
+    if (found == hints.end() || FindUser(context, port, tuple, found->second) == kNoSlot) return std::nullopt;
     return found->second;
   };
   const std::optional<uint16_t> private_port = find_port();
   if (private_port || index.is_complete || (context.now < index.next_scan && !port.replicas->IsRestored()))
     return private_port;
-  ScanTable(context, port, index);
+  ContinueScan(context, port, index);
   return find_port();
 }
 
 PacketDisposition AllocateSnatPort(Core& core, LocalPort& port, const Key& key, PublicEnd& end) {
-  const Context& context = core.context;
   if (!port.replicas->IsRestored()) {
     port.replicas->PollRestore(key);  // Lets the planner delist a silent holder.
     return kRestoreWait;
   }
   SnatIndex& index = port.GetExternalState().snat;
-  if (!index.is_complete) ScanTable(context, port, index);
-  const SnatIndex::PublicTuple destination = MakePublicTuple({}, key);
-  if (context.now < index.exhausted_until && destination == index.exhausted_destination)
-    return {DropReason::kSnatPortsExhausted};
-
-  absl::InlinedVector<const policy::Assignment*, 8> blocks;
-  port.scope->assignment_table().VisitByPrivateAddress(port.network, key.ToTuple().source,
-                                                       [&](const policy::Assignment& assignment) {
-                                                         if (assignment.IsBlock()) blocks.push_back(&assignment);
-                                                       });
-  const uint64_t random = core.context.random();
-  Slot undeleted_tombstone = kNoSlot;
-  uint32_t probe_count = 0;
-  for (size_t block_index = 0; block_index < blocks.size(); ++block_index) {
-    const policy::Assignment& block = *blocks[((random >> 32) + block_index) % blocks.size()];
-    for (uint32_t offset = 0; offset < block.l4_port_count; ++offset) {
-      if (probe_count++ == kGrowthProbeCount) RequestMorePorts(core, port, blocks);
-      end = {PortId{block.number},
-             static_cast<uint16_t>(block.first_l4_port + ((random & UINT32_MAX) + offset) % block.l4_port_count)};
-      const SnatIndex::PublicTuple tuple = MakePublicTuple(end, key);
-      if (const auto found = index.private_ports.find(tuple); found != index.private_ports.end()) {
-        conntrack::SlotList slots;
-        // It ends an expired connection.
-        if (!core.tracker.FindAll(port, MakePrivateKey(context, port, tuple, found->second), slots).is_forward)
-          continue;
-        if (const Slot user = FindUser(context.table, slots, tuple); user != kNoSlot) {
-          const Entry& entry = context.table.GetEntry(user);
-          if (entry.GetType() != EntryType::kTombstone) continue;
-          if (!port.replicas->IsDeletedEverywhere(entry)) {
-            undeleted_tombstone = user;
-            continue;
-          }
-        }
-      }
-      AddHint(context, port, key, end, index);
-      return kForward;
-    }
-  }
-  if (undeleted_tombstone != kNoSlot) {
-    end = PublicEnd::FromEntry(context.table.GetEntry(undeleted_tombstone));
-    if (!port.replicas->PollDeletion(undeleted_tombstone)) return kHolderWait;
-    AddHint(context, port, key, end, index);
-    return kForward;
-  }
-  index.exhausted_destination = destination;
-  index.exhausted_until = context.now + kExhaustionRetryInterval;
-  return {DropReason::kSnatPortsExhausted};
+  if (!index.is_complete) ContinueScan(core.context, port, index);
+  return index.is_complete ? PortAllocator(core, port, key, end).AllocatePort() : kSnatIndexWait;
 }
 
 }  // namespace epochwall::datapath

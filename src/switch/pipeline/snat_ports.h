@@ -21,7 +21,12 @@ struct PublicEnd {
   uint16_t l4_port = 0;  // 0 unless the assignment is a block.
 };
 
-// The local VM's port for a packet that was sent to `end`. `key` has any local port.
+// For the next slice of the scan that fills the index.
+inline constexpr PacketDisposition kSnatIndexWait{
+    .reason = DropReason::kRestoreTimeout, .timeout = kMaxWait, .retry_interval = 10us};
+
+// The local VM's port for a packet that was sent to `end`. `key` has any local port. The result may be
+// missing only for now, unless the index is complete.
 std::optional<uint16_t> FindPrivatePort(Context& context, LocalPort& port, PublicEnd end, conntrack::Key key);
 
 // Chooses `end` for a new connection with `key`, from the blocks of its source address. The caller then creates its

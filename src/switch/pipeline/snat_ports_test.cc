@@ -153,6 +153,68 @@ TEST_P(SnatTcpTest, BurstIsTranslatedBeforeItIsSegmented) {
   }
 }
 
+// More flows than one slice of the index's scan, or one packet's search, covers.
+class SnatLargeTest : public ExternalTest {
+ protected:
+  static constexpr uint16_t kPortCount = 8192;  // The switch requests no more.
+
+  SnatLargeTest() {
+    fleet.config.max_entries = 50'000;
+    for (size_t index = 0; index < kHostCount; ++index) WipeAndStart(index);
+    fleet.Run(2s);
+    AddBlock(kPortCount);
+  }
+
+  void SendOpens(uint16_t first_l4_port, uint16_t count, const char* peer) {
+    for (uint16_t index = 0; index < count; ++index) {
+      const ExternalFlow flow = MakeFlow(first_l4_port + index, peer);
+      SendFromVm(BuildPacket(flow.vm, flow.peer, kTcpSyn));
+    }
+  }
+  // Returns the translations.
+  std::set<uint16_t> OpenFlows(uint16_t first_l4_port, uint16_t count, const char* peer) {
+    constexpr uint16_t kBurstSize = 100;
+    std::set<uint16_t> l4_ports;
+    for (uint16_t index = 0; index < count; index += kBurstSize) {
+      SendOpens(first_l4_port + index, std::min<int>(kBurstSize, count - index), peer);
+      for (const Bytes& bytes : TakePackets(kExternalPort, index + 2 * kBurstSize < count ? 20ms : 300ms))
+        l4_ports.insert(packet::ParseIpPacket(bytes).value().tuple.ports.src_port);
+    }
+    return l4_ports;
+  }
+  uint64_t CountRevalidations() { return fleet.GetDatapath(vm.host_index).GetCounters().revalidations; }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(SnatLargeTest, !scenario.is_tcp && !scenario.is_ipv6 && !scenario.is_same_host);
+
+TEST_P(SnatLargeTest, OpensToExhaustedDestinationsDoBoundedWork) {
+  const std::array peers{"198.51.100.1", "198.51.100.2"};
+  for (const char* peer : peers) ASSERT_EQ(OpenFlows(1, kPortCount, peer).size(), kPortCount);
+  // Each probe of a used port revalidates its connection.
+  fleet.Commit(1, {vm.DeleteRule(kIngress), vm.DeleteRule(kEgress), vm.PutRule(kEgress)});
+  const uint64_t revalidation_count = CountRevalidations();
+  for (uint16_t index = 0; index < 64; ++index) SendOpens(10'000 + index, 1, peers[index % 2]);
+  EXPECT_LT(CountRevalidations() - revalidation_count, kPortCount / 2);
+  EXPECT_TRUE(TakePackets(kExternalPort, 1s).empty());
+  EXPECT_EQ(CountDrops(DropReason::kSnatPortsExhausted), 64);
+}
+
+TEST_P(SnatLargeTest, IndexIsRebuiltInSlicesAndWholly) {
+  std::set<uint16_t> l4_ports = OpenFlows(1, kPortCount - 100, "198.51.100.1");
+  ExternalFlow last = MakeFlow(kPortCount);
+  ASSERT_TRUE(PassesOutbound(last, kTcpSyn, 300ms));
+  l4_ports.insert(last.translation.l4_port);
+  fleet.Kill(vm.host_index);
+  fleet.Start(vm.host_index);
+  fleet.Run(1s);
+
+  fleet.GetHost(vm.host_index).has_timers = false;
+  EXPECT_FALSE(PassesInbound(last)) << "one call has scanned the whole table";
+  fleet.GetHost(vm.host_index).has_timers = true;
+  EXPECT_EQ(TakePackets(PortId{vm.port}).size(), 1);
+  l4_ports.merge(OpenFlows(10'000, 99, "198.51.100.1"));
+  EXPECT_EQ(l4_ports.size(), kPortCount);
+}
+
 TEST_P(SnatUdpTest, EchoIdentifierIsTranslatedAndOtherProtocolsAreRefused) {
   AddBlock(1);
   const PacketBuilder inside(vm.GetAddress(), MakeFlow().peer.address);

@@ -1,13 +1,12 @@
 #include "switch/pipeline/tenant_classifier.h"
 
 #include "protocol/policy/scope.h"
+#include "protocol/policy/visit_meter.h"
 
 namespace epochwall::datapath {
 namespace {
 
 constexpr Duration kTimePerVisit = 8ns;
-// Below this a verdict costs about as much as receiving its packet.
-constexpr uint32_t kMinCostlyVisitCount = 1024;
 // Tenants divide a quarter of the workers' time for their costly verdicts, which they use in bursts of 0.5 ms.
 constexpr int kInverseTimeShare = 4;
 constexpr Duration kBurstCredit = kInverseTimeShare * 500us;
@@ -30,23 +29,28 @@ policy::Verdict TenantClassifier::FindOrComputeVerdict(Instant now, const policy
       return found->second.verdict;
     }
   }
-  const policy::Verdict verdict = compute();
+  const policy::VisitMeter meter;
+  policy::Verdict verdict = compute();
+  verdict.visit_count += meter.TakeVisits();
   if (verdict.visit_count < kMinCostlyVisitCount) return verdict;
   if (costly_verdicts_.size() >= kMaxCachedVerdictCount) costly_verdicts_.clear();
   costly_verdicts_[make_key()] = {verdict, tenant.last_change()};
-  if (use == VerdictUse::kQuery) return verdict;
-  const Duration cost = kTimePerVisit * verdict.visit_count * costly_tenants.shards_per_worker;
-  if (use == VerdictUse::kRevalidation) {
-    if (std::exchange(slice_time_, now) != now) slice_cost_ = {};
-    slice_cost_ += cost;
-    return verdict;
-  }
-  costly_tenants.last_times[tenant.id()] = now;
-  absl::erase_if(costly_tenants.last_times,
-                 [&](const auto& tenant) { return tenant.second + kCostlyTenantTimeout < now; });
+  if (use == VerdictUse::kRevalidation) ChargeSlice(now, verdict.visit_count, costly_tenants);
+  if (use == VerdictUse::kPacket) ChargeShare(now, tenant.id(), verdict.visit_count, costly_tenants);
+  return verdict;
+}
+
+void TenantClassifier::ChargeSlice(Instant now, uint32_t visit_count, const CostlyTenants& costly_tenants) {
+  if (std::exchange(slice_time_, now) != now) slice_cost_ = {};
+  slice_cost_ += kTimePerVisit * visit_count * costly_tenants.shards_per_worker;
+}
+
+void TenantClassifier::ChargeShare(Instant now, TenantId tenant, uint32_t visit_count, CostlyTenants& costly_tenants) {
+  const Duration cost = kTimePerVisit * visit_count * costly_tenants.shards_per_worker;
+  costly_tenants.last_times[tenant] = now;
+  absl::erase_if(costly_tenants.last_times, [&](const auto& each) { return each.second + kCostlyTenantTimeout < now; });
   ready_time_ =
       std::max(ready_time_, now - kBurstCredit) + cost * kInverseTimeShare * std::ssize(costly_tenants.last_times);
-  return verdict;
 }
 
 policy::Verdict TenantClassifier::ComputeVerdict(Instant now, const policy::Scope& tenant,

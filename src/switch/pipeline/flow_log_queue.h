@@ -35,6 +35,7 @@ struct FlowLogAccount {
   std::string project_id;
   Relaxed<Instant> full_time;  // Of its token bucket. Shards that race for it may each get one token.
   std::atomic<bool> is_active = false;
+  std::atomic<int> scan_count = 0;  // The shards that have not yet recorded all cuts and resumptions of its edits.
   std::array<std::atomic<uint64_t>, kOmissionCauseNames.size()> omitted_counts{};
   std::array<std::atomic<uint64_t>, kOmissionCauseNames.size()> reported_counts{};
 };

@@ -86,6 +86,8 @@ class FlowLogger {
   void RecordClose(const LocalPort& port, Slot slot, CloseReason reason) {
     if (port.flow_log != nullptr) RecordLoggedClose(port, slot, reason);
   }
+  // Whether the entry may be owed a cut that the rate limit would omit now, so that its deletion should wait.
+  bool ShouldDeferClose(const LocalPort& port, Slot slot) const;
   // Precedes the entry's change to `verdict`, which is that of the applied epoch.
   void RecordRevalidation(const LocalPort& port, Slot slot, const policy::Verdict& verdict) {
     if (port.flow_log != nullptr) RecordLoggedRevalidation(port, slot, verdict);

@@ -70,6 +70,8 @@ class Database {
   RowValue Apply(Write* write, RowUpdate& update);
   // Returns a resource number of at least `minimum` that no write in progress has.
   uint64_t AllocateNumber(uint64_t minimum);
+  // Keeps later writes from getting the numbers of one that is undone.
+  void ReserveNumbersBelow(uint64_t number) { first_unreserved_number_ = std::max(first_unreserved_number_, number); }
 
   bool HasWrites() const { return !writes_.empty(); }
   PriorityMutex& mutex() { return mutex_; }

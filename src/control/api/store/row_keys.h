@@ -22,6 +22,7 @@ using RowVisitor = absl::FunctionRef<bool(std::string_view key, std::string_view
 enum class RowType : char {
   kDeletedInstancePort = 'D',  // Port. Value: Resource. See instance_ports.h.
   kEventDigest = 'E',          // The host_id as text. Value: a number. See instance_ports.h.
+  kRemovedHostShare = 'H',     // Project and more. Value: SwitchAnswer. See removed_hosts.h.
   kQuarantine = 'Q',           // An encoded address. Value: two numbers. See resources/quarantine.h.
   kClusterVersion = 'V',       // No more key. Value: a number.
   kCounter = 'c',              // No more key. Value: CatalogCounter.

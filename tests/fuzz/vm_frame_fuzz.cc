@@ -13,6 +13,15 @@ namespace {
 constexpr uint16_t kAllowedPort = 53;
 constexpr uint32_t kServerMtu = 1280;
 
+// A switch answers from its router's address, and with the destination's about a packet that is too big.
+bool MayBeSwitchAnswer(packet::ByteSpan bytes) {
+  const bool is_ipv4 = bytes[0] >> 4 == 4;
+  const size_t header_size = is_ipv4 ? packet::kIpv4HeaderSize : packet::kIpv6HeaderSize;
+  if (bytes[is_ipv4 ? 15 : 23] == 1) return true;
+  if (bytes.size() < header_size + 2 || bytes[is_ipv4 ? 9 : 6] != (is_ipv4 ? 1 : 58)) return false;
+  return packet::Load<uint16_t>(&bytes[header_size]) == (is_ipv4 ? 0x0304 : 0x0200);
+}
+
 // For each address family, a client with one peer on another host and one on its own, and likewise two servers. Those
 // are behind a router, have a smaller MTU, open nothing, and accept only UDP to kAllowedPort. Each VM has a neighbour:
 // a VM of another tenant with the same host and address.
@@ -31,6 +40,7 @@ struct Scenario {
                                                      {kClientNetwork, "fd00::1/64"},
                                                      {kServerNetwork, "10.1.0.1/24"},
                                                      {kServerNetwork, "fd01::1/64"}})});
+    fleet.Run(3s);
   }
 
   void AddVm(size_t host_index, const std::string& prefix, uint64_t network) {
@@ -63,14 +73,11 @@ struct Scenario {
     const bool is_to_server = receiver->network == kServerNetwork;
     const packet::ByteSpan bytes = packet::ByteSpan(delivery.frame).subspan(packet::kVmLinkHeaderSize);
     if (bytes.size() > (is_to_server ? kServerMtu : packet::kOverlayMtu)) return false;
+    if (MayBeSwitchAnswer(bytes)) return true;
     const std::optional<packet::IpPacket> ip = packet::ParseIpPacket(bytes);
-    if (!ip) return !is_to_server;  // A switch's error quotes any packet, and a client accepts anything.
+    if (!ip) return false;
     const packet::Tuple& tuple = ip->tuple;
-    const bool is_from_server = IsServerAddress(packet::GetSourceAddress(*ip));
-    if (!is_to_server && !is_from_server) return true;
-    // A switch answers for its router, and about a packet that is too big.
-    if (tuple.IsIcmp() && tuple.source.low % 256 == 1) return true;
-    if (ip->is_icmp_error && !is_from_server && packet::GetSourceAddress(*ip) != tuple.source) return true;
+    if (!is_to_server && !IsServerAddress(packet::GetSourceAddress(*ip))) return true;
     // An IPv6 datagram has the protocol of its first fragment.
     if (ip->fragment == packet::FragmentKind::kLater)
       return tuple.source.family == IpFamily::kV6 || tuple.protocol == IPPROTO_UDP;

@@ -1,5 +1,7 @@
 // VM-link frames, several per input so that fragments and connections interact. Whatever they hold, only the ports of
 // the sender's own tenant may receive anything, and only what its rules allow.
+#include <set>
+
 #include "fuzz_input.h"
 #include "reused_fixture.h"
 #include "tests/fixtures/pipeline/test_fleet.h"
@@ -23,7 +25,7 @@ bool MayBeSwitchAnswer(packet::ByteSpan bytes) {
 }
 
 // For each address family, a client with one peer on another host and one on its own, and likewise two servers. Those
-// are behind a router, have a smaller MTU, open nothing, and accept only UDP to kAllowedPort. Each VM has a neighbour:
+// are behind a router, have a smaller MTU, and open and accept only UDP to kAllowedPort. Each VM has a neighbour:
 // a VM of another tenant with the same host and address.
 struct Scenario {
   static constexpr uint64_t kFirstNeighbourPort = 100;
@@ -50,11 +52,12 @@ struct Scenario {
       std::vector changes{added.PutPort(), added.PutRule(proto::Rule::INGRESS), added.PutRule(proto::Rule::EGRESS)};
       if (added.network == kServerNetwork) {
         changes[0].mutable_put_port()->set_mtu(kServerMtu);
-        proto::Rule& rule = *changes[1].mutable_put_rule();
-        rule.set_protocol(IPPROTO_UDP);
-        rule.set_port_range_min(kAllowedPort);
-        rule.set_port_range_max(kAllowedPort);
-        changes[2].mutable_put_rule()->set_action(proto::Rule::DENY);
+        for (const size_t index : {1, 2}) {
+          proto::Rule& rule = *changes[index].mutable_put_rule();
+          rule.set_protocol(IPPROTO_UDP);
+          rule.set_port_range_min(kAllowedPort);
+          rule.set_port_range_max(kAllowedPort);
+        }
       }
       fleet.Commit(added.tenant, changes);
     }
@@ -81,10 +84,19 @@ struct Scenario {
     // An IPv6 datagram has the protocol of its first fragment.
     if (ip->fragment == packet::FragmentKind::kLater)
       return tuple.source.family == IpFamily::kV6 || tuple.protocol == IPPROTO_UDP;
+    // A reply needs an earlier datagram from its destination port.
     return tuple.protocol == IPPROTO_UDP &&
-           (is_to_server ? tuple.ports.dst_port : tuple.ports.src_port) == kAllowedPort;
+           (tuple.ports.dst_port == kAllowedPort ||
+            (tuple.ports.src_port == kAllowedPort && query_ports.contains({port, tuple.ports.dst_port})));
   }
 
+  void SendPacket(const Vm& sender, const Bytes& bytes) {
+    if (const auto ip = packet::ParseIpPacket(bytes); ip && ip->tuple.ports.dst_port == kAllowedPort)
+      query_ports.emplace(sender.port, ip->tuple.ports.src_port);
+    fleet.SendFrame(sender.host_index, packet::BuildVmFrame(PortId{sender.port}, bytes));
+  }
+
+  std::set<std::pair<uint64_t, uint16_t>> query_ports;  // A VM's port, and an L4 source port that it has used.
   Fleet fleet{2, 1000};
   std::vector<Vm> vms;
 };
@@ -107,7 +119,7 @@ extern "C" int LLVMFuzzerTestOneInput(const uint8_t* data, size_t size) {
       bytes = vms[sender].BuildTo(vms[1 - sender]).BuildIp(input.Read<uint8_t>(), bytes);
       if (!is_ipv6) packet::Store<uint16_t>(&bytes[6], input.Read<uint16_t>());
     }
-    fleet.SendFrame(vms[sender].host_index, packet::BuildVmFrame(PortId{vms[sender].port}, bytes));
+    scenario.SendPacket(vms[sender], bytes);
     fleet.Run(input.Read<uint8_t>() * 1ms);
   }
   fleet.Run(5ms);

@@ -6,6 +6,7 @@
 #include <utility>
 
 #include "common/ip_protocol.h"
+#include "switch/packet/fragment_limits.h"
 
 namespace epochwall::packet {
 namespace {
@@ -205,8 +206,10 @@ bool ParseIpPacket(ByteSpan bytes, IpPacket& packet) {
     if (is_error && !ParseIcmpError(transport.subspan(kIcmpHeaderSize), packet)) return false;
   }
   packet.payload_offset = layout.transport + header_size;
-  if (packet.fragment == FragmentKind::kFirst) packet.fragment_offset = packet.payload_offset - layout.fragmentable;
-  return true;
+  if (packet.fragment != FragmentKind::kFirst) [[likely]]
+    return true;
+  packet.fragment_offset = packet.payload_offset - layout.fragmentable;
+  return packet.fragment_offset <= kIpv6FragmentHeaderLimit;
 }
 
 IpAddress GetSourceAddress(const IpPacket& packet) {

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "switch/packet/fragment_limits.h"
+
 namespace epochwall::datapath {
 
 // In IPv6 the protocol is not part of a datagram's identity, and a later fragment may not even show it.
@@ -36,6 +38,7 @@ std::vector<packet::Bytes> FragmentTracker::AddFirstFragment(Instant now, const 
          fragment.fragment_size};
   conntrack::OrderStores();
   row.expiry = now + kTimeout;
+  received_ranges_[&row] = {{0, fragment.fragment_size}};
 
   std::vector<packet::Bytes> released;
   for (WaitingFragment& waiting : waiting_) {
@@ -56,13 +59,32 @@ FragmentTracker::KnownDatagram* FragmentTracker::TakeRow(Instant now) {
   return row;
 }
 
+void FragmentTracker::AddRange(Ranges& ranges, uint16_t begin, uint16_t end) {
+  constexpr size_t kMaxRangeCount = 32;  // A datagram with more gaps is never seen to be whole.
+  auto* const first = std::ranges::lower_bound(ranges, begin, {}, &Ranges::value_type::second);
+  auto* const last = std::ranges::upper_bound(ranges, end, {}, &Ranges::value_type::first);
+  if (first != last) {
+    *first = {std::min(begin, first->first), std::max(end, std::prev(last)->second)};
+    ranges.erase(first + 1, last);
+  } else if (ranges.size() < kMaxRangeCount) {
+    ranges.emplace(first, begin, end);
+  }
+}
+
 FragmentTracker::Match FragmentTracker::ResolveLaterFragment(Instant now, packet::IpPacket& fragment) {
+  if (fragment.tuple.source.family == IpFamily::kV6 && fragment.fragment_offset < packet::kIpv6FragmentHeaderLimit)
+    return Match::kOverlapsHeaders;
   const DatagramId id = DatagramId::FromFragment(fragment);
   const auto position = std::ranges::find(datagrams_.rbegin(), datagrams_.rend(), id, &KnownDatagram::id);
   if (position == datagrams_.rend() || (*position)->expiry <= now) return Match::kUnknown;
   KnownDatagram* const found = *position;
+  // After a whole datagram, the ID may be another's, whose first fragment is late.
+  Ranges& ranges = received_ranges_[found];
+  if (!ranges.empty() && ranges.front().first == 0 && ranges.front().second >= found->total_size)
+    return Match::kUnknown;
   // Such a fragment could rewrite the ports or flags that were judged (RFC 1858).
   if (fragment.fragment_offset < found->header_end) return Match::kOverlapsHeaders;
+  AddRange(ranges, fragment.fragment_offset, fragment.fragment_offset + fragment.fragment_size);
   fragment.tuple.protocol = found->protocol;
   fragment.SetInferredPorts(found->ports);
   fragment.tcp_flags = found->is_syn ? packet::kTcpSyn : 0;

@@ -8,6 +8,8 @@
 #include <deque>
 #include <vector>
 
+#include "absl/container/flat_hash_map.h"
+#include "absl/container/inlined_vector.h"
 #include "common/clock.h"
 #include "switch/packet/ip_packet.h"
 #include "switch/pipeline/port_rows.h"
@@ -16,7 +18,7 @@ namespace epochwall::datapath {
 
 class FragmentTracker {
  public:
-  static constexpr size_t kMaxDatagrams = 128;  // In progress. Complete ones stay for duplicates, if there is room.
+  static constexpr size_t kMaxDatagrams = 128;  // In progress.
   static constexpr size_t kMaxWaitingFragments = 128;
   static constexpr Duration kTimeout = 2s;
 
@@ -77,6 +79,10 @@ class FragmentTracker {
     packet::Bytes bytes;
   };
 
+  // Byte ranges of a datagram: ascending, and neither overlapping nor adjacent.
+  using Ranges = absl::InlinedVector<std::pair<uint16_t, uint16_t>, 2>;
+
+  static void AddRange(Ranges& ranges, uint16_t begin, uint16_t end);
   // A new row, or one that it removes from `datagrams_`.
   KnownDatagram* TakeRow(Instant now);
 
@@ -84,6 +90,8 @@ class FragmentTracker {
   // Oldest first.
   std::deque<KnownDatagram*> datagrams_;
   std::deque<WaitingFragment> waiting_;
+  // `received_size` also counts duplicates, so only these show that a datagram is whole. An inherited row has none.
+  absl::flat_hash_map<const KnownDatagram*, Ranges> received_ranges_;
 };
 
 }  // namespace epochwall::datapath

@@ -91,6 +91,42 @@ TEST_P(DatagramFragmentTest, ReplyToADeniedQueryStaysBlockedWithoutTheResponders
   }
 }
 
+TEST_P(DatagramFragmentTest, EarlyFragmentsDoNotJoinAWholeDatagramWithTheirId) {
+  const auto count_deliveries = [&](uint16_t client_port, std::initializer_list<size_t> order) {
+    const std::vector<Bytes> fragments =
+        packet::SplitIntoFragments(server.BuildTo(client).BuildUdp(kServerPort, client_port, payload), 1280, 7);
+    for (const size_t index : order) Send(server, fragments[index]);
+    fleet.Run(30ms);
+    return fleet.TakeDeliveries().size();
+  };
+  ASSERT_TRUE(Connect());  // Only the flow with kClientPort is allowed.
+  EXPECT_EQ(count_deliveries(kClientPort, {0, 2, 2, 1}), 4) << "a duplicate does not complete a datagram";
+  EXPECT_EQ(count_deliveries(1, {2, 1, 0}), 0);
+  EXPECT_EQ(count_deliveries(kClientPort, {2, 1, 0}), 3);
+}
+
+EPOCHWALL_FLEET_SUITE(Ipv6FragmentTest, !scenario.is_tcp && scenario.is_ipv6);
+
+TEST_P(Ipv6FragmentTest, NoFragmentOverlapsThePortsOfAnEarlierFirstFragment) {
+  const packet::PacketBuilder builder = client.BuildTo(server);
+  const auto build_first_fragment = [&](uint8_t option_word_count) {
+    Bytes data(8 * option_word_count);
+    data[0] = IPPROTO_UDP;
+    data[1] = option_word_count - 1;
+    const Bytes datagram = builder.BuildUdp(kClientPort, kServerPort, Bytes(2000));
+    data.insert(data.end(), datagram.begin() + packet::kIpv6HeaderSize, datagram.end());
+    return packet::SplitIntoFragments(builder.BuildIp(IPPROTO_DSTOPTS, data), 1280, 7)[0];
+  };
+  EXPECT_TRUE(Passes(client, server, build_first_fragment(15)));
+  EXPECT_FALSE(Passes(client, server, build_first_fragment(16)));
+  // Without the options, the headers end at offset 8.
+  const std::vector<Bytes> fragments =
+      packet::SplitIntoFragments(builder.BuildUdp(kClientPort, kServerPort, Bytes(2000)), 56, 7);
+  ASSERT_TRUE(Passes(client, server, fragments[0]));
+  EXPECT_FALSE(Passes(client, server, fragments[15]));
+  EXPECT_TRUE(Passes(client, server, fragments[16]));
+}
+
 TEST_P(DatagramFragmentTest, FragmentFollowsTheLatestFirstOneWithItsIdAfterAKill) {
   const auto build_fragments = [&](uint16_t client_port, uint32_t id) {
     return packet::SplitIntoFragments(server.BuildTo(client).BuildUdp(kServerPort, client_port, payload), 1280, id);

@@ -61,8 +61,11 @@ Subscriber::Subscriber(Options options, LinkTransport& transport, Owner& owner)
 
 void Subscriber::FinishUpdate(Instant now) {
   if (updates_.FinishUpdate(now)) {
-    requested_report_epoch_ = updates_.applied_epoch();
-    if (requested_report_epoch_ <= max_report_epoch_) SendReport();
+    if (report_holds_.empty()) {
+      SendReport();
+    } else {
+      report_holds_.back().needs_report = true;
+    }
   }
   TraceEpoch(EpochStage::kSwitchApplied, updates_.applied_epoch());
   ApplyQueuedUpdate(now);
@@ -320,17 +323,23 @@ void Subscriber::ApplyQueuedUpdate(Instant now) {
   if (std::optional<QueuedUpdate> update = updates_.StartUpdate()) owner_.ApplyUpdate(now, *std::move(update));
 }
 
+Subscriber::Progress Subscriber::GetAppliedProgress() const {
+  const UpdateQueue::PolicyState& applied = updates_.applied();
+  Progress progress{.epoch = applied.position.epoch, .lagging_tenants = applied.lagging_tenants};
+  std::ranges::copy_if(applied.pending_scopes, std::back_inserter(progress.missing_scopes),
+                       [&](ScopeId scope) { return !std::ranges::binary_search(applied.scopes, scope); });
+  return progress;
+}
+
 void Subscriber::AddReport(proto::ControlMessage& message) {
-  message.mutable_report()->set_applied_epoch(std::min(updates_.applied_epoch(), max_report_epoch_));
+  const Progress progress = report_holds_.empty() ? GetAppliedProgress() : report_holds_.front().previous;
+  message.mutable_report()->set_applied_epoch(progress.epoch);
   message.mutable_report()->set_connection_count(owner_.GetConnectionCount());
   owner_.AddPortReport(*message.mutable_report());
-  for (const ScopeId scope : updates_.applied().pending_scopes) {
-    if (!std::ranges::binary_search(updates_.applied().scopes, scope))
-      message.mutable_report()->add_pending_scopes(ToNumber(scope));
-  }
-  for (const auto& [tenant, epoch] : updates_.applied().lagging_tenants)
+  for (const ScopeId scope : progress.missing_scopes) message.mutable_report()->add_pending_scopes(ToNumber(scope));
+  for (const auto& [tenant, epoch] : progress.lagging_tenants)
     message.mutable_report()->add_pending_scopes(ToNumber(tenant));
-  EncodeLaggingTenants(updates_.applied().lagging_tenants, *message.mutable_report()->mutable_lagging_tenants());
+  EncodeLaggingTenants(progress.lagging_tenants, *message.mutable_report()->mutable_lagging_tenants());
   message.mutable_report()->set_preload_id(GetBuiltPreloadId());
   message.mutable_report()->set_max_cluster_version(policy::kClusterVersion);
   message.mutable_report()->set_process_nonce(static_cast<uint32_t>(options_.seed ^ options_.seed >> 32));
@@ -344,9 +353,13 @@ void Subscriber::SendReport() {
   SendMessage(transport_, subscribed_link_, message);
 }
 
-void Subscriber::LimitReports(Epoch max_epoch) {
-  const Epoch old_epoch = std::exchange(max_report_epoch_, max_epoch);
-  if (old_epoch < std::min(max_epoch, requested_report_epoch_)) SendReport();
+void Subscriber::HoldReports() { report_holds_.push_back({GetAppliedProgress()}); }
+
+void Subscriber::ReleaseReports(size_t hold_count) {
+  const auto end = report_holds_.begin() + static_cast<ptrdiff_t>(hold_count);
+  const bool needs_report = std::ranges::any_of(report_holds_.begin(), end, &ReportHold::needs_report);
+  report_holds_.erase(report_holds_.begin(), end);
+  if (needs_report) SendReport();
 }
 
 }  // namespace epochwall::replication

@@ -99,8 +99,10 @@ class Subscriber final : public LinkEndpoint {
   void FinishUpdate(Instant now);
   // The update could not be applied, and the applied epoch stays. Snapshots of all scopes will follow.
   void FailUpdate(Instant now);
-  // No report names a later epoch. One that the relay has asked for is sent once the limit allows it.
-  void LimitReports(Epoch max_epoch);
+  // Call before FinishUpdate. Reports describe the state before that update until the hold is released.
+  void HoldReports();
+  // Releases the oldest `hold_count` holds, and sends the report that the relay has requested for their updates.
+  void ReleaseReports(size_t hold_count);
   void SendAnswer(uint64_t query_id, std::string payload);
   // Asks for the edits that the relay has deferred. May be lost.
   void RequestUpdate();
@@ -136,6 +138,17 @@ class Subscriber final : public LinkEndpoint {
     int renewal_count = 0;
   };
 
+  // The part of a report from which the controller decides whether an epoch is enforced.
+  struct Progress {
+    Epoch epoch = 0;
+    std::vector<ScopeId> missing_scopes;
+    std::map<TenantId, Epoch> lagging_tenants;
+  };
+  struct ReportHold {
+    Progress previous;
+    bool needs_report = false;  // At the release.
+  };
+
   // The policy cache does not show whether the previous process was preloading.
   bool MayLackTenant() const { return !has_received_update_ || IsLoading(); }
   bool IsLoading() const { return !updates_.received().pending_scopes.empty() || HasLaggingTenant(); }
@@ -143,6 +156,7 @@ class Subscriber final : public LinkEndpoint {
   bool HandleUpdate(Instant now, proto::PolicyUpdate update);
   void ReportCommittedEpoch(Instant now);
   void ApplyQueuedUpdate(Instant now);
+  Progress GetAppliedProgress() const;
   void AddReport(proto::ControlMessage& message);
   void SendReport();
 
@@ -211,8 +225,7 @@ class Subscriber final : public LinkEndpoint {
 
   UpdateQueue updates_;
   bool has_received_update_ = false;
-  Epoch max_report_epoch_ = lease::kInfiniteEpoch;
-  Epoch requested_report_epoch_ = 0;
+  std::vector<ReportHold> report_holds_;  // Oldest first.
   enum class PreloadState { kReceiving, kBuilding, kBuilt };
   std::shared_ptr<Preload> preload_;
   PreloadState preload_state_ = PreloadState::kReceiving;

@@ -227,13 +227,13 @@ void SwitchCore::CommitUpdate(Instant now, const std::shared_ptr<PendingUpdate>&
     }
     if (const proto::PolicyUpdate& message = pending.queued.update; message.has_scope_list())
       datapath_.SetHasPendingTenants(!message.scope_list().pending_scopes().empty());
-    const Epoch previous_epoch = store_.applied_epoch();
     result = store_.Commit(epoch, std::move(pending.prepared));
-    unsent_epochs_.push_back({previous_epoch, epoch, ListEditedTenants(result)});
     if (!result.port_changes.empty()) environment_.CheckAttachedDevices();
     policy_->RecordUpdate(pending.queued.update);
     update_log_.FinishRecord(*pending.encoded);  // Before any worker uses the update.
     datapath_.HandlePolicyChange(MakeTime(now), result);
+    unsent_epochs_.push_back({epoch, ListEditedTenants(result)});
+    subscriber_.HoldReports();
   }
   AppendToCache(now, std::move(pending.queued));
   port_monitor_.HandlePolicyChange(result);
@@ -252,7 +252,8 @@ void SwitchCore::CommitUpdate(Instant now, const std::shared_ptr<PendingUpdate>&
   subscriber_.FinishUpdate(now);
 }
 
-// An applied epoch is enforced only once every shard has adopted it, and the frames that were judged before have left.
+// An update is enforced only once every shard has adopted it, and the frames that were judged before have left. One
+// that ends a tenant's lag or preload may keep the epoch.
 void SwitchCore::UpdateReportLimit() {
   const Epoch min_shard_epoch = datapath_.GetMinShardEpoch();
   for (UnsentEpoch& unsent : unsent_epochs_) {
@@ -264,8 +265,9 @@ void SwitchCore::UpdateReportLimit() {
   const auto has_passed = [&](const UnsentEpoch& unsent) {
     return unsent.barrier && output_.HasPassedBarrier(*unsent.barrier);
   };
-  unsent_epochs_.erase(unsent_epochs_.begin(), std::ranges::find_if_not(unsent_epochs_, has_passed));
-  subscriber_.LimitReports(unsent_epochs_.empty() ? lease::kInfiniteEpoch : unsent_epochs_.front().epoch);
+  const auto first_unsent = std::ranges::find_if_not(unsent_epochs_, has_passed);
+  subscriber_.ReleaseReports(first_unsent - unsent_epochs_.begin());
+  unsent_epochs_.erase(unsent_epochs_.begin(), first_unsent);
 }
 
 void SwitchCore::AppendToCache(Instant now, replication::QueuedUpdate queued) {

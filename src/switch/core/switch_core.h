@@ -102,11 +102,11 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
  private:
   using ExclusiveAccess = datapath::Datapath::ExclusiveAccess;
   struct PendingUpdate;
-  // A worker may still send frames that were judged at `epoch`, until every shard has left it and `barrier` has passed.
+  // A worker may still send frames that were judged before an update, until every shard has adopted `next_epoch`
+  // and `barrier` has passed. The subscriber has a report hold for each.
   struct UnsentEpoch {
-    Epoch epoch = 0;
     Epoch next_epoch = 0;
-    std::vector<TenantId> edited_tenants;  // At `next_epoch`; sorted.
+    std::vector<TenantId> edited_tenants;  // Sorted.
     std::optional<uint64_t> barrier;
   };
 

@@ -288,10 +288,22 @@ TEST_F(StalledShardTest, EditsApplyToOtherShardsAtOnceAndToTheBacklogLater) {
     SetAllowed(is_allowed);
     RunFleet(1s);
     EXPECT_EQ(SendRound(workers[1], 0, false), is_allowed ? kFlowsPerRound - stalled_flow_count : 0);
-    EXPECT_EQ(fleet.GetDatapath(1).GetMinShardEpoch(), stalled_epoch);
+    EXPECT_EQ(fleet.GetDatapath(1).GetMinShardEpoch(), stalled_epoch - 1);
   }
   EXPECT_EQ(ResumeWorker(), 1);
   EXPECT_EQ(fleet.GetDatapath(1).GetMinShardEpoch(), stalled_epoch + 3);
+}
+
+TEST_F(StalledShardTest, UpdateThatKeepsTheEpochIsAdoptedOnlyAfterTheStall) {
+  Datapath& datapath = fleet.GetDatapath(1);
+  policy::Store& store = fleet.GetHost(1).store;
+  const Epoch epoch = store.applied_epoch();
+  ASSERT_EQ(datapath.GetMinShardEpoch(), epoch);
+  datapath.HandlePolicyChange(
+      {now}, store.Apply(epoch, policy::testing::MakeDeltas(1, {servers[0].PutRule(proto::Rule::EGRESS)})));
+  EXPECT_LT(datapath.GetMinShardEpoch(), epoch);
+  ResumeWorker();
+  EXPECT_EQ(datapath.GetMinShardEpoch(), epoch);
 }
 
 // The worker is paused again in the first of three chunks.

@@ -14,6 +14,13 @@ constexpr uint64_t kNeighbour = 1010;
 constexpr uint64_t kPort = 2000;
 constexpr uint64_t kRule = 3000;
 
+proto::ScopeDelta RemoveScope(uint64_t scope) {
+  proto::ScopeDelta delta;
+  delta.set_scope(scope);
+  delta.set_kind(proto::ScopeDelta::REMOVAL);
+  return delta;
+}
+
 // kNeighbour is on host 1, and kLargeTenant on no host yet.
 class PreloadTest : public VirtualCluster {
  protected:
@@ -57,6 +64,32 @@ TEST_F(PreloadTest, OnlyTheLoadingTenantsEditsWait) {
   EXPECT_TRUE(RunUntil(5 * VirtualNetwork::kDelay, [&] { return enforced_epochs_.size() == 3; }));
   EXPECT_TRUE(HasExpectedPolicy(1));
   EXPECT_EQ(switches[1]->snapshot_count, snapshot_count);
+}
+
+TEST_F(PreloadTest, ScopeThatWasDeletedAndCreatedAgainIsPreloaded) {
+  Append({PutPort(kLargeTenant, kPort, 1)});  // Its relay caches the snapshot.
+  ASSERT_TRUE(WaitForConvergence(1s));
+  Append({DeletePort(kLargeTenant, kPort)});
+  Append({RemoveScope(kLargeTenant)});
+  Append({AddAddresses(kLargeTenant, 1, 5'000)});
+  ASSERT_TRUE(WaitForConvergence(1s));
+  const size_t link_count = network.GetNode("switch-1").opened_link_count;
+  Append({PutPort(kLargeTenant, kPort, 1)});
+  EXPECT_TRUE(RunUntil(100ms, [&] { return HasExpectedPolicy(1); }));
+  EXPECT_EQ(network.GetNode("switch-1").opened_link_count, link_count);
+}
+
+TEST(PreloadBuildTest, RemovalDiscardsTheEarlierDeltas) {
+  proto::ControlMessage message;
+  for (const auto& delta :
+       {AddAddresses(kLargeTenant, 0, 10), RemoveScope(kLargeTenant), AddAddresses(kLargeTenant, 20, 3)}) {
+    *message.mutable_update()->add_deltas() = delta;
+  }
+  message.mutable_update()->mutable_deltas(0)->set_kind(proto::ScopeDelta::SNAPSHOT);
+  replication::Preload preload{.pieces = {message.SerializeAsString()}};
+  preload.BuildScope();
+  ASSERT_EQ(preload.error, "");
+  EXPECT_EQ(preload.scope->GetItemCount(), 3);
 }
 
 TEST_F(PreloadTest, NoLeaseLapsesDuringAPreloadThatOutlastsTheLog) {

@@ -225,11 +225,14 @@ std::shared_ptr<Scope> Store::LoadScope(const Deltas& deltas) {
   }
   ScopeUpdate scope{.version = std::make_shared<Scope>(ScopeId{deltas[0].scope()}, true)};
   for (const proto::ScopeDelta& delta : deltas) {
-    const auto expected_kind = scope.deltas.empty() ? proto::ScopeDelta::SNAPSHOT : proto::ScopeDelta::INCREMENTAL;
-    if (delta.scope() != deltas[0].scope() || delta.kind() != expected_kind) {
+    const bool is_incremental = delta.kind() == proto::ScopeDelta::INCREMENTAL;
+    if (delta.scope() != deltas[0].scope() || !proto::ScopeDelta::Kind_IsValid(delta.kind()) ||
+        (is_incremental && scope.deltas.empty())) {
       throw InvalidDelta(fmt::format("preloaded scope {} has a delta of scope {} and kind {}", deltas[0].scope(),
                                      delta.scope(), static_cast<int>(delta.kind())));
     }
+    // The scope may be deleted during its transfer, and a rollback may create it again.
+    if (!is_incremental) scope.deltas.clear();
     scope.deltas.push_back(&delta);
   }
   WorkBudget budget;

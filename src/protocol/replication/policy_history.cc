@@ -79,6 +79,8 @@ policy::CommitResult PolicyHistory::Append(Epoch epoch, const policy::Deltas& de
     }
   }
   for (const proto::ScopeDelta& delta : deltas) {
+    // A switch of release 0.4.0 preloads only a SNAPSHOT that INCREMENTAL deltas follow.
+    if (delta.kind() != proto::ScopeDelta::INCREMENTAL) GetHistory(ScopeId{delta.scope()}).snapshot.reset();
     AddDelta(epoch, ScopeId{delta.scope()}, EncodeAsMessage(delta));
     entry.scopes.push_back(ScopeId{delta.scope()});
     if (!delta.is_placement()) entry.enforced_scopes.push_back(entry.scopes.back());

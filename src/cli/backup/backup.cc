@@ -323,6 +323,8 @@ StoreWriteResult StoreArchiver::WriteAndWait(const sequencer::StoreWrite& write)
     throw CommandError(ExitCode::kFailure,
                        "the restore's lock in etcd has expired, so nothing was restored; try again");
   }
+  if (result.status == StoreWriteResult::Status::kTooLarge)
+    throw CommandError(ExitCode::kFailure, "etcd refuses a write as too large, so nothing was restored");
   return result;
 }
 

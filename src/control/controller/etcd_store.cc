@@ -290,6 +290,7 @@ void EtcdStore::ProposeWrite(int member_index, const std::shared_ptr<const rpc::
           may_have_space_alarm_ = true;
           return AttemptBarrier(member_index, StoreWriteResult::Status::kOutOfSpace, callback);
         }
+        if (status.IsTooLarge()) return callback(StoreWriteResult{StoreWriteResult::Status::kTooLarge});
         if (!status.IsOk() || response.responses().empty()) return callback(std::nullopt);
         last_revision_ = response.header().revision();
         if (HasLockConflict(*request, response)) return callback(StoreWriteResult{.has_lock_conflict = true});

@@ -56,6 +56,11 @@ struct CallStatus {
 
   bool IsOk() const { return error.empty(); }
   bool IsOutOfSpace() const { return error.find("database space exceeded") != std::string::npos; }
+  // From etcd's limit on a proposal, or gRPC's on a message. The request has no effect.
+  bool IsTooLarge() const {
+    return error.find("request is too large") != std::string::npos ||
+           error.find("received message larger than max") != std::string::npos;
+  }
 };
 
 class Client {

@@ -105,6 +105,35 @@ TEST_F(LargeRecordTest, AStoreThatFillsBetweenPartsRefusesTheWrite) {
   ExpectAgreement();
 }
 
+TEST_F(LargeRecordTest, ARecordThatEtcdWouldRefuseIsNotAppended) {
+  ReplicatedLog& log = controllers[GetActiveIndex()]->sequencer.log();
+  const Epoch epoch = log.replica().catalog().GetHeadEpoch();
+  store.max_value_bytes = 10 << 20;
+  proto::LogRecord record = log.replica()
+                                .catalog()
+                                .Execute(api::MakeTestRequest("secret", R"(POST /v2.0/networks {"network": {}})"), {})
+                                .record.value();
+  record.mutable_rows(0)->set_value(GenerateRandomBytes(store.max_value_bytes));
+  EXPECT_THAT(log.Append(network.now(), std::move(record)), ::testing::HasSubstr("etcd stores at most"));
+  EXPECT_EQ(log.replica().catalog().GetHeadEpoch(), epoch);
+  CreateNetwork("later");
+  EXPECT_THAT(ListNetworkNames(), ::testing::ElementsAre("later"));
+  EXPECT_EQ(store.too_large_count, 0);
+  ExpectAgreement();
+}
+
+TEST_F(LargeRecordTest, AWriteThatEtcdRefusesIsUndoneAndNotRepeated) {
+  const int active_index = GetActiveIndex();
+  store.max_value_bytes = 16 << 10;
+  const PendingResponse earlier = SubmitCreate(active_index, "earlier");
+  EXPECT_EQ(WaitForResponse(SubmitLargeWrite(0)).status, kNotActiveStatus);  // It had no effect.
+  EXPECT_EQ(WaitForResponse(earlier).status, 201);
+  EXPECT_EQ(store.too_large_count, 1);
+  EXPECT_EQ(WaitForResponse(SubmitCreate(active_index, "later")).status, 201);
+  EXPECT_THAT(ListNetworkNames(), ::testing::ElementsAre("earlier", "later"));
+  ExpectAgreement();
+}
+
 TEST_F(LargeRecordTest, AStoreThatLostTheRecordIsRepairedFromTheRelays) {
   const MemoryStore old_store = store;
   EXPECT_EQ(WaitForResponse(SubmitLargeWrite(0)).status, 201);

@@ -11,6 +11,8 @@
 namespace epochwall::sequencer {
 
 inline constexpr char kHeadKey[] = "head";
+// After compression. etcd accepts 10 MiB, and a write may also have other records, parts and two checkpoint chunks.
+inline constexpr size_t kMaxStoredRecordBytes = size_t{7} << 20;
 
 struct KeyValue {
   std::string key;
@@ -38,6 +40,7 @@ struct StoreWriteResult {
   enum class Status {
     kOrdered,     // Whether it took effect shows in `head`.
     kOutOfSpace,  // The store refuses puts, but `head` is valid.
+    kTooLarge,    // The store refuses a request of this size, also if it is repeated. `head` is empty.
     kUnknown,
   };
   Status status = Status::kUnknown;

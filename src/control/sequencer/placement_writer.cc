@@ -101,10 +101,11 @@ void PlacementWriter::WriteBatch(Instant now) {
   state_.next_idle_check_time = now + kIdleCheckInterval;
   std::optional<proto::LogRecord> record = log_.replica().catalog().ExecutePlacementBatch(batch, now);
   if (!record) return;
-  state_.written_epoch = record->epoch();
+  const Epoch epoch = record->epoch();
   state_.next_write_time = state_.next_idle_check_time = now + kMinWriteInterval;
+  if (!log_.Append(now, *std::move(record)).empty()) return;
+  state_.written_epoch = epoch;
   ++epoch_count_;
-  log_.Append(now, *std::move(record));
 }
 
 }  // namespace epochwall::sequencer

@@ -1,11 +1,15 @@
 #include "control/sequencer/replicated_log.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <cstring>
 
 #include "common/crypto.h"
 #include "common/epoch_trace.h"
+#include "common/logging.h"
 #include "control/sequencer/history_loss.h"
+#include "protocol/replication/compression.h"
 
 namespace epochwall::sequencer {
 namespace {
@@ -36,6 +40,20 @@ const proto::RelaySet* FindRelaySetChange(const api::Deltas& deltas) {
     }
   }
   return nullptr;
+}
+
+// Returns an empty string if one write can hold `record` with the parts of `prefix` that are not uploaded.
+std::string CheckRecordSize(const proto::LogRecord& record, const replication::RecordPrefix* prefix) {
+  static const replication::RecordPrefix::Parts kNoParts;
+  const replication::RecordPrefix::Parts& parts = prefix == nullptr || prefix->is_uploaded ? kNoParts : prefix->parts;
+  size_t byte_count = record.ByteSizeLong();
+  for (const auto& part : parts) byte_count += part->size();
+  if (byte_count <= kMaxStoredRecordBytes) return "";
+  std::string bytes = replication::JoinParts(parts, record.SerializeAsString());
+  replication::CompressValue(bytes);
+  if (bytes.size() <= kMaxStoredRecordBytes) return "";
+  return fmt::format("the log record has {} bytes after compression, and etcd stores at most {}", bytes.size(),
+                     kMaxStoredRecordBytes);
 }
 
 std::vector<proto::Relay> ListRelays(const proto::RelaySet& set) { return {set.relays().begin(), set.relays().end()}; }
@@ -73,6 +91,11 @@ bool ReplicatedLog::ProbeAddedRelay(Instant now, const proto::LogRecord& record)
 
 std::string ReplicatedLog::Append(Instant now, proto::LogRecord record,
                                   std::shared_ptr<const replication::RecordPrefix> prefix) {
+  if (std::string refusal = CheckRecordSize(record, prefix.get()); !refusal.empty()) {
+    spdlog::error("undoing epoch {}: {}", tail_.epoch + 1, refusal);
+    replica_.catalog().RollBack(tail_.epoch);
+    return refusal;
+  }
   if (const proto::RelaySet* relay_set = FindRelaySetChange(record.deltas())) {
     std::string refusal = relay_set_change_epoch_ > replica_.position().epoch
                               ? "another change of the relay set is being written"
@@ -232,6 +255,11 @@ void ReplicatedLog::HandleRejectedWrite(Instant now, PendingWrite write, Epoch a
     return standby_.failure_detector().NoteHeadChange(now);
   }
   store_health_.response_time = now;
+  if (result.status == StoreWriteResult::Status::kTooLarge) {
+    spdlog::error("undoing the epochs after {}: etcd refuses their write as too large", replica_.position().epoch);
+    uploader_.Clear();
+    return DiscardUnwritten(now, attempted_epoch);  // The next write shows whether the head is still this one's.
+  }
   const bool was_out_of_space =
       std::exchange(store_health_.is_out_of_space, result.status == StoreWriteResult::Status::kOutOfSpace);
   uploader_.Clear();

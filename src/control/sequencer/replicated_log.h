@@ -44,7 +44,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   bool CanExecute(Instant now) const;
   // See Replicator::ProbeAddedRelay.
   bool ProbeAddedRelay(Instant now, const proto::LogRecord& record);
-  // Queues the record that the catalog has just executed. If the relays cannot accept it, undoes it
+  // Queues the record that the catalog has just executed. If etcd or the relays cannot accept it, undoes it
   // and returns why. `prefix` is uploaded, or has at most one part.
   std::string Append(Instant now, proto::LogRecord record,
                      std::shared_ptr<const replication::RecordPrefix> prefix = nullptr);

@@ -31,7 +31,12 @@ void WritePipeline::StartWrite(PendingWrite write) {
 }
 
 Instant WritePipeline::Poll(Instant now) {
+  if (!entries_.empty() && entries_.front().is_too_large) {
+    RejectOldestWrite(now, {Status::kTooLarge});
+    return now;
+  }
   for (Entry& entry : entries_) {
+    if (entry.is_too_large) break;  // Its successors expect a head that the store will never have.
     if (!entry.HasFailed()) continue;
     const Instant due_time = &entry == &entries_.front() ? *entry.repeat_time : std::max(*entry.repeat_time, gap_end_);
     if (now < due_time) return due_time;
@@ -59,12 +64,18 @@ void WritePipeline::HandleResult(Instant now, uint64_t write_number, bool was_ol
   if (!is_unknown) FinishProvedWrites(now, result);
   const auto entry = std::ranges::find(entries_, write_number, [](const Entry& other) { return other.write.number; });
   if (entry == entries_.end()) return;
+  entry->is_too_large = result.status == Status::kTooLarge;
+  if (entry->is_too_large) return;
   if (!was_oldest || (is_unknown && !entry->write.is_takeover)) {
     entry->repeat_time = is_unknown ? now + kUnknownOutcomeDelay : now;
     return;
   }
+  RejectOldestWrite(now, std::move(result));
+}
+
+void WritePipeline::RejectOldestWrite(Instant now, StoreWriteResult result) {
   const Epoch attempted_epoch = newest().head.fields.epoch();
-  PendingWrite write = std::move(entry->write);
+  PendingWrite write = std::move(entries_.front().write);
   entries_.clear();
   owner_.HandleRejectedWrite(now, std::move(write), attempted_epoch, std::move(result));
 }

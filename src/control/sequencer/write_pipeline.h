@@ -4,7 +4,8 @@
 // A write that overtakes its predecessor fails its comparison, as does one that a conflicting write preceded. Results
 // can also arrive out of order. So a result counts in just two ways: a returned head that belongs to an outstanding
 // write proves that write and all before it; and any other head is a rejection if every predecessor had been proved
-// before the attempt began. Otherwise the write is repeated, unchanged.
+// before the attempt began. Otherwise the write is repeated, unchanged. A write that is too large for the store is
+// never repeated: it is rejected once its predecessors are proved.
 #pragma once
 
 #include <algorithm>
@@ -58,14 +59,16 @@ class WritePipeline {
 
  private:
   struct Entry {
-    bool HasFailed() const { return repeat_time.has_value(); }
+    bool HasFailed() const { return repeat_time.has_value() || is_too_large; }
 
     PendingWrite write;
-    std::optional<Instant> repeat_time;  // Set while no attempt is outstanding.
+    std::optional<Instant> repeat_time;  // Set while an attempt is due.
+    bool is_too_large = false;
   };
 
   void SendAttempt(Instant now, Entry& entry);
   void HandleResult(Instant now, uint64_t write_number, bool was_oldest, StoreWriteResult result);
+  void RejectOldestWrite(Instant now, StoreWriteResult result);
   void FinishProvedWrites(Instant now, const StoreWriteResult& result);
 
   LogStore& store_;

@@ -22,6 +22,7 @@ struct HttpRequest {
   std::string peer_role;
   std::optional<Instant> arrival_time;  // At the HttpServer that read it from its client.
   uint32_t client_address = 0;          // IPv4, as that server saw it.
+  std::string peer_instance_id;         // With `peer_name`.
 };
 
 struct HttpResponse {

@@ -198,6 +198,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
     if (PeerIdentity peer = stream_.GetPeerIdentity(); !peer.role.empty() && !stream_.AreCredentialsWithdrawn()) {
       request.peer_name = std::move(peer.name);
       request.peer_role = std::move(peer.role);
+      request.peer_instance_id = std::move(peer.instance_id);
     }
     // A weak reference, because a responder may be destroyed on another thread.
     server_->handler(std::move(request), [weak = weak_from_this(), &loop = server_->loop](HttpResponse response) {

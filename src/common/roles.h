@@ -17,6 +17,11 @@ inline constexpr char kOperatorRole[] = "operator";  // In certificates only.
 
 inline constexpr size_t kMaxRelayCount = 15;
 
+// Identifies a certificate's holder for ever. `instance_id` is empty unless an earlier node may have had the name.
+inline std::string FormatInstanceName(const std::string& node_name, const std::string& instance_id) {
+  return instance_id.empty() ? node_name : node_name + "/" + instance_id;
+}
+
 // The switch of host "host-X" is named "switch-X"; any other is named by its host_id.
 inline std::string GetHostIdOfSwitch(std::string_view node_name) {
   constexpr std::string_view kSwitchPrefix = "switch-";

@@ -320,7 +320,7 @@ PeerIdentity Stream::GetPeerIdentity() {
   const X509* const certificate = connection_ ? SSL_get0_peer_certificate(connection_.get()) : nullptr;
   if (certificate == nullptr || SSL_get_verify_result(connection_.get()) != X509_V_OK) return {};
   return {GetSubjectField(certificate, NID_commonName), GetSubjectField(certificate, NID_organizationalUnitName),
-          GetExpiryTime(certificate)};
+          GetExpiryTime(certificate), GetSubjectField(certificate, NID_serialNumber)};
 }
 
 bool Stream::AreCredentialsWithdrawn() {

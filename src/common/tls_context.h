@@ -21,6 +21,7 @@ struct PeerIdentity {
   std::string name;
   std::string role;
   WallTime certificate_expiry;
+  std::string instance_id;  // The subject's serialNumber. See FormatInstanceName.
 };
 
 WallTime GetExpiryTime(const X509* certificate);

@@ -68,6 +68,7 @@ std::shared_ptr<X509> CreateCertificate(const CertificateSubject& subject, EVP_P
                          X509_time_adj_ex(X509_getm_notBefore(raw), -kBackdateDays, 0, nullptr) &&
                          X509_time_adj_ex(X509_getm_notAfter(raw), lifetime_days, 0, nullptr) &&
                          add_name_entry("OU", subject.role) && add_name_entry("CN", subject.name) &&
+                         (subject.instance_id.empty() || add_name_entry("serialNumber", subject.instance_id)) &&
                          X509_set_pubkey(raw, key),
                      "fill in a certificate");
   return certificate;

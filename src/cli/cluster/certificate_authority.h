@@ -17,6 +17,7 @@ struct CertificateSubject {
   std::string name;                            // The common name.
   std::string role;                            // The organizational unit.
   std::vector<std::string> alternative_names;  // Such as "IP:10.0.0.1" or "DNS:example".
+  std::string instance_id;                     // The serialNumber attribute. May be empty.
 };
 
 // An "identity" is PEM text: a certificate followed by its private key.

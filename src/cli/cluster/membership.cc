@@ -10,6 +10,7 @@
 #include "cli/cluster/node_monitor.h"
 #include "cli/cluster/provisioning.h"
 #include "cli/cluster/registration.h"
+#include "cli/cluster/removed_nodes.h"
 #include "common/command_error.h"
 #include "protocol/lease/timings.h"
 
@@ -17,6 +18,9 @@ namespace epochwall::cluster {
 namespace {
 
 namespace fs = std::filesystem;
+
+// A leaf can be removed while no controller answers.
+constexpr Duration kRemovalNoticeTimeout = 5s;
 
 // All nodes of a machine have the same labels.
 void InheritLabel(const std::string& field, const Node& node, const std::string& node_label, std::string& label) {
@@ -114,6 +118,17 @@ std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, co
   ManifestBuilder builder(operator_directory.manifest());
   std::vector<std::string> names(count);
   for (std::string& name : names) name = builder.AddNode(role, machine, host_id);
+  if (host_id) {
+    RemovedNodes removed_nodes(operator_directory);
+    if (removed_nodes.GetInstanceId(*host_id).empty()) {
+      removed_nodes.AddNode(*host_id);  // Release 0.4.0 kept no record of the names that it removed.
+    } else if (!RegistrationClient(operator_directory, BootClock::now() + timeout).RegisterRemovedNodes()) {
+      throw CommandError(ExitCode::kFailure,
+                         fmt::format("--host-id is '{}', the name of a removed host; finish the upgrade first, see "
+                                     "`epochwall upgrade status`",
+                                     *host_id));
+    }
+  }
   const ClusterDirectory directory(operator_directory.path(), builder.manifest());
   ProvisionMachines(directory);
 
@@ -160,6 +175,7 @@ void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Du
     std::this_thread::sleep_for(lease::kEnforcementDeadline);
   }
 
+  RemovedNodes(operator_directory).AddNode(node.name());
   proto::ClusterManifest manifest = operator_directory.manifest();
   manifest.clear_nodes();
   const ClusterDirectory machine(GetMachinePath(operator_directory, node.machine()), {});
@@ -182,6 +198,14 @@ void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Du
   ProvisionMachines(directory);
   WriteNodeConfigs(directory, directory.GetLocalNodes());
   if (IsListedByControllers(node.role())) RestartRunningNodes(directory, kControllerRole, timeout);
+  try {
+    if (!RegistrationClient(directory, BootClock::now() + std::min(timeout, kRemovalNoticeTimeout))
+             .RegisterRemovedNodes())
+      throw CommandError(ExitCode::kFailure, "an upgrade is in progress");
+  } catch (const CommandError& error) {
+    fmt::print(stderr, "{} is removed, but its certificate works until the next `epochwall up`: {}\n", node.name(),
+               error.what());
+  }
 }
 
 }  // namespace epochwall::cluster

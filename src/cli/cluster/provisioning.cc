@@ -8,6 +8,7 @@
 #include "cli/cluster/load_balancer.h"
 #include "cli/cluster/node_config.h"
 #include "cli/cluster/parallel_for.h"
+#include "cli/cluster/removed_nodes.h"
 #include "cli/cluster/tunnel_keys.h"
 #include "common/atomic_file.h"
 #include "common/command_error.h"
@@ -23,8 +24,12 @@ namespace fs = std::filesystem;
 
 std::string GenerateHexString(size_t byte_count) { return absl::BytesToHexString(GenerateRandomBytes(byte_count)); }
 
-CertificateSubject GetSubject(const Node& node, const proto::ClusterSettings& settings) {
-  CertificateSubject subject{node.name(), RunsSwitch(node) ? kSwitchRole : node.role(), {"IP:" + node.address()}};
+CertificateSubject GetSubject(const Node& node, const proto::ClusterSettings& settings,
+                              const RemovedNodes& removed_nodes) {
+  CertificateSubject subject{node.name(),
+                             RunsSwitch(node) ? kSwitchRole : node.role(),
+                             {"IP:" + node.address()},
+                             removed_nodes.GetInstanceId(node.name())};
   if (node.role() == kEtcdRole) subject.alternative_names.push_back(fmt::format("DNS:{}", etcd::kPeerCertificateName));
   if (node.role() == kEtcdRole || node.role() == kControllerRole) {
     subject.alternative_names.push_back(fmt::format("DNS:{}", etcd::kClientCertificateName));
@@ -67,11 +72,13 @@ void IssueIdentities(const std::vector<ClusterDirectory>& machines, const Certif
     }
   }
   const proto::ClusterSettings& settings = machines.front().manifest().settings();
+  const RemovedNodes removed_nodes(machines.front());
   ParallelFor(requests, [&](const auto& request) {
     const auto& [node, file] = request;
     CreateOwnerOnlyDirectory(file.parent_path());
     // A new identity that a power loss empties is issued again. A replaced one must not revert after its CA is gone.
-    WriteFileAtomically(file, authority.IssueIdentity(GetSubject(*node, settings)), 0600, /*sync=*/replace_existing);
+    WriteFileAtomically(file, authority.IssueIdentity(GetSubject(*node, settings, removed_nodes)), 0600,
+                        /*sync=*/replace_existing);
   });
 }
 

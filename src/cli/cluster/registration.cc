@@ -11,6 +11,7 @@
 #include "absl/strings/escaping.h"
 #include "cli/cluster/controller_lists.h"
 #include "cli/cluster/node_monitor.h"
+#include "cli/cluster/removed_nodes.h"
 #include "common/api_headers.h"
 #include "common/command_error.h"
 #include "common/crypto.h"
@@ -109,6 +110,7 @@ void RegistrationClient::UnbindPorts(const std::string& host_id) {
 }
 
 void RegistrationClient::RegisterHosts(const NodeList& switches) {
+  RegisterRemovedNodes();  // First, or a removed switch would get the tenants of its replacement.
   UnregisterRemovedHosts();
   std::set<std::string> registered_ids;
   for (const json::value& host : FetchHostsAndGateways()) registered_ids.emplace(host.at("host_id").as_string());
@@ -127,6 +129,22 @@ void RegistrationClient::RegisterHosts(const NodeList& switches) {
     CheckSuccess(Send("POST", "/v1/hosts", json::object{{"hosts", hosts}}), "register the hosts");
     hosts.clear();
   }
+}
+
+bool RegistrationClient::RegisterRemovedNodes() {
+  std::set<std::string> names = RemovedNodes(directory_).ListInstanceNames();
+  if (names.empty()) return true;
+  const HttpResponse list = Send("GET", "/v1/removed-nodes");
+  if (list.status == 404) return false;  // As from a controller of release 0.4.0.
+  CheckSuccess(list, "list the removed nodes");
+  const json::value body = json::parse(list.body);
+  for (const json::value& name : body.at("removed_nodes").as_array()) names.erase(json::value_to<std::string>(name));
+  if (names.empty()) return true;
+  const HttpResponse response =
+      Send("POST", "/v1/removed-nodes", json::object{{"removed_nodes", json::array(names.begin(), names.end())}});
+  const bool is_upgrading = response.status == 404 || response.body.find("UpgradeInProgress") != std::string::npos;
+  if (!is_upgrading) CheckSuccess(response, "record the removed nodes");
+  return !is_upgrading;
 }
 
 void RegistrationClient::UpdateHost(const std::string& host_id, const json::object& fields) {

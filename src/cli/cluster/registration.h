@@ -21,6 +21,9 @@ class RegistrationClient {
   // majority.
   void RegisterHosts(const NodeList& switches);
   void RegisterRelays(const NodeList& nodes);
+  // Makes the relays and controllers refuse the certificates of removed nodes. Returns false, and does nothing,
+  // during an upgrade.
+  bool RegisterRemovedNodes();
   // Does nothing for a host that is not registered yet.
   void UpdateHost(const std::string& host_id, const boost::json::object& fields);
   // Waits until the controller has heard from each of `switches`, which takes a moment after they are healthy.

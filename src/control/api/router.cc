@@ -136,6 +136,10 @@ std::string Router::ReadVersion1(const View& view, const Call& call, Epoch head)
     view.RequireOperator("read relays");
     return json::serialize(RenderRelays(GetRelays(view.GetStore())));
   }
+  if (call.HasPath({"v1", "removed-nodes"})) {
+    view.RequireOperator("list removed nodes");
+    return json::serialize(RenderRemovedNodes(GetRelays(view.GetStore())));
+  }
   if (call.HasPath({"v1", "transactions"}) || call.HasPath({"v1", "rollback"})) call.ThrowUnsupportedMethod();
   call.ThrowUnknownPath();
 }
@@ -164,6 +168,7 @@ proto::OperationResult Router::WriteVersion1(Edit& edit, const Call& call) const
   if (!call.if_match.empty()) ThrowInvalidInput("If-Match", call.if_match, "is supported only under /v2.0");
   if (call.segments[1] == "projects") return WriteProjects(edit, authority_, call);
   if (call.segments[1] == "hosts") return WriteHosts(edit, call);
+  if (call.HasPath({"v1", "removed-nodes"})) return AddRemovedNodes(edit, GetRelays(edit.GetStore()), call);
   if (call.HasPath({"v1", "relays"})) return WriteRelays(edit, GetRelays(edit.GetStore()), call);
   if (call.HasPath({"v1", "rollback"})) return ExecuteRollback(edit, call);
   call.ThrowUnknownPath();

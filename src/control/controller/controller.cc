@@ -12,6 +12,7 @@
 #include "control/controller/health_endpoint.h"
 #include "control/controller/upgrade_endpoint.h"
 #include "control/inspection/endpoints.h"
+#include "protocol/replication/removed_nodes.h"
 
 namespace epochwall::controller {
 namespace {
@@ -55,6 +56,16 @@ sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const api:
   options.has_outdated_controller = [router] { return router->HasOutdatedController(); };
   options.read_cpu_time = GetThreadCpuTime;
   return options;
+}
+
+std::optional<HttpResponse> CheckSwitchCertificate(sequencer::ReplicatedLog& log, const HttpRequest& request) {
+  if (request.peer_role != kSwitchRole) return std::nullopt;
+  if (!log.replica().IsLoaded())
+    return api::MakeErrorResponse(503, "ServiceUnavailable", "The controller is loading the policy from etcd.");
+  const std::string refusal =
+      replication::DescribeRemoval(log.replicator().store(), request.peer_name, request.peer_instance_id);
+  if (refusal.empty()) return std::nullopt;
+  return api::MakeErrorResponse(403, "NodeRemoved", refusal + ".");
 }
 
 }  // namespace
@@ -129,7 +140,11 @@ void Controller::LoadOperatorTokens() {
 
 void Controller::HandleClientRequest(SharedRequest request, HttpServer::Responder respond) {
   if (IsPingRequest(*request)) return respond(AnswerPing(sequencer_.log()));
-  if (IsAttachmentRequest(*request)) return attachment_endpoint_.Serve(*request, std::move(respond));
+  if (IsAttachmentRequest(*request)) {
+    if (std::optional<HttpResponse> refusal = CheckSwitchCertificate(sequencer_.log(), *request))
+      return respond(*std::move(refusal));
+    return attachment_endpoint_.Serve(*request, std::move(respond));
+  }
   if (!IsHealthRequest(*request) && !IsRemovalRequest(*request)) return Route(std::move(request), std::move(respond));
   // The operator's token is configuration, so checking it needs no current catalog.
   if (!operator_tokens_.IsAccepted(request->token_digest()) && !api::IsKeystoneOperator(*request))

@@ -50,7 +50,7 @@ Leaf::Leaf(const Options& options, replication::LinkTransport& transport)
 
 void Leaf::HandleAccept(Instant now, LinkId link, const PeerIdentity& peer) {
   if (peer.role != kSwitchRole) return transport_.Close(link);
-  switches_[link] = {peer.name, now};
+  switches_[link] = {peer, now};
 }
 
 void Leaf::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
@@ -168,9 +168,14 @@ void Leaf::HandleSwitchMessage(Instant now, LinkId link, SwitchLink& state, std:
   }
   AddRenewalToBatch(state);  // Its report must not follow a later one.
   proto::ChannelFrame& frame = batch_.AddMessage(state.channel, bytes);
-  if (opens_channel) frame.set_switch_name(state.name);
+  if (opens_channel) NameSwitch(state, frame);
   is_batch_urgent_ = true;
   if (batch_.IsFull()) batch_.Flush(transport_, upstream_);
+}
+
+void Leaf::NameSwitch(const SwitchLink& state, proto::ChannelFrame& frame) {
+  frame.set_switch_name(state.peer.name);
+  frame.set_switch_instance_id(state.peer.instance_id);
 }
 
 void Leaf::AddRenewalToBatch(SwitchLink& state) {
@@ -352,7 +357,7 @@ void Leaf::QueueSharedUpdate(LinkId relay_link, const proto::SharedUpdate& share
 
 void Leaf::OpenHedge(SwitchLink& state) {
   if (hedge_link_ == LinkId::kNone || std::exchange(state.is_hedged, true)) return;
-  hedge_batch_.AddMessage(state.channel, hedge_hello_).set_switch_name(state.name);
+  NameSwitch(state, hedge_batch_.AddMessage(state.channel, hedge_hello_));
 }
 
 void Leaf::CloseHedge(SwitchLink& state) {

@@ -56,7 +56,7 @@ class Leaf final : public replication::LinkEndpoint {
 
  private:
   struct SwitchLink {
-    std::string name;
+    PeerIdentity peer;
     Instant heard_at;
     uint64_t channel = 0;        // 0 until the switch's next Hello.
     bool is_hedged = false;      // The channel is also open on `hedge_link_`.
@@ -86,6 +86,7 @@ class Leaf final : public replication::LinkEndpoint {
 
   void SetRelays(std::vector<proto::Relay> relays);
   void HandleSwitchMessage(Instant now, replication::LinkId link, SwitchLink& state, std::string_view bytes);
+  static void NameSwitch(const SwitchLink& state, proto::ChannelFrame& frame);
   void AddRenewalToBatch(SwitchLink& state);
   void AddRenewalsToBatch(Instant now);
   void HandleRelayMessage(Instant now, replication::LinkId link, const proto::ControlMessage& message);

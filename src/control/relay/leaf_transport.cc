@@ -91,7 +91,8 @@ bool LeafTransport::DispatchFrames(Instant now, LinkId leaf_link, const proto::C
       const LinkId link{next_link_number_++};
       if (!links.emplace(frame.channel(), link).second) return false;
       channels_[link] = {&leaf, frame.channel()};
-      endpoint.HandleAccept(now, link, {.name = frame.switch_name(), .role = kSwitchRole});
+      endpoint.HandleAccept(
+          now, link, {.name = frame.switch_name(), .role = kSwitchRole, .instance_id = frame.switch_instance_id()});
     }
     const auto found = links.find(frame.channel());
     if (found == links.end()) continue;  // This end has closed it.

@@ -7,6 +7,7 @@
 #include "common/epoch_trace.h"
 #include "protocol/lease/timings.h"
 #include "protocol/replication/compression.h"
+#include "protocol/replication/removed_nodes.h"
 
 namespace epochwall::relay {
 
@@ -39,7 +40,7 @@ void Relay::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
   if (accepted == accepted_links_.end()) {
     std::optional<proto::ControlMessage> message = peers_.DecodeMessage(now, link, bytes);
     if (message) HandleRelayAnswer(now, link, *message);
-    return;
+    return RefuseRemovedNodes();
   }
   AcceptedLink& state = accepted->second;
   if (state.is_refused) return;
@@ -51,6 +52,7 @@ void Relay::HandleMessage(Instant now, LinkId link, std::string_view bytes) {
   }
   std::string refusal = HandleAcceptedMessage(now, link, state, bytes);
   if (!refusal.empty()) RefuseLink(link, std::move(refusal));
+  RefuseRemovedNodes();
 }
 
 // The link stays open, so that the reason arrives, until the peer closes it or it times out.
@@ -68,6 +70,18 @@ void Relay::RefuseOutdatedLinks() {
   if (std::exchange(checked_cluster_version_, version) == version) return;
   for (const auto& [link, max_version] : std::map(outdated_links_)) {
     if (max_version < version && outdated_links_.contains(link)) RefuseLink(link, kOutdatedNodeRefusal);
+  }
+}
+
+void Relay::RefuseRemovedNodes() {
+  if (!std::exchange(has_new_relay_set_, false)) return;
+  std::map<LinkId, std::string> refusals;
+  for (const auto& [link, state] : accepted_links_) {
+    std::string refusal = replication::DescribeRemoval(replica_.store(), state.peer.name, state.peer.instance_id);
+    if (!refusal.empty() && !state.is_refused) refusals[link] = std::move(refusal);
+  }
+  for (auto& [link, refusal] : refusals) {
+    if (accepted_links_.contains(link)) RefuseLink(link, std::move(refusal));  // A channel ends with its leaf.
   }
 }
 
@@ -182,6 +196,9 @@ std::string Relay::HandleHello(Instant now, LinkId link, const PeerIdentity& pee
     if (max_version < replica_.store().GetClusterVersion()) return kOutdatedNodeRefusal;
     outdated_links_[link] = max_version;
   }
+  if (std::string refusal = replication::DescribeRemoval(replica_.store(), peer.name, peer.instance_id);
+      !refusal.empty())
+    return refusal;
   if (hello.is_hedge()) {
     if (!LeafTransport::IsChannel(link)) return "only a channel of a leaf may set is_hedge";
     switches_.AddHedge(now, link, peer.name);
@@ -212,7 +229,8 @@ void Relay::SendPong(Instant now, LinkId link, bool is_leaf) {
   if (is_leaf) {
     const std::optional<lease::Grant> grant = switches_.FindGrant(now);
     pong.set_has_fresh_lease(grant && grant->remaining >= lease::kFreshGrantRemaining);
-    if (const auto& relay_set = replica_.store().GetRelaySet()) *pong.mutable_relay_set() = *relay_set;
+    if (const auto& relay_set = replica_.store().GetRelaySet())
+      *pong.mutable_relay_set()->mutable_relays() = relay_set->relays();
     pong.set_relay_set_epoch(replica_.relay_set_epoch());
   }
   replication::SendMessage(transport_, link, message);
@@ -341,6 +359,7 @@ void Relay::UpdatePeers() {
   std::erase_if(others, [&](const proto::Relay& relay) { return relay.name() == name_; });
   peers_.SetRelays(others);
   quorum_leases_.HandleRelaySetChange();
+  has_new_relay_set_ = true;
 }
 
 void Relay::ReleaseLink(LinkId link) {

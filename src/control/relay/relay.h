@@ -63,6 +63,7 @@ class Relay final : public replication::LinkEndpoint {
   std::string HandleHello(Instant now, replication::LinkId link, const PeerIdentity& peer, const proto::Hello& hello);
   void RefuseLink(replication::LinkId link, std::string reason);
   void RefuseOutdatedLinks();
+  void RefuseRemovedNodes();
   void SendPong(Instant now, replication::LinkId link, bool is_leaf);
   void HandleControllerMessage(Instant now, replication::LinkId link, proto::ControlMessage& message);
   // What a controller sends for the switches, directly or through a proxy.
@@ -107,6 +108,7 @@ class Relay final : public replication::LinkEndpoint {
   std::map<replication::LinkId, uint32_t> outdated_links_;  // From earlier releases, with their newest versions.
   uint32_t checked_cluster_version_ = 0;                    // All of those support it.
   std::optional<Instant> start_time_;
+  bool has_new_relay_set_ = false;  // Its `removed_nodes` have not been compared with the open links.
   bool awaits_switches_ = switch_reconnect_time_ > Duration::zero();
   Instant next_round_ = Instant::min();
   Instant next_silence_check_ = Instant::min();

@@ -124,6 +124,15 @@ void CheckExpectedRelays(const proto::RelaySet& current, const std::string& head
   throw ApiError(412, "PreconditionFailed", "Another request has changed the relays since they were read; try again.");
 }
 
+void StoreRelays(Edit& edit, const proto::RelaySet& relays) {
+  for (const proto::Relay& relay : relays.relays()) {
+    if (!std::ranges::binary_search(relays.removed_nodes(), relay.name())) continue;
+    throw ApiError(409, "NodeRemoved",
+                   fmt::format("{} cannot be both a relay and a removed node.", Quote(relay.name())));
+  }
+  edit.SetRow(MakeKey(RowType::kRelays), relays.SerializeAsString());
+}
+
 }  // namespace
 
 proto::OperationResult WriteHosts(Edit& edit, const Call& call) {
@@ -173,7 +182,8 @@ json::object RenderRelays(const proto::RelaySet& relays) {
 proto::OperationResult WriteRelays(Edit& edit, const proto::RelaySet& current, const Call& call) {
   edit.RequireOperator("manage relays");
   if (call.method != "PUT") call.ThrowUnsupportedMethod();
-  const proto::RelaySet relays = ReadRelays(call.GetBodyField("relays"));
+  proto::RelaySet relays = ReadRelays(call.GetBodyField("relays"));
+  *relays.mutable_removed_nodes() = current.removed_nodes();
   CheckExpectedRelays(current, call.expected_relays);
   // Majorities of two sets intersect only if the sets differ by at most one member.
   const size_t difference_count = CountDifferences(current, relays);
@@ -181,8 +191,33 @@ proto::OperationResult WriteRelays(Edit& edit, const proto::RelaySet& current, c
     throw ApiError(409, "RelayChangeTooLarge",
                    fmt::format("relays has {} additions and removals; make one at a time.", difference_count));
   }
-  edit.SetRow(MakeKey(RowType::kRelays), relays.SerializeAsString());
+  StoreRelays(edit, relays);
   return MakeResult(200, RenderRelays(relays));
+}
+
+json::object RenderRemovedNodes(const proto::RelaySet& relays) {
+  return {{"removed_nodes", json::array(relays.removed_nodes().begin(), relays.removed_nodes().end())}};
+}
+
+proto::OperationResult AddRemovedNodes(Edit& edit, proto::RelaySet relays, const Call& call) {
+  constexpr size_t kMaxRemovedNodeCount = 100'000;
+  edit.RequireOperator("remove nodes");
+  if (call.method != "POST") call.ThrowUnsupportedMethod();
+  // A leaf of an earlier release omits the instance ID, so relays would refuse a removed switch's replacement.
+  if (ReadClusterVersion(edit.GetStore()) < policy::kClusterVersion) {
+    throw ApiError(409, "UpgradeInProgress", "removed_nodes needs a finished upgrade; see `epochwall upgrade status`.");
+  }
+  std::set<std::string> names(relays.removed_nodes().begin(), relays.removed_nodes().end());
+  for (const json::value& value :
+       ReadArray("removed_nodes", call.GetBodyField("removed_nodes"), kMaxRemovedNodeCount)) {
+    names.emplace(ReadText("removed_nodes", value));
+  }
+  if (names.size() > kMaxRemovedNodeCount) {
+    throw ApiError(409, "OverQuota", fmt::format("removed_nodes would have over {} names.", kMaxRemovedNodeCount));
+  }
+  relays.mutable_removed_nodes()->Assign(names.begin(), names.end());
+  StoreRelays(edit, relays);
+  return MakeResult(204);
 }
 
 constinit const ResourceType kHostType = {

@@ -17,6 +17,8 @@ proto::OperationResult WriteHosts(Edit& edit, const Call& call);
 // Returns nothing until the first PUT /v1/relays.
 std::optional<proto::RelaySet> FindRelays(const RowStore& store);
 json::object RenderRelays(const proto::RelaySet& relays);
+json::object RenderRemovedNodes(const proto::RelaySet& relays);
+proto::OperationResult AddRemovedNodes(Edit& edit, proto::RelaySet relays, const Call& call);
 proto::OperationResult WriteRelays(Edit& edit, const proto::RelaySet& current, const Call& call);
 
 }  // namespace epochwall::api

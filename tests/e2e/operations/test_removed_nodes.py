@@ -1,0 +1,47 @@
+"""The certificates of removed nodes are refused, also when a new host has the name."""
+
+import http.client
+import shutil
+import ssl
+from collections.abc import Callable
+from contextlib import closing
+from pathlib import Path
+
+from support.cluster import Cluster
+from support.waiting import wait_until
+
+
+def list_attachment_statuses(cluster: Cluster, identity_file: Path) -> set[int]:
+    """Ask each controller for a port that does not exist."""
+    context = ssl.create_default_context(cafile=cluster.manifest["ca_file"])
+    context.load_cert_chain(identity_file)
+    statuses = set()
+    for url in cluster.admin.urls:
+        with closing(http.client.HTTPSConnection(url.removeprefix("https://"), context=context)) as client:
+            client.request("GET", "/v1/attachment?port=missing")
+            statuses.add(client.getresponse().status)
+    return statuses
+
+
+def test_only_the_last_host_of_a_name_is_accepted(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(1, "--leaves", 1)
+    identity_file = cluster.directory / "nodes/kvm1/identity.pem"
+    cluster.run_command("node", "add", "switch", "--host-id", "kvm1")
+    removed_file = Path(shutil.copy(identity_file, tmp_path))
+    assert list_attachment_statuses(cluster, removed_file) == {404}
+    cluster.run_command("node", "remove", "kvm1")
+    cluster.run_command("node", "add", "switch", "--host-id", "kvm1")
+    cluster.run_command("rotate", "certificates")
+    wait_until(lambda: list_attachment_statuses(cluster, removed_file) == {403}, "the removed switch is refused")
+    assert list_attachment_statuses(cluster, identity_file) == {404}
+    cluster.restart_nodes("kvm1")
+    cluster.wait_until_healthy("kvm1")
+
+
+def test_removed_nodes_outlast_changes_of_the_relays(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1, "--leaves", 1)
+    cluster.run_command("node", "remove", "leaf-0")
+    cluster.run_command("node", "add", "relay")
+    cluster.run_command("node", "remove", "relay-0")
+    assert cluster.admin.call("GET", "/v1/removed-nodes") == {"removed_nodes": ["leaf-0", "relay-0"]}
+    assert cluster.admin.request("POST", "/v1/removed-nodes", {"removed_nodes": ["relay-1"]}).status == 409

@@ -95,6 +95,19 @@ TEST_F(JobTest, OnlyWritesThatDependOnABackgroundWriteWaitForIt) {
   EXPECT_EQ(FinishJob(write).status, 201);
 }
 
+TEST_F(JobTest, AQosPolicyStaysSharedWhileABackgroundWriteBindsIt) {
+  Call(admin_, R"(POST /v2.0/qos/policies {"policy": {"id": "$10"}})");
+  const std::string rollback = fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", GetHead());
+  Call(admin_, R"(PUT /v2.0/qos/policies/$10 {"policy": {"shared": true}})");
+  BackgroundRequest write = StartJob(tenant_, FormatCreate("port", R"("network_id": "$1", "qos_policy_id": "$10")"));
+  write.job.Run();
+  const std::string update = R"(PUT /v2.0/qos/policies/$10 {"policy": {"shared": false}})";
+  EXPECT_EQ(GetOutcome(admin_, update), Outcome::kLocked);
+  EXPECT_EQ(GetOutcome(admin_, rollback), Outcome::kLocked);
+  EXPECT_EQ(FinishJob(write).status, 201);
+  EXPECT_EQ(Send(admin_, update).status, 409);
+}
+
 TEST_F(JobTest, RollingBackCancelsWritesBeforeAndAfterTheyRun) {
   const RowMap rows = CopyRows(catalog_.GetCatalog());
   BackgroundRequest executed = StartJob(tenant_, "DELETE /v2.0/security-groups/$3");

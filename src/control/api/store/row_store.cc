@@ -79,8 +79,11 @@ void RowStore::LockForUpdate(const Access& access, const RowUpdate& update) {
   if (!update.before && !update.after) return;
   const Resource& resource = update.before ? *update.before : *update.after;
   access.Lock(resource.has_host() ? kClusterLock : resource.project().number(), true);
-  // A step of a deletion excludes new references, as the whole deletion does.
-  if (update.before && update.after && update.after->deletion_revision() == 0) return;
+  // A step of a deletion excludes new references, as the whole deletion does, and so does the end of sharing.
+  if (update.before && update.after && update.after->deletion_revision() == 0 &&
+      (update.after->qos_policy().shared() || !update.before->qos_policy().shared())) {
+    return;
+  }
   access.Lock(GetIdLock(resource), true);
   if (resource.has_project_settings()) {
     access.Lock(GetKeyLock(Index::kName, HashText(resource.name(), Resource::kProjectSettings), 0), true);

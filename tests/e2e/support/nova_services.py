@@ -17,6 +17,7 @@ objects.register_all()
 config.parse_args(["nova", "--config-file", "nova.conf"])
 log.setup(conf.CONF, "nova")
 
+from nova.objects import migrate_data  # noqa: E402
 from nova.virt import fake  # noqa: E402 (needs the registered objects)
 
 
@@ -28,7 +29,17 @@ def spawn_once_plugged(driver: Any, request_context: Any, instance: Any, *argume
     fake.FakeDriver.spawn(driver, request_context, instance, *arguments, **options)
 
 
+def check_destination(driver: Any, request_context: Any, instance: Any, *arguments: Any, **options: Any) -> Any:
+    """Put `os_vif_delegation` into each binding's profile, as the libvirt driver does."""
+    data = fake.FakeDriver.check_can_live_migrate_destination(driver, request_context, instance, *arguments, **options)
+    data.vifs = migrate_data.VIFMigrateData.create_skeleton_migrate_vifs(instance.get_network_info())
+    for vif in data.vifs:
+        vif.supports_os_vif_delegation = True
+    return data
+
+
 fake.FakeLiveMigrateDriver.spawn = spawn_once_plugged
+fake.FakeLiveMigrateDriver.check_can_live_migrate_destination = check_destination
 for topic, host in [("conductor", "control"), ("scheduler", "control"), *(("compute", name) for name in sys.argv[1:])]:
     service.Service.create(binary=f"nova-{topic}", topic=topic, host=host).start()
 host_mapping.discover_hosts(context.get_admin_context())

@@ -26,6 +26,8 @@ Profile ReadProfile(const std::string& field, const json::value* value) {
     profile.udp_address = endpoint.ToString();
   }
   profile.migrating_to = fields.TakeNonEmptyText("migrating_to").value_or("");
+  fields.TakeBoolean(
+      "os_vif_delegation");  // Nova's libvirt driver sends it in each live migration; it has no effect on `tap`.
   fields.Finish();
   return profile;
 }

@@ -5,6 +5,8 @@
 #include <linux/sock_diag.h>
 #include <sys/socket.h>
 
+#include <mutex>
+
 #include "common/logging.h"
 
 namespace epochwall::vswitch {
@@ -14,11 +16,48 @@ constexpr Duration kCacheTime = 50ms;
 constexpr Duration kTranslationCacheTime = 1s;
 constexpr Duration kIdleTranslationCacheTime = 2s;
 constexpr Duration kIdleTranslationRetention = 60s;
-// Each probe may take an entry of the host's connection tracking for 30 s.
+// Each of a turn's two probes may take an entry of the host's connection tracking for 30 s.
 constexpr Duration kDebtPerProbe = 20ms;
 constexpr Duration kMaxProbeDebt = 1s;
 // Of every network namespace. Without it the kernel would skip the sockets with SO_BINDTODEVICE.
 constexpr uint32_t kLoopbackInterfaceIndex = 1;
+
+// What the frames' own probes have found. Any worker sends a port's frames, and only the first reports its status.
+class FrameTranslations {
+ public:
+  void SetFlow(Instant now, Endpoint address, const std::optional<UdpFlow>& flow) {
+    const std::lock_guard lock(mutex_);
+    if (std::has_single_bit(entries_.size()))
+      absl::erase_if(entries_,
+                     [&](const auto& each) { return each.second.use_time + kIdleTranslationRetention < now; });
+    if (flow && flow->destination != address) {
+      entries_[address] = {*flow, now};
+    } else {
+      entries_.erase(address);
+    }
+  }
+  std::optional<UdpFlow> FindFlow(Instant now, Endpoint address) {
+    const std::lock_guard lock(mutex_);
+    const auto found = entries_.find(address);
+    if (found == entries_.end()) return std::nullopt;
+    found->second.use_time = now;
+    return found->second.flow;
+  }
+
+ private:
+  struct Entry {
+    UdpFlow flow;
+    Instant use_time;
+  };
+
+  std::mutex mutex_;
+  absl::flat_hash_map<Endpoint, Entry> entries_;
+};
+
+FrameTranslations& GetFrameTranslations() {
+  static FrameTranslations translations;
+  return translations;
+}
 
 }  // namespace
 
@@ -57,7 +96,8 @@ bool ListenerProbe::HasSocket(UdpFlow flow) {
   return response.header.nlmsg_type != NLMSG_ERROR || response.body.error != -ENOENT;
 }
 
-// A probe with the frames' 5-tuple would fix their translation before the hypervisor has installed its rule.
+// A probe with the frames' 5-tuple would fix their translation before the hypervisor has installed its rule. So one
+// has only their source address and one only their source port, and a rule that needs both shows with the first frame.
 bool ListenerProbe::HasTranslatedListener(Endpoint address) {
   if (!socket_.is_open()) return false;
   const Instant now = BootClock::now();
@@ -66,8 +106,11 @@ bool ListenerProbe::HasTranslatedListener(Endpoint address) {
     probe_debt_time_ = std::max(probe_debt_time_, now) + kDebtPerProbe;
     // The cache lasts for a turn of all addresses, so that the first ones cannot use up the probes.
     const Duration turn_time = kDebtPerProbe * static_cast<int64_t>(2 * idle_translations_.size());
-    translation = {FindNatTranslation({{source_.address, 0}, address}),
-                   now + std::max(kIdleTranslationCacheTime, turn_time)};
+    translation.expiry_time = now + std::max(kIdleTranslationCacheTime, turn_time);
+    const auto is_translated = [&] { return translation.flow && translation.flow->destination != address; };
+    translation.flow = FindNatTranslation({{source_.address, 0}, address});
+    if (!is_translated()) translation.flow = FindNatTranslation({{0, source_.port}, address});
+    if (!is_translated()) translation.flow = GetFrameTranslations().FindFlow(now, address);
   }
   return translation.flow && translation.flow->destination != address && MayHaveTranslatedListener(translation.flow);
 }
@@ -80,8 +123,10 @@ bool ListenerProbe::MayHaveListener(Endpoint address) {
   if (now < expiry_time) return true;
   if (!HasSocket({source_, address})) {
     Translation& translation = translations_[key];
-    if (now >= translation.expiry_time)
+    if (now >= translation.expiry_time) {
       translation = {FindNatTranslation({source_, address}), now + kTranslationCacheTime};
+      GetFrameTranslations().SetFlow(now, address, translation.flow);
+    }
     if (!MayHaveTranslatedListener(translation.flow)) return false;
   }
   expiry_time = now + kCacheTime;

@@ -47,7 +47,8 @@ std::optional<UdpFlow> FindNatTranslation(UdpFlow flow) {
   if (!probe.is_open() || !BindProbe(probe, flow.source.port) ||
       setsockopt(probe.get(), IPPROTO_IP, IP_OPTIONS, kRecordRoute.data(), kRecordRoute.size()) != 0 ||
       setsockopt(probe.get(), SOL_SOCKET, SO_TIMESTAMPING, &kTimestampFlags, sizeof kTimestampFlags) != 0 ||
-      !SendEmptyDatagram(probe, flow.source.address, flow.destination))
+      !SendEmptyDatagram(probe, flow.source.address != 0 ? flow.source.address : GenerateLoopbackAddress(),
+                         flow.destination))
     return std::nullopt;
   std::array<uint8_t, ETHER_HDR_LEN + packet::kIpv4HeaderSize + kRecordRoute.size() + packet::kUdpHeaderSize> frame{};
   if (recv(probe.get(), frame.data(), frame.size(), MSG_ERRQUEUE) != std::ssize(frame)) return std::nullopt;

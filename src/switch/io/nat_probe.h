@@ -17,7 +17,8 @@ struct UdpFlow {
 
 // Returns `flow` as it is after NAT, or nothing if that is unknown: the kernel withholds the headers, or the probe
 // cannot have the same 5-tuple. Connection tracking keeps the first translation of a 5-tuple, even if the rules change
-// afterwards, so call it only when a datagram of `flow` is sent, or with a source port of 0, which takes any.
+// afterwards, so call it only when a datagram of `flow` is sent, or with a source address or port of 0, which takes
+// any.
 std::optional<UdpFlow> FindNatTranslation(UdpFlow flow);
 
 }  // namespace epochwall::vswitch

@@ -3,12 +3,15 @@
 import subprocess
 from collections.abc import Callable
 
+import pytest
+
 from support.api import ApiClient
 from support.attachment import attach_port
 from support.cluster import Cluster
 from support.namespace_vm import AttachVm
 from support.network import PrivateNetwork
-from support.vm import Tenant
+from support.packets import build_udp
+from support.vm import Tenant, send_until_delivered
 from support.waiting import wait_until
 
 
@@ -53,6 +56,27 @@ def test_status_follows_the_socket_and_the_host(start_cluster: Callable[..., Clu
         assert statuses[0] != "DOWN" and statuses[1] != "ACTIVE", f"after the loss of {name}"
         cluster.start_nodes(name)
         cluster.wait_until_healthy(name)
+
+
+@pytest.mark.parametrize("matches_address", [False, True])
+def test_a_port_behind_a_nat_rule_for_the_vm_link_is_active(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], matches_address: bool) -> None:
+    cluster = start_cluster(1, "--workers", 2)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    vm, peer = (tenant.create_vm(0, [group_id]) for _ in range(2))
+    cluster.admin.update_resource("port", vm.id, **{"binding:profile": {"udp_address": "127.0.0.9:9"}})
+    wait_for_status(cluster.admin, vm.id, "DOWN")
+    link_address, link_port = vm.vm_link.split(":")
+    match = f"udp sport {link_port}" + (f" ip saddr {link_address}" if matches_address else "")
+    subprocess.run(["nft", "-f", "-"], text=True, check=True, input=(
+        "add table ip vm\nadd chain ip vm output { type nat hook output priority 0; }\n"
+        f"add rule ip vm output ip daddr 127.0.0.9 {match} dnat to %s:%d\n" % vm.socket.getsockname()))
+    if matches_address:
+        send_until_delivered(peer, vm, build_udp(peer.address, vm.address, 700, 80))
+    wait_for_status(cluster.admin, vm.id, "ACTIVE")
+    vm.socket.close()
+    wait_for_status(cluster.admin, vm.id, "DOWN")
 
 
 def test_a_port_behind_nat_is_active(private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:

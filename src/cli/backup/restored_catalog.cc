@@ -39,7 +39,7 @@ class CatalogBuilder {
       fleet_.RenumberPort(log);
       result_.catalog.LoadRow(MakeKey(RowType::kResource, log.number()), log.SerializeAsString());
     }
-    QuarantineAssignments(live_.fleet, IsFleetCurrent() && !IsForeign(), epoch_, result_.catalog, result_.notes);
+    QuarantineAssignments(live_, IsFleetCurrent() && !IsForeign(), epoch_, result_.catalog, result_.notes);
     UpdateTimestamps();
     PublishLinkSettings();  // Afterwards, because it changes no field that the API shows.
     if (live_.catalog != nullptr) AddKeyTombstones(*live_.catalog, result_.catalog);

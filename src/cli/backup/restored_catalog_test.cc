@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "control/api/resources/assignment_updates.h"
 #include "control/api/resources/quarantine.h"
 #include "control/sequencer/store_format.h"
 #include "tests/fixtures/api/catalog_client.h"
@@ -137,8 +138,11 @@ class RestoredAssignmentsTest : public ::testing::Test {
   size_t CountAssignments() const { return FleetState::FromCatalog(cluster.catalog).assignments.size(); }
   // Returns how many changes that sends to switches.
   int EndQuarantines() {
+    EXPECT_TRUE(cluster.catalog.EndQuarantines(api::ListQuarantines(cluster.catalog.GetRows())).has_value());
+    const uint64_t project = api::ListPendingAssignments(cluster.catalog.GetRows(), 1).at(0).project;
     const proto::LogRecord record =
-        cluster.catalog.EndQuarantines(api::ListQuarantines(cluster.catalog.GetRows())).value();
+        cluster.catalog.Execute(*api::MakeAssignmentStepRequest(project), api::MakeTestTime(cluster.time))
+            .record.value();
     return record.deltas().empty() ? 0 : record.deltas(0).changes_size();
   }
   int AllocateAddress() {
@@ -172,6 +176,32 @@ TEST_F(RestoredAssignmentsTest, EveryAssignmentWaitsIfLaterEpochsMayBeLost) {
   EXPECT_EQ(CountAssignments(), 0);
   EXPECT_EQ(EndQuarantines(), 2);
   EXPECT_EQ(CountAssignments(), 2);
+}
+
+TEST(RestoredCatalogTest, QuarantineLastsUnlessNoPublicAddressCanHaveBeenInUse) {
+  TestCluster cluster("own");
+  const proto::Backup backup = cluster.CreateBackup();
+  const auto is_quarantined = [&] { return api::IsInRestoreQuarantine(cluster.catalog.GetRows(), 0); };
+  const auto allocate_address = [&] {
+    cluster.Call(R"(POST /v2.0/networks {"network": {"id": "$11", "router:external": true}})");
+    cluster.Call(R"(POST /v2.0/subnets {"subnet": {"network_id": "$11", "cidr": "203.0.113.0/24"}})");
+    cluster.Call(R"(POST /v2.0/floatingips {"floatingip": {"id": "$31", "floating_network_id": "$11"}})");
+  };
+  cluster.Restore(backup);
+  EXPECT_FALSE(is_quarantined());
+  allocate_address();
+  for (int count = 0; count < 2; ++count) {
+    cluster.Restore(backup);
+    EXPECT_TRUE(is_quarantined()) << count;
+  }
+  cluster.catalog.EndQuarantines(api::ListQuarantines(cluster.catalog.GetRows()));
+  allocate_address();
+  for (const char* request : {"DELETE /v2.0/floatingips/$31", "DELETE /v2.0/networks/$11"}) cluster.Call(request);
+  cluster.Restore(backup);
+  EXPECT_TRUE(is_quarantined());
+  cluster.LoseStore();
+  cluster.Restore(backup);
+  EXPECT_TRUE(is_quarantined());
 }
 
 TEST(RestoredCatalogTest, RollbackDoesNotOverwriteAHostWithTheNumberOfADeletedGroup) {

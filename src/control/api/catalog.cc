@@ -2,7 +2,6 @@
 
 #include "control/api/catalog_state.h"
 #include "control/api/delta_builder.h"
-#include "control/api/history/changes.h"
 #include "control/api/history/record_projects.h"
 #include "control/api/history/restore_record.h"
 #include "control/api/history/retention.h"
@@ -11,6 +10,7 @@
 #include "control/api/placement/placement_upgrade.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/networks.h"
+#include "control/api/resources/public_addresses.h"
 #include "control/api/resources/quarantine.h"
 #include "control/api/store/cluster_version_row.h"
 #include "control/api/store/former_hosts.h"
@@ -22,6 +22,19 @@ namespace {
 // Whether the encoded LogRecord `record` adds the history row of `project` for `epoch`.
 bool HasHistoryRow(std::string_view record, uint64_t project, Epoch epoch) {
   return std::ranges::count(ListProjectsOfRecord(record, epoch), TenantId{project}) > 0;
+}
+
+// Release 0.4.0 has sent them to switches without those. Any beyond the limit are sent with their next change.
+void AddRoutersWithDisabledInterfaces(const RowStore& store, DeltaBuilder& builder) {
+  constexpr uint64_t kMaxReadBytes = 4 << 20;
+  const uint64_t max_accessed_bytes = store.GetAccessedBytes() + kMaxReadBytes;
+  for (const uint64_t number : store.GetIndex().List(Index::kProject, Resource::kRouter, std::nullopt)) {
+    if (store.GetAccessedBytes() > max_accessed_bytes) return;
+    proto::ResourceChange creation;
+    const Resource& router = *creation.mutable_after() = store.GetResource(number);
+    if (!std::ranges::all_of(router.router().interfaces(), std::bind_front(IsInterfaceUp, std::cref(router))))
+      builder.Add(creation);
+  }
 }
 
 }  // namespace
@@ -64,8 +77,9 @@ proto::LogRecord Catalog::RaiseClusterVersion() {
   WriteClusterVersion(edit, policy::kClusterVersion);
   DeltaBuilder builder;
   builder.AddClusterVersion(policy::kClusterVersion);
+  AddRoutersWithDisabledInterfaces(state_->store, builder);
   proto::LogRecord record;
-  *record.add_deltas() = builder.Finish().front();
+  for (proto::ScopeDelta& delta : builder.Finish()) *record.add_deltas() = std::move(delta);
   CompleteRecord(edit, 0, record);
   state_->AddUnconfirmedEdit(edit);
   return record;
@@ -84,22 +98,13 @@ proto::LogRecord Catalog::RecordDeliveredEvents(const DeliveredEvents& events) {
 
 std::optional<proto::LogRecord> Catalog::EndQuarantines(const std::vector<Quarantine>& quarantines) {
   const PriorityMutex::Guard guard(state_->database.mutex(), false);
-  if (state_->database.HasWrites()) return std::nullopt;
   const Caller caller{kOperatorTenant};
   Edit edit(state_->store, caller, state_->random, {.epoch = state_->head_epoch + 1});
-  // The end of a restore's quarantine rewrites a project's ports. The caller repeats those that remain.
-  constexpr uint64_t kMaxAccessedBytes = 1 << 20;
-  const uint64_t max_accessed_bytes = state_->store.GetAccessedBytes() + kMaxAccessedBytes;
-  edit.RemoveAccessLimit();
-  for (const Quarantine& quarantine : quarantines) {
-    if (state_->store.GetAccessedBytes() < max_accessed_bytes) EndQuarantine(edit, quarantine);
-  }
-  DeltaBuilder builder;
-  for (const proto::ResourceChange& change : ListResourceChanges(state_->store, edit.FinalizeChanges()))
-    builder.Add(change);
-  edit.WriteCounter();
+  const RowVersion version = state_->database.GetVersion(nullptr);
+  for (const Quarantine& quarantine : quarantines)
+    EndQuarantine(edit, quarantine, [&](std::string_view key) { return !version.IsCurrent(key); });
+  if (edit.FinalizeChanges().empty()) return std::nullopt;
   proto::LogRecord record;
-  for (proto::ScopeDelta& delta : builder.Finish()) *record.add_deltas() = std::move(delta);
   CompleteRecord(edit, 0, record);
   state_->AddUnconfirmedEdit(edit);
   return record;

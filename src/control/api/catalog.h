@@ -120,7 +120,7 @@ class Catalog {
   proto::LogRecord RaiseClusterVersion();
   // Executes an epoch without deltas. See store/instance_ports.h.
   proto::LogRecord RecordDeliveredEvents(const DeliveredEvents& events);
-  // The same, for resources/quarantine.h. Returns nothing while a background write runs, which may renew a quarantine.
+  // The same, for resources/quarantine.h. Returns nothing if none has ended; a background write may be renewing one.
   std::optional<proto::LogRecord> EndQuarantines(const std::vector<Quarantine>& quarantines);
   // Undoes the background writes in progress, as Apply() and RollBack() also do.
   void CancelWrites();

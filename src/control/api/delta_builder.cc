@@ -6,6 +6,7 @@
 #include "control/api/resources/compiled_port.h"
 #include "control/api/resources/link_settings.h"
 #include "control/api/resources/logs.h"
+#include "control/api/resources/public_addresses.h"
 #include "control/api/resources/qos_bindings.h"
 #include "control/api/resources/qos_rules.h"
 #include "control/api/resources/quotas.h"
@@ -18,15 +19,19 @@ namespace {
 proto::Router CompileRouter(const Resource& resource) {
   proto::Router router;
   router.set_number(resource.number());
-  if (resource.router().admin_state_down()) return router;
-  for (const auto& interface : resource.router().interfaces()) {
-    if (!interface.admin_state_down()) *router.add_interfaces() = interface.policy();
+  const proto::RouterResource& settings = resource.router();
+  for (const auto& interface : settings.interfaces()) {
+    *(IsInterfaceUp(resource, interface) ? router.add_interfaces() : router.add_disabled_interfaces()) =
+        interface.policy();
   }
-  *router.mutable_routes() = resource.router().routes();
+  *router.mutable_routes() = settings.routes();
+  for (const auto& each : settings.snat_addresses()) router.add_snat_addresses(each.address());
+  for (const auto& each : settings.released_snat_addresses())
+    router.add_released_snat_addresses(each.fixed_ip().address());
   return router;
 }
 
-// Those that switches have, by number. None ever changes under its number.
+// Those that switches have, by number.
 std::map<uint64_t, const proto::Assignment*> CompileAssignments(const Resource& resource) {
   std::map<uint64_t, const proto::Assignment*> assignments;
   const auto add = [&](const proto::Assignment& assignment) {
@@ -151,7 +156,8 @@ void DeltaBuilder::AddAssignments(const proto::ResourceChange& change) {
     if (!after.contains(number)) AddChange(change.before(), kDeletions).set_delete_assignment(number);
   }
   for (const auto& [number, assignment] : after) {
-    if (!before.contains(number)) *AddChange(change.after(), kPuts).mutable_put_assignment() = *assignment;
+    if (const auto found = before.find(number); found == before.end() || !AreEqual(*found->second, *assignment))
+      *AddChange(change.after(), kPuts).mutable_put_assignment() = *assignment;
   }
 }
 

@@ -9,6 +9,7 @@
 #include "control/api/identity/identity.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/address_claims.h"
+#include "control/api/resources/assignment_updates.h"
 #include "control/api/resources/cluster.h"
 #include "control/api/resources/discovery.h"
 #include "control/api/resources/listing.h"
@@ -171,6 +172,7 @@ proto::OperationResult Router::WriteVersion1(Edit& edit, const Call& call) const
   if (call.HasPath({"v1", "removed-nodes"})) return AddRemovedNodes(edit, GetRelays(edit.GetStore()), call);
   if (call.HasPath({"v1", "relays"})) return WriteRelays(edit, GetRelays(edit.GetStore()), call);
   if (call.HasPath({"v1", "rollback"})) return ExecuteRollback(edit, call);
+  if (IsAssignmentStep(edit, call)) return ExecuteAssignmentStep(edit, call);
   call.ThrowUnknownPath();
 }
 

@@ -51,5 +51,18 @@ TEST_F(QuarantineTimerTest, FailoverStartsTheTimeAgain) {
   ExpectWholeQuarantine();
 }
 
+TEST_F(QuarantineTimerTest, ControllerRunsTheStepsOfAPendingProject) {
+  constexpr char kLaterNetworkId[] = "00000000-0000-4000-8000-000000000003";
+  Call("POST", "/v2.0/networks",
+       fmt::format(R"({{"network": {{"id": "{}", "router:external": true}}}})", kLaterNetworkId));
+  Call("POST", "/v2.0/routers",
+       fmt::format(R"({{"router": {{"external_gateway_info": {{"network_id": "{}"}}}}}})", kLaterNetworkId));
+  Call("POST", "/v2.0/subnets",
+       fmt::format(R"({{"subnet": {{"network_id": "{}", "cidr": "192.0.2.0/24"}}}})", kLaterNetworkId));
+  RunFor(1s);
+  const std::string routers = WaitForResponse(Submit(GetActiveIndex(), "GET", "/v2.0/routers", "")).body;
+  EXPECT_NE(routers.find("192.0.2.2"), std::string::npos) << routers;
+}
+
 }  // namespace
 }  // namespace epochwall::sequencer::testing

@@ -3,12 +3,14 @@
 #include <fmt/format.h>
 
 #include "common/logging.h"
+#include "control/api/resources/assignment_updates.h"
 
 namespace epochwall::sequencer {
 namespace {
 
 // Longer than a step takes, so a request that is still running is left alone.
 constexpr Duration kCheckInterval = 3s;
+constexpr size_t kMaxConcurrentStepCount = 8;
 
 std::shared_ptr<api::ParsedRequest> MakeRequest(const api::NetworkTransition& transition, std::string token) {
   const auto request = std::make_shared<api::ParsedRequest>(
@@ -25,11 +27,24 @@ std::shared_ptr<api::ParsedRequest> MakeRequest(const api::NetworkTransition& tr
 
 }  // namespace
 
+void TransitionResumer::SubmitAssignmentSteps(Instant now) {
+  if (outstanding_step_count_ > 0) return;
+  std::vector<api::PendingAssignments> steps =
+      api::ListPendingAssignments(log_.replica().catalog().GetRows(), kMaxConcurrentStepCount);
+  if (steps == submitted_steps_ && now < step_retry_time_) return;  // They have failed.
+  submitted_steps_ = steps;
+  step_retry_time_ = now + kCheckInterval;
+  outstanding_step_count_ = steps.size();
+  for (const api::PendingAssignments& step : steps)
+    submit_(now, api::MakeAssignmentStepRequest(step.project), [this] { --outstanding_step_count_; });
+}
+
 Instant TransitionResumer::Poll(Instant now) {
   if (!log_.IsActive()) {
     previous_transitions_.clear();
     return Instant::max();
   }
+  SubmitAssignmentSteps(now);
   if (now < next_check_time_) return next_check_time_;
   next_check_time_ = now + kCheckInterval;
   if (outstanding_count_ > 0) return next_check_time_;

@@ -23,7 +23,8 @@ void AssignmentTable::VisitByPrivateAddress(NetworkId network, const IpAddress& 
   address_keys_.VisitFrom({network, assigned_address, 0}, [&](const AddressKey& key) {
     const auto& [key_network, key_address, number] = key;
     if (key_network != network || key_address != assigned_address) return false;
-    visit(*Find(number));
+    if (const Assignment& assignment = *Find(number); !assignment.is_suspended && !assignment.is_draining)
+      visit(assignment);
     return true;
   });
 }

@@ -31,6 +31,8 @@ struct Assignment {
   // A block of SNAT ports. With a count of 0, the assignment has the whole public address.
   uint16_t first_l4_port = 0;
   uint16_t l4_port_count = 0;
+  bool is_suspended = false;  // See IsCarried in receivers.h.
+  bool is_draining = false;   // It keeps its connections, and gets no new ones.
 };
 
 class AssignmentTable {
@@ -39,7 +41,7 @@ class AssignmentTable {
 
   // These two return null if there is none.
   const Assignment* Find(uint64_t number) const;
-  // Prefers a floating IP to a block.
+  // Prefers a floating IP to a block. This and the next omit the assignments that are suspended or draining.
   const Assignment* FindByPrivateAddress(NetworkId network, const IpAddress& address) const;
   void VisitByPrivateAddress(NetworkId network, const IpAddress& address,
                              absl::FunctionRef<void(const Assignment&)> visit) const;

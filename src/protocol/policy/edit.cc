@@ -150,14 +150,28 @@ IpAddress DecodeAddress(std::string_view field, std::string_view bytes) {
   throw InvalidDelta(fmt::format("{} has {} bytes, not 4 or 16", field, bytes.size()));
 }
 
+Router::Interface DecodeInterface(const proto::Router::Interface& message) {
+  return {DecodePrefix("router.subnet", message.subnet()), DecodeId<NetworkId>("router.network", message.network()),
+          DecodeAddress("router.address", message.address()), message.mac_address()};
+}
+
+void EncodeInterface(const Router::Interface& interface, proto::Router::Interface& message) {
+  message.set_network(ToNumber(interface.network));
+  message.set_subnet(interface.subnet.Encode());
+  message.set_address(interface.address.Encode());
+  message.set_mac_address(interface.mac_address);
+}
+
 std::shared_ptr<const Router> DecodeRouter(const proto::Router& message) {
   const auto router = std::make_shared<Router>();
   router->number = DecodeId<uint64_t>("router.number", message.number());
-  for (const proto::Router::Interface& interface : message.interfaces()) {
-    router->interfaces.push_back({DecodePrefix("router.subnet", interface.subnet()),
-                                  DecodeId<NetworkId>("router.network", interface.network()),
-                                  DecodeAddress("router.address", interface.address()), interface.mac_address()});
-  }
+  for (const auto& interface : message.interfaces()) router->interfaces.push_back(DecodeInterface(interface));
+  for (const auto& interface : message.disabled_interfaces())
+    router->disabled_interfaces.push_back(DecodeInterface(interface));
+  for (const std::string& bytes : message.snat_addresses())
+    router->snat_addresses.push_back(DecodeAddress("router.snat_addresses", bytes));
+  for (const std::string& bytes : message.released_snat_addresses())
+    router->released_snat_addresses.push_back(DecodeAddress("router.released_snat_addresses", bytes));
   for (const proto::Router::Route& route : message.routes()) {
     router->routes.push_back(
         {DecodePrefix("router.destination", route.destination()), DecodeAddress("router.next_hop", route.next_hop())});
@@ -172,7 +186,9 @@ Assignment DecodeAssignment(const proto::Assignment& message) {
           DecodeAddress("assignment.private_address", message.private_address()),
           DecodeAddress("assignment.public_address", message.public_address()),
           DecodeBounded<uint16_t>("assignment.first_l4_port", message.first_l4_port()),
-          DecodeBounded<uint16_t>("assignment.l4_port_count", message.l4_port_count())};
+          DecodeBounded<uint16_t>("assignment.l4_port_count", message.l4_port_count()),
+          message.is_suspended(),
+          message.is_draining()};
 }
 
 std::unique_ptr<Host> DecodeHost(const proto::Host& message) {
@@ -404,13 +420,11 @@ void EncodeRule(const Rule& rule, proto::Rule& message) {
 
 void EncodeRouter(const Router& router, proto::Router& message) {
   message.set_number(router.number);
-  for (const Router::Interface& interface : router.interfaces) {
-    proto::Router::Interface& encoded = *message.add_interfaces();
-    encoded.set_network(ToNumber(interface.network));
-    encoded.set_subnet(interface.subnet.Encode());
-    encoded.set_address(interface.address.Encode());
-    encoded.set_mac_address(interface.mac_address);
-  }
+  for (const auto& interface : router.interfaces) EncodeInterface(interface, *message.add_interfaces());
+  for (const auto& interface : router.disabled_interfaces)
+    EncodeInterface(interface, *message.add_disabled_interfaces());
+  for (const IpAddress& address : router.snat_addresses) message.add_snat_addresses(address.Encode());
+  for (const IpAddress& address : router.released_snat_addresses) message.add_released_snat_addresses(address.Encode());
   for (const Router::ExtraRoute& route : router.routes) {
     proto::Router::Route& encoded = *message.add_routes();
     encoded.set_destination(route.destination.Encode());
@@ -425,6 +439,8 @@ void EncodeAssignment(const Assignment& assignment, proto::Assignment& message) 
   message.set_public_address(assignment.public_address.Encode());
   message.set_first_l4_port(assignment.first_l4_port);
   message.set_l4_port_count(assignment.l4_port_count);
+  message.set_is_suspended(assignment.is_suspended);
+  message.set_is_draining(assignment.is_draining);
 }
 
 void EncodeHost(const Host& host, proto::Host& message) {

@@ -11,6 +11,25 @@ bool IsRoutableAddress(const IpAddress& address) {
   return first_byte != 0 && first_byte != 127 && first_byte < 224 && address.low >> 16 != 0xa9fe;
 }
 
+// The extra routes of length 0 that apply to a destination.
+struct DefaultRoute {
+  std::optional<Route> route;
+  bool is_disabled = false;  // One has its next hop behind a disabled interface.
+};
+
+// Nothing unless IsOutsideAddress.
+std::optional<DefaultRoute> FindDefaultRoute(const ReceiverQuery& query) {
+  const auto& [tenant, source, source_address, destination] = query;
+  if (!IsRoutableAddress(destination)) return std::nullopt;
+  const std::optional<Route> route = tenant.route_table().FindRoute(source, source_address, destination);
+  const Port* const owner = tenant.FindPortByAddress(source.network, destination);
+  const int disabled_length = tenant.route_table().GetDisabledRouteLength(source.network, source_address, destination);
+  if ((route && route->prefix_length > 0) || (owner != nullptr && GetMatchLength(*owner, destination) > 0) ||
+      disabled_length > 0)
+    return std::nullopt;
+  return DefaultRoute{route, disabled_length == 0};
+}
+
 }  // namespace
 
 std::optional<Route> FindSelectedRoute(const ReceiverQuery& query) {
@@ -49,22 +68,25 @@ bool CanReceiveFrom(const ReceiverQuery& query, const Port* port) {
           query.tenant.route_table().ConnectsPorts(query.source, *port, {query.source_address, query.destination}));
 }
 
-bool IsOutsideAddress(const ReceiverQuery& query) {
-  const auto& [tenant, source, source_address, destination] = query;
-  if (!IsRoutableAddress(destination)) return false;
-  const std::optional<Route> route = tenant.route_table().FindRoute(source, source_address, destination);
-  const Port* const owner = tenant.FindPortByAddress(source.network, destination);
-  return (!route || route->prefix_length == 0) && (owner == nullptr || GetMatchLength(*owner, destination) == 0);
+bool IsOutsideAddress(const ReceiverQuery& query) { return FindDefaultRoute(query).has_value(); }
+
+bool IsRoutedOutside(const ReceiverQuery& query) {
+  const std::optional<DefaultRoute> found = FindDefaultRoute(query);
+  if (!found) return false;
+  if (!found->route) return !found->is_disabled;
+  const Port* const next_hop = query.tenant.FindPortByAddress(found->route->interface->network, found->route->next_hop);
+  return next_hop != nullptr && next_hop->id == query.source.id;
+}
+
+bool IsCarried(const Scope& tenant, const Assignment& assignment) {
+  if (!assignment.IsBlock()) return !assignment.is_suspended;
+  return !tenant.route_table().SuspendsSnat(assignment.public_address, assignment.network, assignment.private_address);
 }
 
 const Assignment* FindOutboundAssignment(const ReceiverQuery& query) {
-  const auto& [tenant, source, source_address, destination] = query;
-  const Assignment* const assignment = tenant.assignment_table().FindByPrivateAddress(source.network, source_address);
-  if (assignment == nullptr || !IsOutsideAddress(query)) return nullptr;
-  const std::optional<Route> route = tenant.route_table().FindRoute(source, source_address, destination);
-  if (!route) return assignment;
-  const Port* const next_hop = tenant.FindPortByAddress(route->interface->network, route->next_hop);
-  return next_hop != nullptr && next_hop->id == source.id ? assignment : nullptr;
+  const Assignment* const assignment =
+      query.tenant.assignment_table().FindByPrivateAddress(query.source.network, query.source_address);
+  return assignment != nullptr && IsCarried(query.tenant, *assignment) && IsRoutedOutside(query) ? assignment : nullptr;
 }
 
 }  // namespace epochwall::policy

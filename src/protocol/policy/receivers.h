@@ -28,10 +28,15 @@ bool HasOtherReceiver(const ReceiverQuery& query, PortId excluded);
 bool CanReceiveFrom(const ReceiverQuery& query, const Port* port);
 
 // Whether the destination is a unicast address that no port and no route of the tenant has, other than by a prefix of
-// length 0. Only such an address may open a connection from the outside.
+// length 0. A disabled interface still has its subnet and its routes. Only such an address may open a connection from
+// the outside.
 bool IsOutsideAddress(const ReceiverQuery& query);
-// The assignment through which a new connection leaves the cluster, or null if it does not. The router's gateway is its
-// default route, so only an extra route to another port replaces it.
+// Whether a new connection is for the outside. The router's gateway is its default route, so only an extra route to
+// another port replaces it.
+bool IsRoutedOutside(const ReceiverQuery& query);
+// Whether an enabled router serves `assignment`. Otherwise its connections are blocked, and resume when one does.
+bool IsCarried(const Scope& tenant, const Assignment& assignment);
+// The assignment through which a new connection leaves the cluster, or null if it does not.
 const Assignment* FindOutboundAssignment(const ReceiverQuery& query);
 
 }  // namespace epochwall::policy

@@ -49,22 +49,61 @@ std::span<const Router::ExtraRoute> FindRoutes(const Router& router, const IpAdd
   return {first, last};
 }
 
-size_t CountItems(const Router* router) { return router ? router->interfaces.size() + router->routes.size() : 0; }
+size_t CountItems(const Router* router) {
+  if (router == nullptr) return 0;
+  return router->interfaces.size() + router->disabled_interfaces.size() + router->routes.size() +
+         router->snat_addresses.size() + router->released_snat_addresses.size();
+}
 
-std::set<NetworkId> ListNetworks(const Router* router) {
+std::set<NetworkId> ListNetworks(const Router& router) {
   std::set<NetworkId> networks;
-  if (router == nullptr) return networks;
-  for (const Router::Interface& interface : router->interfaces) networks.insert(interface.network);
+  for (const Router::Interface& interface : router.interfaces) networks.insert(interface.network);
   return networks;
+}
+
+std::set<NetworkId> ListNetworksIfPartlyDisabled(const Router& router) {
+  if (router.disabled_interfaces.empty()) return {};
+  std::set<NetworkId> networks = ListNetworks(router);
+  for (const Router::Interface& interface : router.disabled_interfaces) networks.insert(interface.network);
+  return networks;
+}
+
+std::set<IpAddress> ListSnatAddresses(const Router& router) {
+  std::set<IpAddress> addresses(router.snat_addresses.begin(), router.snat_addresses.end());
+  addresses.insert(router.released_snat_addresses.begin(), router.released_snat_addresses.end());
+  return addresses;
+}
+
+// Either router may be null.
+template <typename Key>
+void ReplaceInIndex(const Router* old_router, const Router* router, std::set<Key> (*list_keys)(const Router&),
+                    PersistentMap<std::pair<Key, uint64_t>, const Router*>& index) {
+  std::vector<std::pair<Key, uint64_t>> erasures;
+  std::vector<std::pair<std::pair<Key, uint64_t>, const Router*>> puts;
+  if (old_router != nullptr) {
+    for (const Key& key : list_keys(*old_router)) erasures.emplace_back(key, old_router->number);
+  }
+  if (router != nullptr) {
+    for (const Key& key : list_keys(*router)) puts.emplace_back(std::pair(key, router->number), router);
+  }
+  index.Update(erasures, puts);
+}
+
+const Router::Interface* FindBySubnet(const std::vector<Router::Interface>& interfaces, const IpAddress& address) {
+  VisitMeter::AddVisits(kVisitsPerSearch);
+  const auto next = std::ranges::upper_bound(interfaces, address, {},
+                                             [](const Router::Interface& each) { return each.subnet.address; });
+  return next != interfaces.begin() && std::prev(next)->subnet.Contains(address) ? &*std::prev(next) : nullptr;
 }
 
 }  // namespace
 
 const Router::Interface* Router::FindInterface(const IpAddress& address) const {
-  VisitMeter::AddVisits(kVisitsPerSearch);
-  const auto next =
-      std::ranges::upper_bound(interfaces, address, {}, [](const Interface& each) { return each.subnet.address; });
-  return next != interfaces.begin() && std::prev(next)->subnet.Contains(address) ? &*std::prev(next) : nullptr;
+  return FindBySubnet(interfaces, address);
+}
+
+const Router::Interface* Router::FindDisabledInterface(const IpAddress& address) const {
+  return FindBySubnet(disabled_interfaces, address);
 }
 
 const Router::Interface* Router::FindInterfaceToPort(OwnedPrefixes& port, const IpAddress& address) const {
@@ -100,6 +139,8 @@ void Router::VisitRoutes(const IpAddress& address, absl::FunctionRef<bool(const 
 
 void Router::BuildIndexes() {
   std::ranges::sort(interfaces, {}, &Interface::subnet);
+  std::ranges::sort(disabled_interfaces, {}, &Interface::subnet);
+  std::ranges::sort(released_snat_addresses);
   std::ranges::sort(routes);
   std::set<uint8_t> lengths;
   for (const ExtraRoute& route : routes) lengths.insert(route.destination.length);
@@ -179,6 +220,45 @@ bool RouteTable::HasRouteToNetwork(const Port& source, const IpAddress& source_a
   return has_match;
 }
 
+int RouteTable::GetDisabledRouteLength(NetworkId network, const IpAddress& source_address,
+                                       const IpAddress& destination) const {
+  int length = -1;
+  disabled_attachments_.VisitFrom({network, 0}, [&](const auto& entry) {
+    if (entry.first.first != network) return false;
+    const Router& router = *entry.second;
+    const auto find_interface = [&](const IpAddress& address) {
+      const Router::Interface* const interface = router.FindInterface(address);
+      return interface != nullptr ? interface : router.FindDisabledInterface(address);
+    };
+    const Router::Interface* const source_interface = find_interface(source_address);
+    if (source_interface == nullptr || source_interface->network != network) return true;
+    if (const Router::Interface* const attached = find_interface(destination))
+      length = std::max<int>(length, attached->subnet.length);
+    router.VisitRoutes(destination, [&](const Router::ExtraRoute& route) {
+      if (route.destination.length > 0 ||
+          (router.FindInterface(source_address) != nullptr && router.FindInterface(route.next_hop) == nullptr))
+        length = std::max<int>(length, route.destination.length);
+      return false;
+    });
+    return true;
+  });
+  return length;
+}
+
+bool RouteTable::SuspendsSnat(const IpAddress& public_address, NetworkId network,
+                              const IpAddress& private_address) const {
+  bool is_suspended = false;
+  snat_routers_.VisitFrom({public_address, 0}, [&](const auto& entry) {
+    if (entry.first.first != public_address) return false;
+    const Router& router = *entry.second;
+    const Router::Interface* const interface = router.FindInterface(private_address);
+    is_suspended = interface == nullptr || interface->network != network ||
+                   std::ranges::binary_search(router.released_snat_addresses, public_address);
+    return false;
+  });
+  return is_suspended;
+}
+
 bool RouteTable::ApplyChanges(const Changes& changes, WorkBudget& budget) {
   bool has_changed = false;
   for (const auto& [number, router] : changes) {
@@ -193,12 +273,9 @@ bool RouteTable::ApplyChanges(const Changes& changes, WorkBudget& budget) {
 }
 
 void RouteTable::ReplaceRouter(uint64_t number, const Router* old_router, const std::shared_ptr<const Router>& router) {
-  std::vector<Attachment> erasures;
-  std::vector<std::pair<Attachment, const Router*>> puts;
-  for (const NetworkId network : ListNetworks(old_router)) erasures.emplace_back(network, number);
-  for (const NetworkId network : ListNetworks(router.get()))
-    puts.emplace_back(Attachment(network, number), router.get());
-  attachments_.Update(erasures, puts);
+  ReplaceInIndex(old_router, router.get(), ListNetworks, attachments_);
+  ReplaceInIndex(old_router, router.get(), ListNetworksIfPartlyDisabled, disabled_attachments_);
+  ReplaceInIndex(old_router, router.get(), ListSnatAddresses, snat_routers_);
   const Changes::value_type put(number, router);
   routers_.Update({&number, 1}, {&put, router ? size_t{1} : 0});
   item_count_ += CountItems(router.get()) - CountItems(old_router);

@@ -35,6 +35,7 @@ struct Router {
 
   bool operator==(const Router&) const = default;
   const Interface* FindInterface(const IpAddress& address) const;
+  const Interface* FindDisabledInterface(const IpAddress& address) const;
   // The interface towards `address` at `port`: that of an attached subnet of the port's network, or that of a route
   // whose next hop is the port. Null if the router does not reach it there.
   const Interface* FindInterfaceToPort(OwnedPrefixes& port, const IpAddress& address) const;
@@ -48,6 +49,10 @@ struct Router {
   std::vector<Interface> interfaces;   // Ascending by subnet. The subnets are disjoint.
   std::vector<ExtraRoute> routes;      // Ascending.
   std::vector<uint8_t> route_lengths;  // Of the destinations, descending and distinct.
+  // These matter only for connections with the outside. See proto::Router.
+  std::vector<Interface> disabled_interfaces;  // Ascending by subnet.
+  std::vector<IpAddress> snat_addresses;
+  std::vector<IpAddress> released_snat_addresses;  // Ascending.
 };
 
 // Valid for as long as the RouteTable is unchanged.
@@ -80,6 +85,12 @@ class RouteTable {
   // Whether `matches` holds for the network at the end of any route, of any length.
   bool HasRouteToNetwork(const Port& source, const IpAddress& source_address, const IpAddress& destination,
                          absl::FunctionRef<bool(NetworkId)> matches) const;
+  // Among the routers of the source's subnet that have a disabled interface: the longest subnet or route that would
+  // lead to `destination`, or -1. A default route counts only if the source's own interface is enabled and its next
+  // hop's not.
+  int GetDisabledRouteLength(NetworkId network, const IpAddress& source_address, const IpAddress& destination) const;
+  // Whether a router has `public_address`, and does not translate `private_address` of `network` to it now.
+  bool SuspendsSnat(const IpAddress& public_address, NetworkId network, const IpAddress& private_address) const;
   // Returns whether any router has changed.
   bool ApplyChanges(const Changes& changes, WorkBudget& budget);
 
@@ -96,7 +107,9 @@ class RouteTable {
 
   PersistentMap<uint64_t, std::shared_ptr<const Router>> routers_;
   PersistentMap<Attachment, const Router*> attachments_;
-  size_t item_count_ = 0;  // Of interfaces and routes.
+  PersistentMap<Attachment, const Router*> disabled_attachments_;  // All of the routers with a disabled interface.
+  PersistentMap<std::pair<IpAddress, uint64_t>, const Router*> snat_routers_;  // By address and number.
+  size_t item_count_ = 0;  // Of interfaces, routes and SNAT addresses.
 };
 
 }  // namespace epochwall::policy

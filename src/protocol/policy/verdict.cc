@@ -3,7 +3,7 @@
 #include <array>
 
 #include "protocol/policy/assignment_number.h"
-#include "protocol/policy/scope.h"
+#include "protocol/policy/receivers.h"
 
 namespace epochwall::policy {
 namespace {
@@ -76,8 +76,13 @@ Verdict ComputeExternalVerdict(const Scope& tenant, const Port* port, const Assi
   const bool is_egress = direction == Direction::kEgress;
   const IpAddress& address = is_egress ? flow.initiator_address : flow.responder_address;
   if (assignment->network != port->network || !assignment->HasPrivateAddress(address) ||
-      (assignment->IsBlock() && !is_egress))
+      (assignment->IsBlock() && !is_egress) || !IsCarried(tenant, *assignment))
     return {VerdictReason::kNoRouter};
+  // A TCP connection cannot move to another peer, so it continues. Any other flow yields to a private destination.
+  if (flow.protocol != IPPROTO_TCP) {
+    const ReceiverQuery query{tenant, *port, address, is_egress ? flow.responder_address : flow.initiator_address};
+    if (!(is_egress ? IsRoutedOutside(query) : IsOutsideAddress(query))) return {VerdictReason::kNoRouter};
+  }
   if (port->disabled) return {VerdictReason::kPortDisabled};
   if (!port->OwnsAddress(address)) return {VerdictReason::kAddressNotOwned};
   const Port outside;

@@ -2,9 +2,11 @@
 
 #include "switch/conntrack/pins.h"
 #include "switch/packet/translation.h"
+#include "switch/pipeline/address_owners.h"
 #include "switch/pipeline/ethernet_ports.h"
 #include "switch/pipeline/outbound_plan.h"
 #include "switch/pipeline/pin_routing.h"
+#include "switch/pipeline/router_hop.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -68,8 +70,13 @@ PortId SelectAssignment(const Context& context, const OutboundPacket& packet, co
   const Slot external_slot = FindExternalEntry(table, slots);
   const PortId used_assignment = external_slot != kNoSlot ? table.GetEntry(external_slot).remote_port : PortId{};
   if (!slots.empty() && !packet.ip.IsSyn()) {
-    if (!packet.key.key.IsTcp() && external_slot != kNoSlot && external_slot == FindPin(table, slots))
-      return used_assignment;
+    if (!packet.key.key.IsTcp() && external_slot != kNoSlot && external_slot == FindPin(table, slots)) {
+      const policy::ReceiverQuery query = MakeReceiverQuery(*packet.port, packet.ip.tuple);
+      if (table.GetEntry(external_slot).IsInitiator() ? IsRoutedOutside(query) : IsOutsideAddress(query))
+        return used_assignment;
+      // Its entry is blocked, and stays so that the peer cannot open the flow in reverse.
+      if (!packet.ip.is_icmp_error && IsEchoToRouter(*packet.port, packet.ip.tuple)) return {};
+    }
     const PortId remote_port = ResolveDestination(context, packet, slots);
     if (HasConnectionOrNote(table.SelectFlow(slots, remote_port)))
       return policy::IsAssignment(remote_port) ? remote_port : PortId{};

@@ -2,8 +2,8 @@
 // executes the plan, and a trace reports it.
 //
 // The outside keeps no entry, so this end's decides alone, and nothing is sent without an entry or a SYN entry. An
-// assignment takes the role of the remote port, so pins (pin_routing.h) keep a connection outside when a route for its
-// address appears, and inside when one disappears.
+// assignment takes the role of the remote port, so pins (pin_routing.h) keep a TCP connection outside when a route for
+// its address appears, and any connection inside when one disappears.
 #pragma once
 
 #include "switch/conntrack/tcp_handshake.h"

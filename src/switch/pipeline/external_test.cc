@@ -126,13 +126,19 @@ TEST_P(FloatingIpTest, OutsideCannotUseAnAddressOfTheTenant) {
   }
 }
 
-TEST_P(FloatingIpTest, NewOwnerOfThePeersAddressGetsOnlyNewConnections) {
+TEST_P(FloatingIpTest, NewOwnerOfThePeersAddressGetsAllButEstablishedTcpConnections) {
   AddFloatingIp();
   ExternalFlow flow = MakeFlow(1);
   ASSERT_TRUE(ConnectOutbound(flow));
   const Vm owner{12, 1, flow.peer.address.ToString()};
   fleet.Commit(1, {owner.PutPort(), owner.PutRule(kIngress)});
-  ExpectUnchanged(flow);
+  if (GetParam().is_tcp) {
+    ExpectUnchanged(flow);
+  } else {
+    EXPECT_FALSE(PassesInbound(flow));
+    SendFromVm(BuildPacket(flow.vm, flow.peer, kTcpAck));
+    EXPECT_EQ(TakePackets(PortId{owner.port}).size(), 1);
+  }
   SendFromVm(BuildPacket(MakeFlow(2).vm, flow.peer, kTcpSyn));
   EXPECT_EQ(TakePackets(PortId{owner.port}).size(), 1);
 }

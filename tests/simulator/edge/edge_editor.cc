@@ -221,7 +221,6 @@ void EdgeEditor::SubmitPolicy(size_t tenant, EdgePolicy next) {
         MakeOperation("PUT", fmt::format("{}s/{}", key, id), Wrap(key, Wrap(field, std::move(value)))));
   };
   if (next.is_router_up != current.is_router_up) {
-    ++next.router_start_count;
     update("router", MakeId(Kind::kRouter, tenant), "admin_state_up", next.is_router_up);
   }
   if (next.has_snat != current.has_snat) {

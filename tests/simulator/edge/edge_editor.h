@@ -27,16 +27,15 @@ struct EdgePolicy {
     size_t association_count = 0;
   };
 
-  // Changes whenever the slot's assignment of that kind ends. Nothing while it has none.
+  // Changes whenever the slot's assignment of that kind ends. Nothing while it has none. A disabled router ends none.
   std::optional<size_t> FindGeneration(size_t slot, AssignmentKind kind) const {
-    if (!is_router_up) return std::nullopt;
-    if (kind == AssignmentKind::kRouted) return router_start_count;
-    if (kind == AssignmentKind::kSnat)
-      return has_snat ? std::optional(router_start_count + snat_start_count) : std::nullopt;
-    return slots[slot].floating_ip ? std::optional(router_start_count + slots[slot].association_count) : std::nullopt;
+    if (kind == AssignmentKind::kRouted) return 0;
+    if (kind == AssignmentKind::kSnat) return has_snat ? std::optional(snat_start_count) : std::nullopt;
+    return slots[slot].floating_ip ? std::optional(slots[slot].association_count) : std::nullopt;
   }
+  // A disabled router blocks as a deny rule does.
   bool AllowsRules(size_t slot, size_t peer, bool is_vm_opener) const {
-    return !(is_vm_opener ? slots[slot].denied_egress : slots[slot].denied_ingress)[peer];
+    return is_router_up && !(is_vm_opener ? slots[slot].denied_egress : slots[slot].denied_ingress)[peer];
   }
   bool HasFloatingAddress(size_t slot, const IpAddress& address) const {
     return is_router_up && slots[slot].floating_ip && floating_addresses[*slots[slot].floating_ip] == address;
@@ -46,7 +45,6 @@ struct EdgePolicy {
   std::array<std::optional<IpAddress>, kFloatingIpCount> floating_addresses;  // Nothing while it is not allocated.
   bool is_router_up = true;
   bool has_snat = true;
-  size_t router_start_count = 0;
   size_t snat_start_count = 0;
 };
 

@@ -7,9 +7,9 @@
 #include "control/api/history/changes.h"
 #include "control/api/history/rollback.h"
 #include "control/api/request/api_error.h"
+#include "control/api/resources/assignment_updates.h"
 #include "control/api/resources/floating_ips.h"
 #include "control/api/resources/ports.h"
-#include "control/api/resources/public_addresses.h"
 #include "control/api/resources/router_interfaces.h"
 #include "control/api/resources/snat.h"
 
@@ -47,6 +47,10 @@ class RouterReverter {
       edit_.Put(port);
     }
     for (const uint64_t number : router_numbers_) RestoreRouter(changes_.at({number, ""}).change);
+    for (const Resource& restored_port : restored_ports) {
+      Resource port = store_.GetResource(restored_port.number());
+      UpdateSnatBlocks(edit_, port, OnExhaustion::kRetryLater);
+    }
     for (const proto::ResourceChange* change : floating_ip_changes) RestoreAssociation(*change);
     return std::move(reverted_);
   }
@@ -65,15 +69,23 @@ class RouterReverter {
   // Returns the changes of the floating IPs that are now free for their former ports. No address is allocated or
   // released.
   std::vector<const proto::ResourceChange*> DisassociateChangedFloatingIps() {
+    std::set<std::string> former_port_ids;
+    for (const auto& [key, net] : changes_) {
+      if (net.change.after().has_floating_ip())
+        former_port_ids.insert(net.change.before().floating_ip().association().port_id());
+    }
     std::vector<const proto::ResourceChange*> result;
     for (const auto& [key, net] : changes_) {
       if (!net.change.before().has_floating_ip() || !net.change.after().has_floating_ip()) continue;
       const auto& before = net.change.before().floating_ip().association();
       const auto& after = net.change.after().floating_ip().association();
-      if ((before.port_id() == after.port_id() &&
-           before.assignment().private_address() == after.assignment().private_address()) ||
-          !IsLastingPort(after.port_id().empty() ? before.port_id() : after.port_id()))
+      if (before.port_id() == after.port_id() &&
+          before.assignment().private_address() == after.assignment().private_address())
         continue;
+      // One whose port has been deleted stays where it is, unless that is another's.
+      const bool must_leave =
+          IsLastingPort(after.port_id()) && (before.port_id().empty() || former_port_ids.contains(after.port_id()));
+      if (!IsLastingPort(before.port_id()) && !must_leave) continue;
       Resource floating_ip = store_.GetResource(net.change.after().number());
       floating_ip.mutable_floating_ip()->clear_association();
       edit_.Put(floating_ip);

@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 
 #include "control/api/request/api_error.h"
-#include "control/api/resources/snat.h"
+#include "control/api/resources/snat_addresses.h"
 #include "control/api/resources/subnets.h"
 #include "control/api/store/cluster_version_row.h"
 
@@ -75,7 +75,7 @@ void ReadGatewayInfo(Edit& edit, FieldReader& fields, Resource& router) {
   if (info == nullptr) return;
   const uint64_t old_network = router.router().external_network().number();
   if (info->is_null() || *info == json::object()) {
-    ReleaseSnatAddresses(edit, old_network, router);
+    ReleaseSnatAddresses(old_network, router);
     router.mutable_router()->clear_external_network();
     return router.mutable_router()->clear_enable_snat();
   }

@@ -60,24 +60,39 @@ const RouterInterface* FindAssignedInterface(const Resource& router, const proto
   return interface != nullptr && interface->policy().network() == assignment.network() ? interface : nullptr;
 }
 
-// Takes the oldest router that joins the two networks.
-void SelectRouter(Edit& edit, const Resource& resource, Association& association) {
-  for (const Resource& router : ListGatewayRouters(edit, resource.project().number())) {
-    const RouterInterface* const interface = FindAssignedInterface(router, association.assignment());
-    if (interface == nullptr ||
-        router.router().external_network().number() != resource.floating_ip().network().number())
-      continue;
-    *association.mutable_router() = MakeReference(router);
-    SetAssignmentActive(edit, resource.project().number(), IsInterfaceUp(router, *interface),
-                        *association.mutable_assignment());
-    return;
-  }
-  throw ApiError(404, "ExternalGatewayForFloatingIPNotFound",
-                 fmt::format("No router joins external network {} to the subnet of port {}.",
-                             resource.floating_ip().network().id(), association.port_id()));
+// The number that the association had when the edit began, or 0. Switches have seen nothing in between.
+uint64_t FindInitialNumber(const Edit& edit, const Resource& resource) {
+  if (resource.epoch() != edit.GetEpoch()) return 0;
+  const auto found =
+      std::ranges::find(edit.GetUndoLog(), MakeKey(RowType::kResource, resource.number()), &UndoEntry::key);
+  if (found == edit.GetUndoLog().end() || !found->value) return 0;
+  const Association initial = ParseRow<Resource>(*found->value).floating_ip().association();
+  const Association& current = resource.floating_ip().association();
+  const bool is_same = initial.port_id() == current.port_id() &&
+                       initial.assignment().private_address() == current.assignment().private_address();
+  return is_same ? initial.assignment().number() : 0;
 }
 
 }  // namespace
+
+bool UpdateFloatingIpRouter(Edit& edit, std::vector<Resource>& routers, Resource& resource) {
+  if (!resource.floating_ip().has_association()) return false;
+  const proto::Reference& network = resource.floating_ip().network();
+  Association& association = *resource.mutable_floating_ip()->mutable_association();
+  const auto [router, is_up] = SelectServingRouter(edit, routers, [&](const Resource& each) {
+    return each.router().external_network().number() == network.number()
+               ? FindAssignedInterface(each, association.assignment())
+               : nullptr;
+  });
+  if (router == nullptr) {
+    throw ApiError(404, "ExternalGatewayForFloatingIPNotFound",
+                   fmt::format("No router joins external network {} to the subnet of port {}.", network.id(),
+                               association.port_id()));
+  }
+  const bool has_moved = association.router().number() != router->number();
+  *association.mutable_router() = MakeReference(*router);
+  return SetAssignmentActive(edit, resource.project().number(), is_up, *association.mutable_assignment()) || has_moved;
+}
 
 void AssociatePort(Edit& edit, const std::string& port_id, const std::optional<IpAddress>& fixed_address,
                    Resource& resource) {
@@ -91,14 +106,15 @@ void AssociatePort(Edit& edit, const std::string& port_id, const std::optional<I
         409, "FloatingIPPortAlreadyAssociated",
         fmt::format("Fixed IP {} of port {} already has floating IP {}.", FormatAddress(address), port_id, other.id()));
   }
-  Association association;
+  Association& association = *resource.mutable_floating_ip()->mutable_association() = {};
   association.set_port_id(port_id);
   proto::Assignment& assignment = *association.mutable_assignment();
   assignment.set_network(port.port().network().number());
   assignment.set_private_address(address);
   assignment.set_public_address(resource.floating_ip().address());
-  SelectRouter(edit, resource, association);
-  *resource.mutable_floating_ip()->mutable_association() = std::move(association);
+  assignment.set_number(FindInitialNumber(edit, resource));
+  std::vector<Resource> routers = ListGatewayRouters(edit, resource.project().number());
+  UpdateFloatingIpRouter(edit, routers, resource);
 }
 
 namespace {
@@ -132,7 +148,8 @@ void RenderFloatingIp(const Resource& resource, FieldWriter& fields) {
   fields.SetTextOrNull("port_id", association.port_id());
   fields.SetTextOrNull("fixed_ip_address", FormatAddress(association.assignment().private_address()));
   fields.SetTextOrNull("router_id", association.router().id());
-  fields.Set("status", association.assignment().number() != 0 ? "ACTIVE" : "DOWN");
+  const proto::Assignment& assignment = association.assignment();
+  fields.Set("status", assignment.number() != 0 && !assignment.is_suspended() ? "ACTIVE" : "DOWN");
 }
 
 }  // namespace
@@ -156,20 +173,15 @@ void DisassociateFloatingIps(Edit& edit, const Resource& port) {
   }
 }
 
-void UpdateFloatingIpsOfRouter(Edit& edit, const Resource& router) {
-  for (const uint64_t number : edit.GetIndex().List(Index::kReference, router.number(), Resource::kFloatingIp)) {
-    Resource resource = edit.GetStore().GetResource(number);
-    Association& association = *resource.mutable_floating_ip()->mutable_association();
-    const RouterInterface* const interface = FindAssignedInterface(router, association.assignment());
+void CheckFloatingIpsOfRouter(const View& view, const Resource& router) {
+  for (const uint64_t number : view.GetIndex().List(Index::kReference, router.number(), Resource::kFloatingIp)) {
+    const Resource resource = view.GetStore().GetResource(number);
     const bool has_gateway = router.router().external_network().number() == resource.floating_ip().network().number();
-    if (interface == nullptr || !has_gateway) {
-      throw ApiError(409, has_gateway ? "RouterInterfaceInUseByFloatingIP" : "RouterExternalGatewayInUseByFloatingIp",
-                     fmt::format("Floating IP {} uses the {} of router {}; disassociate it first.", resource.id(),
-                                 has_gateway ? "interface" : "gateway", router.id()));
-    }
-    if (SetAssignmentActive(edit, resource.project().number(), IsInterfaceUp(router, *interface),
-                            *association.mutable_assignment()))
-      edit.Put(resource);
+    if (has_gateway && FindAssignedInterface(router, resource.floating_ip().association().assignment()) != nullptr)
+      continue;
+    throw ApiError(409, has_gateway ? "RouterInterfaceInUseByFloatingIP" : "RouterExternalGatewayInUseByFloatingIp",
+                   fmt::format("Floating IP {} uses the {} of router {}; disassociate it first.", resource.id(),
+                               has_gateway ? "interface" : "gateway", router.id()));
   }
 }
 

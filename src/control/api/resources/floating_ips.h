@@ -14,7 +14,10 @@ void AssociatePort(Edit& edit, const std::string& port_id, const std::optional<I
 // Throws a 409 if `port` has lost a fixed IP that has a floating IP.
 void CheckFloatingIpsOfPort(const View& view, const Resource& port);
 void DisassociateFloatingIps(Edit& edit, const Resource& port);
-// Throws a 409 if `router` has lost an interface or a gateway that a floating IP uses. Suspends or resumes the others.
-void UpdateFloatingIpsOfRouter(Edit& edit, const Resource& router);
+// Throws a 409 if `router` has lost an interface or a gateway that a floating IP uses.
+void CheckFloatingIpsOfRouter(const View& view, const Resource& router);
+// Selects the router of `resource`, a floating IP, and suspends or resumes it. `routers` are those of
+// ListGatewayRouters, and the result is whether `resource` has changed.
+bool UpdateFloatingIpRouter(Edit& edit, std::vector<Resource>& routers, Resource& resource);
 
 }  // namespace epochwall::api

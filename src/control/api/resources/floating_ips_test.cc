@@ -177,18 +177,6 @@ TEST_F(FloatingIpsTest, DeletedPortIsDisassociatedInTheHistory) {
   EXPECT_TRUE(ListAssignments().empty());
 }
 
-TEST_F(FloatingIpsTest, DisabledRouterOrInterfaceSuspendsTheAssignment) {
-  const std::string interface_id = ListField(tenant_, "/v2.0/ports?device_id=$9", "id");
-  for (const auto& [kind, id] : {std::pair<std::string, std::string>("router", "$9"), {"port", interface_id}}) {
-    const uint64_t number = ListAssignments().at(0).number;
-    Call(fmt::format(R"(PUT /v2.0/{0}s/{1} {{"{0}": {{"admin_state_up": false}}}})", kind, id));
-    EXPECT_TRUE(ListAssignments().empty());
-    EXPECT_EQ(GetFloatingIp().at("status"), "DOWN");
-    Call(fmt::format(R"(PUT /v2.0/{0}s/{1} {{"{0}": {{"admin_state_up": true}}}})", kind, id));
-    EXPECT_GT(ListAssignments().at(0).number, number);
-  }
-}
-
 TEST_F(FloatingIpsTest, ReleasedAddressStaysWithItsProject) {
   Call("DELETE /v2.0/floatingips/$31");
   EXPECT_TRUE(ListAssignments().empty());

@@ -1,5 +1,7 @@
 #include "control/api/resources/networks.h"
 
+#include <fmt/format.h>
+
 #include "common/crypto.h"
 #include "control/api/parsed_request.h"
 #include "control/api/request/api_error.h"
@@ -115,6 +117,18 @@ void UpdateMtu(const Edit& edit, FieldReader& fields, Resource& resource) {
   resource.mutable_network()->set_mtu(EncodeMtu(*mtu));
 }
 
+// It has no ports, which alone these settings would affect.
+void RefuseIneffectiveSettings(const FieldReader& fields, const proto::NetworkResource& network) {
+  if (!network.is_external()) return;
+  if (network.admin_state_down() &&
+      (fields.Peek("admin_state_up") != nullptr || fields.Peek("router:external") != nullptr))
+    ThrowInvalidInput("admin_state_up", "false",
+                      "is not supported on an external network; disable its routers instead");
+  if (const json::value* const mtu = fields.Peek("mtu"); mtu != nullptr && network.mtu() != 0)
+    ThrowInvalidValue("mtu", *mtu,
+                      fmt::format("is not supported on an external network, whose mtu is {}", DecodeMtu(0)));
+}
+
 void UpdateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::NetworkResource& network = *resource.mutable_network();
   if (const auto enabled = fields.TakeBoolean("port_security_enabled"); enabled && !edit.HasCommittedStep()) {
@@ -125,6 +139,7 @@ void UpdateNetwork(Edit& edit, FieldReader& fields, Resource& resource) {
   ReadExternalFlag(edit, fields, resource);
   fields.TakeConstant("is_default", false);
   UpdateMtu(edit, fields, resource);
+  RefuseIneffectiveSettings(fields, network);
   ReadQosPolicyId(edit, fields, resource);
 }
 
@@ -147,15 +162,17 @@ void PrepareNetworkDelete(Edit& edit, const Resource& network) {
 }
 
 void RenderNetwork(const Resource& resource, FieldWriter& fields) {
-  fields.Set("admin_state_up", !resource.network().admin_state_down());
+  // Release 0.4.0 has stored both settings for external networks, where they have no effect.
+  const bool is_external = resource.network().is_external();
+  fields.Set("admin_state_up", is_external || !resource.network().admin_state_down());
   fields.Set("port_security_enabled", !resource.network().port_security_disabled());
   const RowStore* status_store = fields.GetStoreFor("status");
   fields.Set("status", status_store != nullptr && FindUnfinishedTransition(*status_store, resource.number())
                            ? "BUILD"
                            : "ACTIVE");
   fields.Set("shared", false);
-  fields.Set("router:external", resource.network().is_external());
-  fields.Set("mtu", DecodeMtu(resource.network().mtu()));
+  fields.Set("router:external", is_external);
+  fields.Set("mtu", DecodeMtu(is_external ? 0 : resource.network().mtu()));
   RenderQosPolicyId(resource, fields);
   if (const RowStore* store = fields.GetStoreFor("subnets")) {
     json::array ids;

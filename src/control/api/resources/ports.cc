@@ -14,7 +14,6 @@
 #include "control/api/resources/link_settings.h"
 #include "control/api/resources/logs.h"
 #include "control/api/resources/port_bindings.h"
-#include "control/api/resources/public_addresses.h"
 #include "control/api/resources/qos_bindings.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/router_interfaces.h"
@@ -130,16 +129,12 @@ void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
   CheckPortSecurity(port, fields.Peek("security_groups") != nullptr);
 }
 
-void AssignSnatBlocks(Edit& edit, Resource& port) {
-  std::vector<Resource> routers = ListGatewayRouters(edit, port.project().number());
-  UpdateSnatBlocks(edit, routers, port);
-}
-
 void UpdatePort(Edit& edit, FieldReader& fields, Resource& resource) {
   ReadPortFields(edit, fields, resource);
   UpdateRouterOfPort(edit, resource);
   CheckFloatingIpsOfPort(edit, resource);
-  AssignSnatBlocks(edit, resource);
+  const bool requests_blocks = fields.Peek("fixed_ips") != nullptr || fields.Peek("snat_port_count") != nullptr;
+  UpdateSnatBlocks(edit, resource, requests_blocks ? OnExhaustion::kRefuse : OnExhaustion::kRetryLater);
   EnsureDefaultSecurityGroup(edit, resource.project());  // As in Neutron, if the operator has deleted it.
 }
 
@@ -160,7 +155,7 @@ void CreatePort(Edit& edit, FieldReader& fields, Resource& resource) {
     RefuseIfPartlyDeleted(group);
     *port.add_security_groups() = MakeReference(group);
   }
-  AssignSnatBlocks(edit, resource);
+  UpdateSnatBlocks(edit, resource, OnExhaustion::kRefuse);
 }
 
 void PreparePortDelete(Edit& edit, const Resource& port) {

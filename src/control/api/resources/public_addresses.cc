@@ -2,15 +2,11 @@
 
 #include <fmt/format.h>
 
-#include <set>
-
 #include "control/api/request/api_error.h"
-#include "control/api/resources/floating_ips.h"
 #include "control/api/resources/quarantine.h"
 #include "control/api/resources/router_interfaces.h"
-#include "control/api/resources/snat.h"
-#include "control/api/resources/subnet_pools.h"
 #include "control/api/resources/subnets.h"
+#include "control/api/store/cluster_version_row.h"
 #include "protocol/policy/assignment_number.h"
 
 namespace epochwall::api {
@@ -35,29 +31,8 @@ void CheckRequestedAddress(const View& view, const Resource& subnet, const IpAdd
   RefuseIfQuarantined(view.GetStore(), address, project, address.ToString());
 }
 
-// By subnet ID, all that the assignments of a subnet and its ports depend on.
-using SubnetStates = std::set<std::tuple<std::string, std::string, uint64_t, bool, bool>>;
-
-SubnetStates ListSubnetStates(const Resource& router) {
-  SubnetStates states;
-  if (!router.router().has_external_network()) return states;
-  for (const RouterInterface& interface : router.router().interfaces()) {
-    states.emplace(interface.subnet_id(), interface.port_id(), router.router().external_network().number(),
-                   router.router().snat_addresses().empty(), IsInterfaceUp(router, interface));
-  }
-  return states;
-}
-
-void UpdateAssignmentsOfSubnets(Edit& edit, uint64_t project, const std::set<std::string>& subnet_ids) {
-  std::vector<Resource> routers = ListGatewayRouters(edit, project);
-  for (const std::string& id : subnet_ids) {
-    Resource subnet = edit.Get(Resource::kSubnet, id);
-    if (UpdateRoutedPrefix(edit, routers, subnet)) edit.Put(subnet);
-    if (GetCidr(subnet).address.family != IpFamily::kV4) continue;
-    for (const uint64_t number : edit.GetIndex().List(Index::kReference, subnet.number(), Resource::kPort)) {
-      if (Resource port = edit.GetStore().GetResource(number); UpdateSnatBlocks(edit, routers, port)) edit.Put(port);
-    }
-  }
+bool IsAtGatewayIp(const View& view, const RouterInterface& interface) {
+  return view.Get(Resource::kSubnet, interface.subnet_id()).subnet().gateway_ip() == interface.policy().address();
 }
 
 }  // namespace
@@ -72,10 +47,20 @@ std::vector<proto::Assignment*> ListAssignments(Resource& resource) {
   return assignments;
 }
 
+bool CanSuspendAssignments(const View& view) { return ReadClusterVersion(view.GetStore()) >= policy::kClusterVersion; }
+
 bool SetAssignmentActive(Edit& edit, uint64_t project, bool is_active, proto::Assignment& assignment) {
-  if (is_active == (assignment.number() != 0) || (is_active && IsInRestoreQuarantine(edit.GetStore(), project)))
+  if (assignment.number() == 0) {
+    if (!is_active || IsInRestoreQuarantine(edit.GetStore(), project)) return false;
+    assignment.set_number(policy::MakeAssignmentNumber(edit.AllocateNumber()));
+  } else if (is_active != assignment.is_suspended()) {
     return false;
-  assignment.set_number(is_active ? policy::MakeAssignmentNumber(edit.AllocateNumber()) : 0);
+  }
+  if (is_active || CanSuspendAssignments(edit)) {
+    assignment.set_is_suspended(!is_active);
+  } else {
+    assignment.clear_number();
+  }
   return true;
 }
 
@@ -118,28 +103,6 @@ void ReleasePublicAddress(Edit& edit, uint64_t project, uint64_t network, const 
   StartQuarantine(edit, IpAddress::Decode(address).value(), project);
 }
 
-void UpdateAssignmentsOfRouter(Edit& edit, const Resource& old_router, Resource& router) {
-  UpdateFloatingIpsOfRouter(edit, router);
-  SubnetStates changed_states;
-  std::ranges::set_symmetric_difference(ListSubnetStates(old_router), ListSubnetStates(router),
-                                        std::inserter(changed_states, changed_states.end()));
-  if (changed_states.empty()) return;
-  std::set<std::string> subnet_ids;
-  for (const auto& state : changed_states) subnet_ids.insert(std::get<0>(state));
-  edit.Put(router);
-  UpdateAssignmentsOfSubnets(edit, router.project().number(), subnet_ids);
-  router = edit.GetStore().GetResource(router.number());
-}
-
-void ResumeAssignments(Edit& edit, uint64_t project) {
-  std::set<std::string> subnet_ids;
-  for (const Resource& router : ListGatewayRouters(edit, project)) {
-    UpdateFloatingIpsOfRouter(edit, router);
-    for (const RouterInterface& interface : router.router().interfaces()) subnet_ids.insert(interface.subnet_id());
-  }
-  UpdateAssignmentsOfSubnets(edit, project, subnet_ids);
-}
-
 std::vector<Resource> ListGatewayRouters(const View& view, uint64_t project) {
   std::vector<Resource> routers;
   for (const uint64_t number : view.GetIndex().List(Index::kReference, project, Resource::kRouter))
@@ -150,11 +113,29 @@ std::vector<Resource> ListGatewayRouters(const View& view, uint64_t project) {
 const RouterInterface* FindSubnetInterface(const Resource& router, std::string_view subnet_id) {
   const auto& interfaces = router.router().interfaces();
   const auto found = std::ranges::find(interfaces, subnet_id, &RouterInterface::subnet_id);
-  return found != interfaces.end() ? &*found : nullptr;
+  return found != interfaces.end() && router.router().has_external_network() ? &*found : nullptr;
+}
+
+const RouterInterface* FindSnatInterface(const Resource& router, std::string_view subnet_id) {
+  return router.router().enable_snat() ? FindSubnetInterface(router, subnet_id) : nullptr;
 }
 
 bool IsInterfaceUp(const Resource& router, const RouterInterface& interface) {
   return !router.router().admin_state_down() && !interface.admin_state_down();
+}
+
+ServingRouter SelectServingRouter(const View& view, std::vector<Resource>& routers,
+                                  absl::FunctionRef<const RouterInterface*(const Resource&)> find_interface) {
+  ServingRouter selected;
+  for (Resource& router : routers) {
+    const RouterInterface* const interface = find_interface(router);
+    if (interface == nullptr) continue;
+    const bool is_up = IsInterfaceUp(router, *interface);
+    // Only one port has the gateway_ip.
+    if (selected.router == nullptr || (is_up == selected.is_up ? IsAtGatewayIp(view, *interface) : is_up))
+      selected = {&router, is_up};
+  }
+  return selected;
 }
 
 }  // namespace epochwall::api

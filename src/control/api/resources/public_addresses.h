@@ -8,8 +8,10 @@ namespace epochwall::api {
 
 // Those of a floating IP, a port or a subnet.
 std::vector<proto::Assignment*> ListAssignments(Resource& resource);
-// Gives `assignment` a number, or takes it away. Switches end the connections of a withdrawn assignment, so no number
-// returns. It stays withdrawn during the quarantine after a restore. Returns whether it has changed.
+// Whether every node knows suspended and draining assignments. Before that, an inactive one loses its number.
+bool CanSuspendAssignments(const View& view);
+// Suspends or resumes `assignment`, which gets its number when it first becomes active, unless a restore's quarantine
+// lasts. Switches end the connections of a withdrawn number, so none returns. Returns whether it has changed.
 bool SetAssignmentActive(Edit& edit, uint64_t project, bool is_active, proto::Assignment& assignment);
 
 struct AddressRequest {
@@ -26,16 +28,22 @@ std::optional<proto::PortResource::FixedIp> FindFreePublicAddress(const View& vi
 // For an address of the external `network`.
 void ReleasePublicAddress(Edit& edit, uint64_t project, uint64_t network, const std::string& address);
 
-// Call this before storing a changed `router`, which it may change further. It updates the floating IPs, ports and
-// subnets that the router serves, or throws a 409 if a floating IP would lose its router.
-void UpdateAssignmentsOfRouter(Edit& edit, const Resource& old_router, Resource& router);
-// Ends a project's quarantine after a restore.
-void ResumeAssignments(Edit& edit, uint64_t project);
-
-// The project's routers that have a gateway, oldest first.
+// The project's routers that have a gateway or a released SNAT address, oldest first.
 std::vector<Resource> ListGatewayRouters(const View& view, uint64_t project);
-// Null unless `router` has an interface on the subnet.
+// Null unless `router` has a gateway, and an interface on the subnet. The second also needs `enable_snat`.
 const proto::RouterResource::Interface* FindSubnetInterface(const Resource& router, std::string_view subnet_id);
+const proto::RouterResource::Interface* FindSnatInterface(const Resource& router, std::string_view subnet_id);
 bool IsInterfaceUp(const Resource& router, const proto::RouterResource::Interface& interface);
+
+struct ServingRouter {
+  Resource* router = nullptr;
+  bool is_up = false;
+};
+
+// Of the `routers` for which `find_interface` returns one: an enabled one, then the one at the subnet's gateway_ip, to
+// which the VMs send, and then the oldest.
+ServingRouter SelectServingRouter(
+    const View& view, std::vector<Resource>& routers,
+    absl::FunctionRef<const proto::RouterResource::Interface*(const Resource&)> find_interface);
 
 }  // namespace epochwall::api

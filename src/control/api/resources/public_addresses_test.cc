@@ -71,16 +71,12 @@ TEST_F(SnatTest, RepeatedOrUnrelatedEditKeepsTheAssignments) {
   EXPECT_EQ(CountRouterAddresses(), 1);
 }
 
-TEST_F(SnatTest, EachEditThatEndsSnatWithdrawsTheBlocks) {
-  const std::string add_interface = R"(PUT /v2.0/routers/$9/add_router_interface {"subnet_id": "$2"})";
+TEST_F(SnatTest, EachEditThatReleasesAnAddressWithdrawsTheBlocks) {
   const std::string enable_snat = FormatGateway(R"("network_id": "$11", "enable_snat": true)");
   Call(enable_snat);
   for (const auto& [request, undo_request] : std::vector<std::pair<std::string, std::string>>{
            {FormatGateway(R"("network_id": "$11", "enable_snat": false)"), enable_snat},
            {FormatGateway(""), enable_snat},
-           {R"(PUT /v2.0/routers/$9/remove_router_interface {"subnet_id": "$2"})", add_interface},
-           {R"(PUT /v2.0/routers/$9 {"router": {"admin_state_up": false}})",
-            R"(PUT /v2.0/routers/$9 {"router": {"admin_state_up": true}})"},
            {R"(PUT /v2.0/ports/$21 {"port": {"fixed_ips": []}})",
             R"(PUT /v2.0/ports/$21 {"port": {"fixed_ips": [{"subnet_id": "$2"}]}})"}}) {
     const uint64_t number = ListAssignments().at(0).number;
@@ -185,7 +181,7 @@ TEST_F(SubnetPoolsTest, OnlyASubnetOfThePoolIsRoutedAndOnlyBehindAGateway) {
   EXPECT_EQ(ListAssignments()[0].public_address.ToString(), "2001:db8:1::");
   EXPECT_THAT(Send(admin_, "DELETE /v2.0/subnetpools/$51"), IsError(409, "InUse"));
   Call(R"(PUT /v2.0/routers/$9/remove_router_interface {"subnet_id": "$52"})");
-  EXPECT_TRUE(ListAssignments().empty());
+  EXPECT_TRUE(ListAssignments().at(0).is_suspended);
 }
 
 TEST_F(SubnetPoolsTest, ReleasedPrefixStaysWithItsProject) {

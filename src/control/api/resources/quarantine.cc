@@ -3,13 +3,14 @@
 #include <fmt/format.h>
 
 #include "control/api/request/api_error.h"
-#include "control/api/resources/public_addresses.h"
 #include "control/api/store/allocation_keys.h"
 
 namespace epochwall::api {
 namespace {
 
 std::string MakeQuarantineKey(const IpAddress& address) { return MakeKey(RowType::kQuarantine) + address.Encode(); }
+
+std::string MakePendingRowKey(uint64_t project) { return MakeQuarantineKey(MakePendingKey(project)); }
 
 std::string EncodeValue(const Quarantine& quarantine) {
   std::string value;
@@ -38,12 +39,45 @@ void StartQuarantine(Edit& edit, const IpAddress& address, uint64_t project) {
   edit.SetRow(std::move(key), std::move(value));
 }
 
-void EndQuarantine(Edit& edit, const Quarantine& quarantine) {
+void EndQuarantine(Edit& edit, const Quarantine& quarantine,
+                   absl::FunctionRef<bool(std::string_view)> is_being_written) {
   const auto [key, value] = MakeQuarantineRow(quarantine);
-  if (edit.GetStore().Find(key) != value) return;
-  edit.SetRow(key, std::nullopt);
+  if (edit.GetStore().Find(key) != value || is_being_written(key)) return;
   const uint64_t project = quarantine.address.low;
-  if (project != 0 && quarantine.address == MakeRestoreKey(project)) ResumeAssignments(edit, project);
+  if (project != 0 && (quarantine.address == MakeRestoreKey(project) || quarantine.address == MakeRetryKey(project))) {
+    // A step in progress would overwrite the row.
+    if (FindPendingAssignments(edit.GetStore(), project) || is_being_written(MakePendingRowKey(project))) return;
+    SetPendingAssignments(edit, {project});
+  }
+  edit.SetRow(key, std::nullopt);
+}
+
+void SetPendingAssignments(Edit& edit, const PendingAssignments& pending) {
+  edit.SetRow(MakePendingRowKey(pending.project), EncodeValue({.release_number = pending.next_number}));
+}
+
+void ClearPendingAssignments(Edit& edit, uint64_t project) { edit.SetRow(MakePendingRowKey(project), std::nullopt); }
+
+// A repetition must not restart the time.
+void RetryAssignmentsLater(Edit& edit, uint64_t project) {
+  if (!edit.GetStore().Contains(MakeQuarantineKey(MakeRetryKey(project))))
+    StartQuarantine(edit, MakeRetryKey(project), 0);
+}
+
+std::optional<PendingAssignments> FindPendingAssignments(const RowStore& store, uint64_t project) {
+  const RowValue value = store.Find(MakePendingRowKey(project));
+  return value ? std::optional(PendingAssignments{project, ReadNumber(*value, sizeof(uint64_t))}) : std::nullopt;
+}
+
+std::vector<PendingAssignments> ListPendingAssignments(const RowStore& store, size_t max_count) {
+  std::vector<PendingAssignments> projects;
+  const std::string last_key = MakePendingRowKey(UINT64_MAX);
+  store.VisitRowsFrom(MakePendingRowKey(0), [&](std::string_view key, std::string_view value) {
+    if (key > last_key) return false;
+    projects.push_back({IpAddress::Decode(key.substr(1)).value().low, ReadNumber(value, sizeof(uint64_t))});
+    return projects.size() < max_count;
+  });
+  return projects;
 }
 
 std::optional<IpAddress> FindUnquarantinedAddress(const View& view, uint64_t network, IpAddress first,
@@ -74,8 +108,9 @@ std::vector<Quarantine> ListQuarantines(const RowStore& store) {
   std::vector<Quarantine> quarantines;
   store.VisitRowsFrom(MakeKey(RowType::kQuarantine), [&](std::string_view key, std::string_view value) {
     if (GetRowType(key) != RowType::kQuarantine) return false;
-    quarantines.push_back(
-        {IpAddress::Decode(key.substr(1)).value(), ReadNumber(value), ReadNumber(value, sizeof(uint64_t))});
+    const IpAddress address = IpAddress::Decode(key.substr(1)).value();
+    if (address != MakePendingKey(address.low))
+      quarantines.push_back({address, ReadNumber(value), ReadNumber(value, sizeof(uint64_t))});
     return true;
   });
   return quarantines;

@@ -4,6 +4,8 @@
 //
 // After a restore, any address may just have been another project's. One row (MakeRestoreKey) then stops all
 // allocations, and one for each project keeps its assignments from becoming active.
+//
+// The rows of pending assignments (assignment_updates.h) have the same type, so release 0.4.0 accepts them.
 #pragma once
 
 #include "common/clock.h"
@@ -24,9 +26,26 @@ struct Quarantine {
 
 std::pair<std::string, std::string> MakeQuarantineRow(const Quarantine& quarantine);
 void StartQuarantine(Edit& edit, const IpAddress& address, uint64_t project);
-// Does nothing if the address has been released again since.
-void EndQuarantine(Edit& edit, const Quarantine& quarantine);
+// Does nothing if the address has been released again since. It takes no lock, and so postpones the end while
+// `is_being_written` holds for the key of a row that it needs.
+void EndQuarantine(Edit& edit, const Quarantine& quarantine,
+                   absl::FunctionRef<bool(std::string_view)> is_being_written);
 std::vector<Quarantine> ListQuarantines(const RowStore& store);
+
+// A project whose resources from `next_number` on may have outdated assignments.
+struct PendingAssignments {
+  bool operator==(const PendingAssignments&) const = default;
+
+  uint64_t project = 0;
+  uint64_t next_number = 0;
+};
+
+// These three need the project's lock. The last makes it pending after kQuarantineDuration.
+void SetPendingAssignments(Edit& edit, const PendingAssignments& pending);
+void ClearPendingAssignments(Edit& edit, uint64_t project);
+void RetryAssignmentsLater(Edit& edit, uint64_t project);
+std::optional<PendingAssignments> FindPendingAssignments(const RowStore& store, uint64_t project);
+std::vector<PendingAssignments> ListPendingAssignments(const RowStore& store, size_t max_count);
 
 // As IndexReader::FindFreeAddress, for `project`.
 std::optional<IpAddress> FindUnquarantinedAddress(const View& view, uint64_t network, IpAddress first,

@@ -6,10 +6,10 @@
 #include "absl/strings/str_replace.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
+#include "control/api/resources/assignment_updates.h"
 #include "control/api/resources/floating_ips.h"
 #include "control/api/resources/logs.h"
 #include "control/api/resources/ports.h"
-#include "control/api/resources/public_addresses.h"
 #include "control/api/resources/qos_bindings.h"
 #include "control/api/resources/resource_writes.h"
 #include "control/api/resources/snat.h"
@@ -191,9 +191,9 @@ proto::OperationResult AddRouterInterface(Edit& edit, const json::value& body, R
   RefuseQosPolicy(port);
   DeleteLogs(edit, port);
   CheckFloatingIpsOfPort(edit, port);
-  ReleaseSnatBlocks(edit, port);
-  port.mutable_port()->clear_snat_blocks();
   edit.Put(port);
+  UpdateSnatBlocks(edit, port, OnExhaustion::kRefuse);
+  router = edit.GetStore().GetResource(router.number());  // It may have lost an address with the port's blocks.
   ReplaceInterfaces(edit, port, router);
   return RenderInterfaces(request, router, port);
 }

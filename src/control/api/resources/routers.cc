@@ -6,11 +6,11 @@
 
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
+#include "control/api/resources/assignment_updates.h"
 #include "control/api/resources/external_networks.h"
-#include "control/api/resources/public_addresses.h"
 #include "control/api/resources/rendering.h"
 #include "control/api/resources/router_interfaces.h"
-#include "control/api/resources/snat.h"
+#include "control/api/resources/snat_addresses.h"
 #include "control/api/store/cluster_version_row.h"
 
 namespace epochwall::api {
@@ -64,7 +64,10 @@ void SetRoutes(const RouteSet& routes, proto::RouterResource& router) {
 void UpdateRouter(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::RouterResource& router = *resource.mutable_router();
   if (const auto is_up = fields.TakeBoolean("admin_state_up")) router.set_admin_state_down(!*is_up);
-  if (const json::value* routes = fields.Take("routes")) SetRoutes(ReadRoutes(*routes), router);
+  // Terraform's provider 1.x sends null with each update that leaves the routes alone, and [] to remove the last one.
+  const bool ignores_null = edit.GetCaller().client == proto::GOPHERCLOUD;
+  if (const json::value* routes = ignores_null ? fields.TakeUnlessNull("routes") : fields.Take("routes"))
+    SetRoutes(ReadRoutes(*routes), router);
   const Resource old_router = edit.GetStore().FindResource(resource.number()).value_or(Resource());
   ReadGatewayInfo(edit, fields, resource);
   UpdateAssignmentsOfRouter(edit, old_router, resource);
@@ -78,8 +81,7 @@ void CreateRouter(Edit& edit, FieldReader& fields, Resource& resource) {
 
 void PrepareRouterDelete(Edit& edit, const Resource& resource) {
   RefuseIfUsed(edit, resource, edit.GetIndex().FindFirst(Index::kReference, resource.number(), Resource::kPort));
-  Resource router = resource;
-  ReleaseSnatAddresses(edit, router.router().external_network().number(), router);
+  ReleaseAssignmentsOfRouter(edit, resource);
 }
 
 void RenderRouter(const Resource& resource, FieldWriter& fields) {
@@ -91,6 +93,8 @@ void RenderRouter(const Resource& resource, FieldWriter& fields) {
   fields.Set("status", "ACTIVE");
   fields.Set("routes", std::move(routes));
   fields.Set("external_gateway_info", RenderGatewayInfo(resource.router()));
+  if (json::array addresses = RenderAdditionalSnatAddresses(resource.router()); !addresses.empty())
+    fields.Set("additional_snat_addresses", std::move(addresses));
 }
 
 // Adding a route that exists, or removing one that does not, is no error, so concurrent clients need no lock.

@@ -6,6 +6,7 @@
 #include <set>
 
 #include "control/api/request/api_error.h"
+#include "control/api/resources/assignment_updates.h"
 #include "control/api/resources/external_networks.h"
 #include "control/api/resources/link_settings.h"
 #include "control/api/resources/rendering.h"
@@ -151,7 +152,10 @@ void UpdateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
   if (const json::value* gateway = fields.Take("gateway_ip")) {
     const Resource previous = resource;
     ReadGateway(*gateway, resource);
-    if (subnet.gateway_ip() != previous.subnet().gateway_ip()) RefuseIfGatewayUsed(edit, previous);
+    if (subnet.gateway_ip() != previous.subnet().gateway_ip()) {
+      RefuseIfGatewayUsed(edit, previous);
+      ScheduleIfRouterHasGatewayIp(edit, resource);
+    }
   }
   if (const json::array* pools = fields.TakeArray("allocation_pools", kMaxPoolCount)) ReadPools(*pools, resource);
   if (const auto enabled = fields.TakeBoolean("enable_dhcp")) subnet.set_enable_dhcp(*enabled);
@@ -189,6 +193,7 @@ void CreateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
   if (network.network().is_external()) {
     edit.RequireOperator("add a subnet to an external network");
     CheckPublicPrefix(edit, network.number(), cidr);
+    if (GetIpVersion(cidr) == 4) ScheduleRoutersWithoutAddress(edit, network.number());
   }
 
   proto::SubnetResource& subnet = *resource.mutable_subnet();

@@ -23,5 +23,8 @@ inline IpAddress MakePrefixKey(const IpAddress& address) {
 
 // See resources/quarantine.h. Project 0 stands for all that is not allocated.
 inline IpAddress MakeRestoreKey(uint64_t project) { return {IpFamily::kV6, uint64_t{0xff03} << 48, project}; }
+// A project whose assignments are being updated, and one that waits for a free public address.
+inline IpAddress MakePendingKey(uint64_t project) { return {IpFamily::kV6, uint64_t{0xff04} << 48, project}; }
+inline IpAddress MakeRetryKey(uint64_t project) { return {IpFamily::kV6, uint64_t{0xff05} << 48, project}; }
 
 }  // namespace epochwall::api

@@ -57,6 +57,11 @@ ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
       if (resource->network().is_external()) add(Index::kReference, kExternalNetworksOwner, kind);
       break;
     case Resource::kRouter:
+      for (const auto& released : resource->router().released_snat_addresses()) {
+        for (const uint64_t owner :
+             {released.network(), released.fixed_ip().subnet().number(), resource->project().number()})
+          add(Index::kReference, owner, kind);
+      }
       if (!resource->router().has_external_network()) break;
       add(Index::kReference, resource->router().external_network().number(), kind);
       add(Index::kReference, resource->project().number(), kind);
@@ -180,6 +185,8 @@ void ResourceIndex::UpdateUsage(const Resource& resource, int sign) {
     update_allocation(block.router(), MakeBlockKey(block.assignment()));
   for (const auto& each : resource.router().snat_addresses())
     update_address(resource.router().external_network(), each.address());
+  for (const auto& each : resource.router().released_snat_addresses())
+    update_allocation(each.network(), IpAddress::Decode(each.fixed_ip().address()).value());
   if (resource.has_floating_ip()) update_address(resource.floating_ip().network(), resource.floating_ip().address());
   if (const proto::SubnetResource& subnet = resource.subnet(); subnet.has_pool())
     update_allocation(subnet.pool().number(), MakePrefixKey(IpPrefix::Decode(subnet.cidr()).value().address));

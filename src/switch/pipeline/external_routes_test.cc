@@ -1,0 +1,124 @@
+// What edits of a router mean for connections with the outside.
+#include "tests/fixtures/pipeline/external_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+using packet::kTcpSyn;
+using policy::testing::InterfaceFields;
+using policy::testing::ParseAddress;
+using policy::testing::RouteFields;
+
+constexpr uint64_t kOtherNetwork = 77;
+
+EPOCHWALL_EXTERNAL_SUITE(ExternalRoutesTest, true);
+EPOCHWALL_EXTERNAL_SUITE(ExternalRoutesUdpTest, !scenario.is_tcp);
+
+// The router of ExternalTest, with the address of its block. The last `disabled_count` interfaces are disabled.
+proto::Change PutSnatRouter(const std::vector<InterfaceFields>& interfaces, int disabled_count = 0,
+                            const std::vector<RouteFields>& routes = {}) {
+  proto::Change change = policy::testing::PutRouter(40, interfaces, routes);
+  proto::Router& router = *change.mutable_put_router();
+  router.add_snat_addresses(ParseAddress("203.0.113.2").Encode());
+  for (int index = 0; index < disabled_count; ++index)
+    router.mutable_disabled_interfaces()->AddAllocated(router.mutable_interfaces()->ReleaseLast());
+  return change;
+}
+
+TEST_P(ExternalRoutesTest, SnatConnectionResumesWithItsInterface) {
+  AddBlock();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectOutbound(flow));
+  const InterfaceFields interface{vm.network, "10.0.0.254/24"};
+  for (const proto::Change& change : {PutSnatRouter({interface}, 1), PutSnatRouter({})}) {
+    fleet.Commit(1, {change});
+    ExpectBlocked(flow);
+    ExternalFlow new_flow = MakeFlow(1);
+    EXPECT_FALSE(PassesOutbound(new_flow, kTcpSyn));
+    fleet.Commit(1, {PutSnatRouter({interface})});
+    ExpectUnchanged(flow);
+  }
+}
+
+TEST_P(ExternalRoutesTest, SuspendedFloatingIpKeepsItsConnections) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectInbound(flow));
+  proto::Change change =
+      policy::testing::PutAssignment(kFloatingIp, vm.network, vm.address, floating_address.ToString());
+  change.mutable_put_assignment()->set_is_suspended(true);
+  fleet.Commit(1, {change});
+  ExpectBlocked(flow);
+  EXPECT_FALSE(PassesInbound(MakeFlow(1), kTcpSyn));
+  AddFloatingIp();
+  ExpectUnchanged(flow);
+}
+
+TEST_P(ExternalRoutesTest, DrainingBlockGetsNoNewConnection) {
+  AddBlock();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectOutbound(flow));
+  const auto put_block = [&](uint64_t number, const char* address, bool is_draining) {
+    proto::Change change = policy::testing::PutAssignment(number, vm.network, vm.address, address);
+    change.mutable_put_assignment()->set_first_l4_port(kFirstSnatPort);
+    change.mutable_put_assignment()->set_l4_port_count(1024);
+    change.mutable_put_assignment()->set_is_draining(is_draining);
+    return change;
+  };
+  fleet.Commit(1, {put_block(kBlock, "203.0.113.2", true), put_block(kBlock + 1, "203.0.113.3", false)});
+  ExpectUnchanged(flow);
+  for (uint16_t l4_port = 1; l4_port <= 20; ++l4_port) {
+    ExternalFlow new_flow = MakeFlow(l4_port);
+    ASSERT_TRUE(PassesOutbound(new_flow, kTcpSyn));
+    EXPECT_EQ(new_flow.translation.address, ParseAddress("203.0.113.3"));
+  }
+}
+
+TEST_P(ExternalRoutesTest, SubnetAndRoutesOfADisabledInterfaceAreNotTheOutside) {
+  AddFloatingIp();
+  const std::vector<InterfaceFields> interfaces = {{vm.network, "10.0.0.254/24"}, {kOtherNetwork, "10.1.0.254/24"}};
+  fleet.Commit(1, {PutSnatRouter(interfaces, 1, {{"172.16.0.0/16", "10.1.0.9"}})});
+  for (const char* peer : {"10.1.0.2", "172.16.0.5"}) {
+    ExternalFlow flow = MakeFlow(1, peer);
+    EXPECT_FALSE(PassesOutbound(flow, kTcpSyn)) << peer;
+    EXPECT_FALSE(PassesInbound(flow, kTcpSyn)) << peer;
+  }
+  ExternalFlow flow = MakeFlow(2);
+  EXPECT_TRUE(ConnectOutbound(flow));
+  // Nothing bypasses an appliance that is behind the interface.
+  fleet.Commit(1, {PutSnatRouter(interfaces, 1, {{"0.0.0.0/0", "10.1.0.9"}})});
+  flow = MakeFlow(3);
+  EXPECT_FALSE(PassesOutbound(flow, kTcpSyn));
+}
+
+TEST_P(ExternalRoutesUdpTest, FlowMovesToASubnetThatIsAttachedLater) {
+  AddFloatingIp();
+  Vm server{12, 1, "10.1.0.2"};
+  server.network = kOtherNetwork;
+  fleet.Commit(1, {server.PutPort(), server.PutRule(kIngress)});
+  ExternalFlow flow = MakeFlow(1, "10.1.0.2");
+  ASSERT_TRUE(ConnectOutbound(flow));
+  fleet.Commit(1, {PutSnatRouter({{vm.network, "10.0.0.254/24"}, {kOtherNetwork, "10.1.0.254/24"}})});
+  for (int index = 0; index < 3; ++index) {
+    SendFromVm(BuildPacket(flow.vm, flow.peer, 0));
+    EXPECT_EQ(TakePackets(PortId{server.port}).size(), 1);
+    EXPECT_FALSE(PassesInbound(flow));
+    fleet.SendFrame(server.host_index, packet::BuildVmFrame(PortId{server.port}, BuildPacket(flow.peer, flow.vm, 0)));
+    EXPECT_EQ(TakePackets(PortId{vm.port}).size(), 1);
+  }
+}
+
+TEST_P(ExternalRoutesUdpTest, FlowToANewSubnetWithoutAReceiverIsBlockedAndKeepsItsOrientation) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow(1, "10.1.0.2");
+  ASSERT_TRUE(ConnectOutbound(flow));
+  fleet.Commit(1, {PutSnatRouter({{vm.network, "10.0.0.254/24"}, {kOtherNetwork, "10.1.0.254/24"}})});
+  ExpectBlocked(flow);
+  fleet.Commit(1, {PutSnatRouter({{vm.network, "10.0.0.254/24"}}), vm.DeleteRule(kEgress)});
+  ExpectBlocked(flow);
+  fleet.Commit(1, {vm.PutRule(kEgress)});
+  ExpectUnchanged(flow);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

@@ -3,6 +3,8 @@
 #include <bit>
 #include <cstddef>
 
+#include "switch/conntrack/admitting_rules.h"
+
 namespace epochwall::conntrack {
 namespace {
 
@@ -72,7 +74,8 @@ TcpState ConvertTcpState(const PreviousEntry& entry) {
 void ConvertPreviousRow(Entry& entry, Provenance& provenance) {
   const auto previous = std::bit_cast<PreviousEntry>(entry);
   const auto previous_provenance = std::bit_cast<PreviousProvenance>(provenance);
-  provenance = {previous_provenance.admission_epoch, previous_provenance.egress_rule, previous_provenance.ingress_rule};
+  provenance = MakeProvenance(previous_provenance.admission_epoch, RuleId{previous_provenance.egress_rule},
+                              RuleId{previous_provenance.ingress_rule});
   entry = {.addresses = previous.addresses,
            .l4_ports = previous.l4_ports,
            .last_seen = previous.last_seen,

@@ -1,6 +1,7 @@
 #include "switch/flow_log/line_format.h"
 
 #include <fmt/compile.h>
+#include <zlib.h>
 
 #include <boost/json.hpp>
 #include <charconv>
@@ -14,6 +15,8 @@ using datapath::FlowEvent;
 
 constexpr std::string_view kLinePrefix = R"({"sequence":)";
 constexpr std::string_view kOmissionText = R"("event":"omitted")";
+constexpr std::string_view kChecksumPrefix = R"(,"checksum":")";
+constexpr size_t kChecksumFieldSize = kChecksumPrefix.size() + std::string_view(R"(01234567"})").size();
 // The sequence, the time and the event are within this.
 constexpr size_t kLineHeadSize = 96;
 
@@ -88,10 +91,21 @@ void AppendId(std::string_view name, Id id, LineBuffer& line) {
   if (id != Id{}) AppendNumber(name, ToNumber(id), line);
 }
 
+// The end of a line that starts with `text`.
+std::array<char, kChecksumFieldSize> FormatChecksumField(std::string_view text) {
+  std::array<char, kChecksumFieldSize> field;
+  fmt::format_to(field.data(), FMT_COMPILE(R"({}{:08x}"}})"), kChecksumPrefix,
+                 crc32_z(0, reinterpret_cast<const Bytef*>(text.data()), text.size()));
+  return field;
+}
+
 void AppendLine(const LineBuffer& line, const std::string& project_id, const std::string& quoted_host_id,
                 std::string& lines) {
+  const size_t start = lines.size();
   lines.append(line.GetText()).append(R"(,"project_id":")").append(project_id);
-  lines.append(R"(","host_id":)").append(quoted_host_id).append("}\n");
+  lines.append(R"(","host_id":)").append(quoted_host_id);
+  const auto checksum = FormatChecksumField(std::string_view(lines).substr(start));
+  lines.append(checksum.data(), checksum.size()).push_back('\n');
 }
 
 void AppendHead(uint64_t sequence, WallTime time, std::string_view event, std::string_view reason, LineBuffer& line) {
@@ -184,12 +198,32 @@ void LineFormatter::AppendOmission(uint64_t sequence, WallTime time, const std::
   AppendLine(line, project_id, quoted_host_id_, lines);
 }
 
-std::optional<uint64_t> ReadSequence(std::string_view line) {
+bool HasChecksum(std::string_view line) {
+  return line.size() >= kChecksumFieldSize &&
+         line.substr(line.size() - kChecksumFieldSize).starts_with(kChecksumPrefix);
+}
+
+std::optional<uint64_t> ParseSequence(std::string_view line) {
   uint64_t sequence = 0;
   if (!line.starts_with(kLinePrefix) || !line.ends_with('}') ||
       std::from_chars(line.data() + kLinePrefix.size(), line.data() + line.size(), sequence).ec != std::errc())
     return std::nullopt;
   return sequence;
+}
+
+std::optional<uint64_t> ReadSequence(std::string_view line, bool requires_checksum) {
+  if (!HasChecksum(line)) return requires_checksum ? std::nullopt : ParseSequence(line);
+  const auto expected = FormatChecksumField(line.substr(0, line.size() - kChecksumFieldSize));
+  return line.ends_with(std::string_view(expected.data(), expected.size())) ? ParseSequence(line) : std::nullopt;
+}
+
+size_t CountDamagedRecords(std::string_view damaged_text) {
+  const auto count_text = [&](std::string_view text) {
+    size_t count = 0;
+    for (size_t offset = 0; (offset = damaged_text.find(text, offset)) != std::string_view::npos; ++offset) ++count;
+    return count;
+  };
+  return std::max({size_t{1}, count_text(kLinePrefix), count_text(kChecksumPrefix)});
 }
 
 uint64_t ReadOmittedCount(std::string_view line) {

@@ -26,8 +26,14 @@ class LineFormatter {
   const std::string quoted_host_id_;
 };
 
+// Whether the line ends with the field `checksum`, which release 0.4.0 did not write.
+bool HasChecksum(std::string_view line);
+// Without verifying the line.
+std::optional<uint64_t> ParseSequence(std::string_view line);
 // Nothing for a damaged line.
-std::optional<uint64_t> ReadSequence(std::string_view line);
+std::optional<uint64_t> ReadSequence(std::string_view line, bool requires_checksum = false);
+// A damaged line feed joins two lines, and another damaged byte may become one.
+size_t CountDamagedRecords(std::string_view damaged_text);
 // 0 unless the line counts omitted records.
 uint64_t ReadOmittedCount(std::string_view line);
 

@@ -138,6 +138,7 @@ void LogDirectory::EvictSegment() {
   Project& project = victim->second;
   const Segment& segment = project.segments.front();
   fs::remove(segment.path);
+  evicted_sequences_[victim->first] = segment.last_sequence;
   Charge(project, -kFileOverhead - static_cast<int64_t>(segment.byte_count));
   project.segments.pop_front();
   if (!project.segments.empty()) return;

@@ -36,6 +36,8 @@ class LogDirectory {
                    std::string_view lines);
 
   const std::map<std::string, Project>& projects() const { return projects_; }
+  // By project: the last sequence that this process has evicted.
+  const std::map<std::string, uint64_t>& evicted_sequences() const { return evicted_sequences_; }
   // A segment takes no more lines once it has this size.
   uint64_t segment_size() const { return segment_size_; }
   uint64_t last_sequence() const { return last_sequence_; }
@@ -51,6 +53,7 @@ class LogDirectory {
   const uint64_t segment_size_;
   FileDescriptor lock_;
   std::map<std::string, Project> projects_;
+  std::map<std::string, uint64_t> evicted_sequences_;
   uint64_t charged_byte_count_ = 0;
   uint64_t last_sequence_ = 0;
 };

@@ -19,6 +19,10 @@ constexpr Duration kWriteInterval = 20ms;
 constexpr Duration kOmissionInterval = 1s;
 // Records queue during a search, and other projects' searches wait.
 constexpr Duration kSearchTime = 200ms;
+// A search for an edit's records waits this long for the scan that makes them.
+constexpr Duration kMaxCutWaitTime = 1s;
+// A deferred scan takes each token as soon as it may, so its account is deferring only nearly all the time.
+constexpr Duration kDeferralMargin = 500ms;
 constexpr int kMaxSearchCountPerProject = 16;
 constexpr Duration kStallTime = 2s;
 constexpr Duration kExitTimeout = 500ms;
@@ -31,6 +35,7 @@ class LogWriter::Thread {
   struct Search {
     proto::FlowQuery query;
     AnswerHandler handle;
+    Instant wait_deadline = BootClock::now() + kMaxCutWaitTime;
   };
 
   Thread(Options options, std::shared_ptr<datapath::FlowLogQueue> queue)
@@ -53,7 +58,7 @@ class LogWriter::Thread {
       const bool is_active = WriteOmissions(is_last_pass);
       const bool has_searched = RunSearch();
       progress_time_ = Instant::max();
-      if (!is_active && !has_searched) {
+      if (!is_active && !has_searched && !HasSearches()) {
         batch_ = {};
         continue;
       }
@@ -205,30 +210,58 @@ class LogWriter::Thread {
     return is_active;
   }
 
-  // Returns false if none was waiting.
+  uint64_t GetOwnValue(const google::protobuf::Map<std::string, uint64_t>& values_by_host) const {
+    const auto found = values_by_host.find(options_.host_id);
+    return found != values_by_host.end() ? found->second : 0;
+  }
+
+  // A scan follows every edit, so only a query for an edit's records, or a scan that waits for the rate limit, counts.
+  bool HasPendingCuts(const proto::FlowQuery& query) const {
+    const Instant now = BootClock::now();
+    return std::ranges::any_of(queue_->ListAccounts(), [&](const FlowLogAccount* account) {
+      return (query.project_id().empty() || account->project_id == query.project_id()) && account->scan_count > 0 &&
+             (query.epoch() != 0 || queue_->ShouldDefer(now - kDeferralMargin, *account));
+    });
+  }
+
+  bool HasSearches() const {
+    const std::lock_guard lock(mutex_);
+    return !searches_.empty();
+  }
+
+  // Returns false if none was ready.
   bool RunSearch() {
     std::unique_lock lock(mutex_);
-    if (searches_.empty()) return false;
+    const auto is_ready = [&](const Search& each) {
+      return each.query.epoch() == 0 || BootClock::now() >= each.wait_deadline || !HasPendingCuts(each.query);
+    };
     // One project's searches must not keep another's waiting.
-    const auto other = std::ranges::find_if(
-        searches_, [&](const Search& each) { return each.query.project_id() != searched_project_id_; });
+    auto next = std::ranges::find_if(searches_, [&](const Search& each) {
+      return each.query.project_id() != searched_project_id_ && is_ready(each);
+    });
+    if (next == searches_.end()) next = std::ranges::find_if(searches_, is_ready);
+    if (next == searches_.end()) return false;
     std::list<Search> taken;
-    taken.splice(taken.end(), searches_, other != searches_.end() ? other : searches_.begin());
+    taken.splice(taken.end(), searches_, next);
     lock.unlock();
     const proto::FlowQuery& query = taken.front().query;
     searched_project_id_ = query.project_id();
+    const bool has_pending_cuts = HasPendingCuts(query);
+    // A scan that has just ended may have queued its last records.
+    queue_->ExchangeBatch(batch_);
+    WriteRecords();
     proto::FlowAnswer answer;
     try {
-      const auto cursor = query.cursors().find(options_.host_id);
       const LogDirectory& directory = OpenDirectory();
-      answer = SearchFiles(directory, query, cursor != query.cursors().end() ? cursor->second : 0,
-                           BootClock::now() + kSearchTime);
+      answer = SearchFiles(directory, query, GetOwnValue(query.cursors()), BootClock::now() + kSearchTime,
+                           GetOwnValue(query.end_sequences()));
     } catch (const std::invalid_argument& error) {
       answer.set_error(error.what());
     } catch (const std::system_error& error) {
       // Without the path, which names a project.
       answer.set_error("it cannot read its flow log: " + error.code().message());
     }
+    answer.set_has_pending_cuts(has_pending_cuts);
     answer.set_pending_omitted_count(CountPendingOmissions(query.project_id()));
     lock.lock();
     if (!is_stopping_) taken.front().handle(std::move(answer));

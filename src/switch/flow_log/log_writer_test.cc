@@ -2,10 +2,12 @@
 #include "switch/flow_log/log_writer.h"
 
 #include <gmock/gmock.h>
+#include <zlib.h>
 
 #include <boost/json.hpp>
 #include <fstream>
 #include <numeric>
+#include <regex>
 #include <thread>
 
 namespace epochwall::flow_log {
@@ -126,7 +128,12 @@ TEST_F(LogWriterTest, WritesTheDocumentedLine) {
   record.first_epoch = 8;
   PushRecords({record});
   writer.reset();
-  EXPECT_EQ(json::parse(ReadFile(options.directory / "a/1800000000123456.jsonl")), json::parse(R"({
+  const std::string text = ReadFile(options.directory / "a/1800000000123456.jsonl");
+  json::object line = json::parse(text).as_object();
+  EXPECT_EQ(std::stoul(line.at("checksum").as_string().c_str(), nullptr, 16),
+            crc32_z(0, reinterpret_cast<const Bytef*>(text.data()), text.find(R"(,"checksum")")));
+  line.erase("checksum");
+  EXPECT_EQ(json::value(line), json::parse(R"({
       "sequence": 1800000000123456, "time": "2027-01-15T08:00:00.123456Z", "event": "cut",
       "reason": "ingress_deny_rule", "protocol": 6, "source_address": "10.0.0.1", "destination_address": "10.0.1.2",
       "source_l4_port": 40000, "destination_l4_port": 80, "source_port_number": 11, "destination_port_number": 12,
@@ -227,6 +234,63 @@ TEST_F(LogWriterTest, DamagedAndRemovedFilesLoseNoOtherRecord) {
   fs::remove_all(options.directory);
   PushRange(4, 5);
   EXPECT_THAT(ListNumbers(SearchAfterWrites()), ElementsAre(4));
+}
+
+TEST_F(LogWriterTest, EveryDamagedByteIsCountedAndChangesNoRecord) {
+  PushRange(1, 4);
+  const proto::FlowAnswer intact = SearchAfterWrites();
+  const fs::path path = ListFiles().at(0);
+  const std::string contents = ReadFile(path);
+  proto::FlowQuery forward_query = MakeQuery();
+  forward_query.set_reads_forward(true);
+  for (size_t offset = 0; offset < contents.size(); ++offset) {
+    for (const char byte : {static_cast<char>(contents[offset] ^ 1), '\n'}) {
+      if (byte == contents[offset]) continue;
+      std::fstream(path).seekp(static_cast<std::streamoff>(offset)).put(byte);
+      const proto::FlowAnswer answer = RunSearch(offset % 2 == 0 ? MakeQuery() : forward_query);
+      ASSERT_EQ(answer.lines_size() + answer.omitted_count(), 3) << offset;
+      ASSERT_THAT(answer.lines(), ::testing::IsSubsetOf(intact.lines())) << offset;
+    }
+    std::fstream(path).seekp(static_cast<std::streamoff>(offset)).put(contents[offset]);
+  }
+}
+
+TEST_F(LogWriterTest, ReadsTheFilesOfThePreviousRelease) {
+  PushRange(1, 3);
+  writer.reset();
+  const fs::path path = ListFiles().at(0);
+  const std::string contents = std::regex_replace(ReadFile(path), std::regex(R"(,"checksum":"\w+")"), "");
+  std::ofstream(path) << contents;
+  RestartWriter();
+  PushRange(3, 4);
+  const proto::FlowAnswer answer = SearchAfterWrites();
+  EXPECT_THAT(ListNumbers(answer), ElementsAre(1, 2, 3));
+  EXPECT_EQ(answer.omitted_count(), 0);
+}
+
+TEST_F(LogWriterTest, BackwardSearchContinuesWhereItEnded) {
+  PushRange(1, 6);
+  proto::FlowQuery query = MakeQuery("a", 3);
+  const proto::FlowAnswer newer = SearchAfterWrites(query);
+  EXPECT_THAT(ListNumbers(newer), ElementsAre(3, 4, 5));
+  (*query.mutable_end_sequences())[options.host_id] = newer.first_covered_sequence();
+  const proto::FlowAnswer older = RunSearch(query);
+  EXPECT_THAT(ListNumbers(older), ElementsAre(1, 2));
+  EXPECT_FALSE(older.has_more());
+}
+
+TEST_F(LogWriterTest, ForwardSearchReportsRecordsThatWereEvictedUnread) {
+  options.max_byte_count = 1 << 20;
+  RestartWriter();
+  PushRange(1, 2);
+  proto::FlowQuery query = MakeQuery();
+  query.set_reads_forward(true);
+  for (const bool is_evicted : {false, true, false}) {
+    if (is_evicted) PushRange(2, 8001);
+    const proto::FlowAnswer answer = SearchAfterWrites(query);
+    EXPECT_EQ(answer.has_evicted_records(), is_evicted);
+    (*query.mutable_cursors())[options.host_id] = answer.next_cursor();
+  }
 }
 
 TEST_F(LogWriterTest, RecordsThatCannotBeWrittenAreCountedAndLaterReported) {

@@ -7,9 +7,9 @@
 
 namespace epochwall::flow_log {
 
-// `cursor` is this host's. Past `deadline`, the search ends as soon as it has made progress. Throws
+// `cursor` and `end_sequence` are this host's. Past `deadline`, the search ends as soon as it has made progress. Throws
 // std::invalid_argument or std::system_error.
 proto::FlowAnswer SearchFiles(const LogDirectory& directory, const proto::FlowQuery& query, uint64_t cursor,
-                              Instant deadline);
+                              Instant deadline, uint64_t end_sequence = 0);
 
 }  // namespace epochwall::flow_log

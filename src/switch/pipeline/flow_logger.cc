@@ -2,6 +2,7 @@
 #include "switch/pipeline/flow_logger.h"
 
 #include "absl/hash/hash.h"
+#include "switch/conntrack/admitting_rules.h"
 #include "switch/pipeline/public_end.h"
 
 namespace epochwall::datapath {
@@ -114,8 +115,8 @@ FlowLogRecord* FlowLogger::AddRecord(const LocalPort& port, Slot slot, const Flo
   record->original = entry.IsInitiator() ? counters.sent : counters.received;
   record->reply = entry.IsInitiator() ? counters.received : counters.sent;
   const conntrack::Provenance& provenance = table_.GetProvenance(slot);
-  record->admission = {true, provenance.admission_epoch, RuleId{provenance.egress_rule},
-                       RuleId{provenance.ingress_rule}};
+  record->admission = {true, provenance.admission_epoch, GetAdmittingEgressRule(provenance),
+                       GetAdmittingIngressRule(provenance)};
   record->verdict = counters.is_cut ? VerdictRecord{.epoch = counters.known_epoch} : record->admission;
   return record;
 }
@@ -146,6 +147,13 @@ void FlowLogger::RecordLoggedClose(const LocalPort& port, Slot slot, CloseReason
   if (reason != CloseReason::kPortUnbound) RefreshVerdict(port, slot, *counters);
   if (!counters->is_closed) AddCloseRecord(port, slot, *counters, reason);
   *counters = {};
+}
+
+bool FlowLogger::ShouldDeferClose(const LocalPort& port, Slot slot) const {
+  const FlowCounters* const counters = port.flow_log != nullptr ? table_.FindCounters(slot) : nullptr;
+  return counters != nullptr && !counters->is_closed &&
+         counters->known_epoch < std::min(port.last_change, port.flow_log->history.newest_epoch()) &&
+         queue_->ShouldDefer(context_.now, *port.flow_log->account);
 }
 
 // A later segment may show that a RST was stray. The connection then gets another record when it ends.

@@ -41,7 +41,7 @@ void FlowLogger::SetProject(LocalPort& port, ProjectLog* project) {
   previous->restoring_ports.erase(port.id);
   if (--previous->port_count > 0) return;
   previous->history.Clear(batch_.garbage);
-  std::erase(scanned_projects_, previous);
+  if (std::erase(scanned_projects_, previous) != 0) --previous->account->scan_count;
   projects_.erase(previous->account->project_id);
 }
 
@@ -81,7 +81,15 @@ void FlowLogger::RefreshTenant(TenantId id) {
   if (!HasLogs() && !any_port.scope->flow_logs()) return;
   ProjectLog* const project = UpdateProject(any_port);
   if (project == nullptr) {
-    for (LocalPort* const port : ports) SetProject(*port, nullptr);
+    for (LocalPort* const port : ports) {
+      if (port->flow_log == nullptr) continue;
+      SetProject(*port, nullptr);
+      // Counting stops here, so a later log must not adopt these rows.
+      for (const conntrack::PageNumber page : port->partition->pages) {
+        const Slot first = page << conntrack::Table::kSlotBits;
+        if (table_.HasCounterPage(first)) table_.FreeCounters(first);
+      }
+    }
     return;
   }
   const Epoch previous_epoch = std::exchange(project->requested_epoch, project->history.newest_epoch());
@@ -100,6 +108,7 @@ void FlowLogger::RequestScan(const LocalPort& port) {
   if (std::exchange(project.is_scanned, true)) return;
   if (scanned_projects_.empty()) next_scan_time_ = std::max(next_scan_time_, context_.now + kScanDelay);
   scanned_projects_.push_back(&project);
+  ++project.account->scan_count;
 }
 
 void FlowLogger::Tick() {
@@ -109,7 +118,16 @@ void FlowLogger::Tick() {
     ProjectLog& project = *scanned_projects_.front();
     scanned_projects_.pop_front();
     project.is_scanned = ScanProject(project);
-    if (project.is_scanned) scanned_projects_.push_back(&project);
+    if (!project.is_scanned) {
+      // A search must find the scan's records once it is counted as finished.
+      Flush();
+      project.is_scanned = !batch_.records.empty();
+    }
+    if (project.is_scanned) {
+      scanned_projects_.push_back(&project);
+    } else {
+      --project.account->scan_count;
+    }
   }
   next_scan_time_ =
       context_.now + std::max(kScanDelay, scan_cost_ * kPauseFactor * context_.costly_tenants.shards_per_worker);

@@ -316,6 +316,18 @@ TEST_P(FlowLogTest, NewLogCoversOpenConnectionsAndADeletedOneFreesItsMemory) {
   EXPECT_EQ(std::pair(records[0].original, records[0].reply), std::pair(MakeCount(0), MakeCount(1)));
 }
 
+TEST_P(FlowLogTest, LogThatIsReplacedAtOnceStartsItsCountsAgain) {
+  ConnectAndDiscardRecord();
+  fleet.Commit(1, {DeleteFlowLog()});
+  ASSERT_TRUE(PassesToClient());
+  fleet.Commit(1, {PutFlowLog()});
+  EXPECT_THAT(TakeEvents(), IsEmpty());
+  ASSERT_TRUE(PassesToClient());
+  Revoke();
+  ASSERT_THAT(TakeEvents(), ElementsAre("cut no_ingress_rule"));
+  EXPECT_EQ(std::pair(records[0].original, records[0].reply), std::pair(MakeCount(0), MakeCount(1)));
+}
+
 TEST_P(FlowLogTest, AnotherTenantsConnectionsAreItsOwn) {
   const Vm other_client{21, client.host_index, client.address, 5, 6};
   const Vm other_server{22, server.host_index, server.address, 5, 6};
@@ -347,6 +359,18 @@ TEST_P(FlowLogTest, RateLimitOmitsOpensButOnlyDefersCuts) {
   for (const FlowLogRecord& record : records)
     ASSERT_EQ(std::pair(record.first_epoch, record.verdict.epoch), std::pair(epoch, epoch));
   EXPECT_EQ(open_count + CountOmissions(), kCount);
+}
+
+TEST_P(FlowLogTest, DeletionOfTheRespondersPortDefersItsCutsToo) {
+  constexpr uint16_t kCount = 400;
+  SetRate(10);
+  ConnectMany(kCount);
+  TakeEvents();
+  fleet.Commit(1, {DeletePort(server)});
+  const FlowLogAccount& account = GetQueue().GetAccount("project-1");
+  EXPECT_GT(account.scan_count, 0);
+  EXPECT_EQ(std::ranges::count(TakeEvents(45s), "cut port_missing"), kCount);
+  EXPECT_EQ(account.scan_count, 0);
 }
 
 TEST_P(FlowLogTest, DeferredCutThatIsUndoneCountsAsOmitted) {

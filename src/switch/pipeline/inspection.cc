@@ -1,5 +1,6 @@
 #include "switch/pipeline/inspection.h"
 
+#include "switch/conntrack/admitting_rules.h"
 #include "switch/conntrack/pins.h"
 #include "switch/pipeline/public_end.h"
 
@@ -57,7 +58,8 @@ std::optional<ConnectionView> DescribeConnection(const Core& core, const LocalPo
       .tuple = tuple,
       .flow = MakeFlow(tuple),
       .state = conntrack::GetStateName(entry),
-      .admission = {true, provenance.admission_epoch, RuleId{provenance.egress_rule}, RuleId{provenance.ingress_rule}},
+      .admission = {true, provenance.admission_epoch, GetAdmittingEgressRule(provenance, verdict.egress_rule),
+                    GetAdmittingIngressRule(provenance, verdict.ingress_rule)},
       .verdict = {verdict.IsAllowed(), current->epoch, verdict.egress_rule, verdict.ingress_rule},
       .idle_seconds = core.tracker.GetIdleSeconds(port, slot),
       .pinned_port = is_initiator ? FindPinnedPort(table, *port.partition, slot) : PortId{},

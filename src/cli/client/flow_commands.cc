@@ -82,7 +82,7 @@ void WarnOfOmissions(const json::value& body) {
   const auto count =
       body.at("omitted_count").to_number<uint64_t>() + body.at("pending_omitted_count").to_number<uint64_t>();
   if (count == 0) return;
-  PrintWarning(fmt::format("the switches have omitted {}, because of their rate limit or their disk",
+  PrintWarning(fmt::format("the switches have omitted {}, because of their rate limit, their disk or a damaged file",
                            FormatCount(count, "record")));
 }
 
@@ -106,6 +106,7 @@ json::value ReadPages(ApiClient& client, const std::string& target, const json::
 [[noreturn]] void FollowFlows(ApiClient& client, const FlowOptions& options, const std::string& target,
                               json::value body) {
   json::value unanswered_hosts = json::array();
+  const json::value first_cursors = body.at("cursors");
   for (;; body = client.Send("POST", target, {{"cursors", body.at("cursors")}}).body) {
     for (const json::value& flow : body.at("flows").as_array()) options.prints_json ? PrintJson(flow) : PrintFlow(flow);
     fflush(stdout);
@@ -114,6 +115,8 @@ json::value ReadPages(ApiClient& client, const std::string& target, const json::
       WarnOfUnansweredHosts(body);
     if (!body.at("flows").as_array().empty()) body.at("pending_omitted_count") = 0;
     WarnOfOmissions(body);
+    if (GetText(body, "has_evicted_records") == "true" && body.at("cursors") != first_cursors)
+      PrintWarning("a switch has discarded records before they were read");
     if (!body.at("has_more").as_bool()) std::this_thread::sleep_for(kFollowInterval);
   }
 }

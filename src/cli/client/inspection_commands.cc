@@ -81,6 +81,8 @@ void TracePacket(ApiClient& client, const InspectionOptions& options) {
     fmt::print("{}\n", EscapeText(DescribeFlow(trace)));
     for (const json::value& host : trace.at("hosts").as_array())
       PrintHostTrace(host, trace.at("rules").as_object(), names);
+    if (const std::string reason = GetText(trace, "untraced_reason"); !reason.empty())
+      fmt::print("{}\n", EscapeText(reason));
     if (GetText(trace, "is_logged") == "true") fmt::print("As a new connection, it gets a flow record.\n");
     if (const json::value* const limits = trace.as_object().if_contains("limits")) {
       for (const json::value& limit : limits->as_array()) {

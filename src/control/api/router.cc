@@ -22,6 +22,7 @@
 #include "control/api/resources/resource_writes.h"
 #include "control/api/resources/tags.h"
 #include "control/api/resources/type_table.h"
+#include "control/api/store/removed_hosts.h"
 
 namespace epochwall::api {
 namespace {
@@ -168,6 +169,7 @@ proto::WriteResult Router::ExecuteWrite(Edit& edit, const Call& call) const {
 proto::OperationResult Router::WriteVersion1(Edit& edit, const Call& call) const {
   if (!call.if_match.empty()) ThrowInvalidInput("If-Match", call.if_match, "is supported only under /v2.0");
   if (call.segments[1] == "projects") return WriteProjects(edit, authority_, call);
+  if (call.host_share_rows) StoreHostShares(edit, *call.host_share_rows);  // Undone if the deletion fails.
   if (call.segments[1] == "hosts") return WriteHosts(edit, call);
   if (call.HasPath({"v1", "removed-nodes"})) return AddRemovedNodes(edit, GetRelays(edit.GetStore()), call);
   if (call.HasPath({"v1", "relays"})) return WriteRelays(edit, GetRelays(edit.GetStore()), call);

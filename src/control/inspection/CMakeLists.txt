@@ -1,1 +1,1 @@
-epochwall_component(inspection DEPENDS epochwall_pipeline epochwall_sequencer)
+epochwall_component(inspection DEPENDS epochwall_flow_log epochwall_sequencer)

@@ -1,5 +1,6 @@
 // GET and DELETE /v1/connections.
 #include "common/crypto.h"
+#include "control/inspection/fan_out.h"
 #include "control/inspection/filters.h"
 #include "control/inspection/handlers.h"
 #include "control/inspection/missed_ports.h"
@@ -12,12 +13,13 @@ constexpr uint32_t kDefaultLimit = 100;
 constexpr uint32_t kMaxLimit = 10000;
 constexpr size_t kRecordsPerSlice = 50;
 
-proto::SwitchQuery ReadQuery(const Inspection& inspection, std::string_view other_parameter) {
+proto::SwitchQuery ReadQuery(const Inspection& inspection, std::string_view other_parameter,
+                             const DeletedResources& deleted = {}) {
   const api::Call& call = inspection.call();
   call.RefuseParametersExcept({"project_id", "host_id", "network", "port", "address", "protocol", "l4_port", "rule",
                                "blocked", other_parameter});
   proto::SwitchQuery query;
-  *query.mutable_connections()->mutable_filter() = ReadConnectionFilter(inspection, query);
+  *query.mutable_connections()->mutable_filter() = ReadConnectionFilter(inspection, query, deleted);
   return query;
 }
 
@@ -139,31 +141,41 @@ class Listing : public std::enable_shared_from_this<Listing> {
   std::string text_ = R"(,"connections":[)";
 };
 
-}  // namespace
+Paging MakeListingPaging(uint32_t limit) {
+  const auto plan_round = [limit](const Answers& answers, proto::SwitchQuery& query) {
+    query.mutable_connections()->set_limit(limit);
+    return SelectHostsWithMoreRecords(answers, limit);
+  };
+  const auto merge_answer = [](proto::SwitchAnswer& total, proto::SwitchAnswer next, bool is_complete) {
+    proto::ConnectionAnswer& connections = *total.mutable_connections();
+    // A count that is complete stays, whatever has happened to the host since.
+    if (is_complete || connections.count() < next.connections().count()) {
+      total = std::move(next);
+    } else if (connections.records_size() < next.connections().records_size()) {
+      connections.mutable_records()->Swap(next.mutable_connections()->mutable_records());
+    }
+  };
+  return {plan_round, merge_answer};
+}
 
-void ListConnections(Inspection& inspection) {
-  proto::SwitchQuery query = ReadQuery(inspection, "limit");
+void QueryConnections(Inspection& inspection, const DeletedResources& deleted) {
+  proto::SwitchQuery query = ReadQuery(inspection, "limit", deleted);
   const uint32_t limit = inspection.call().FindIntegerParameter("limit", kMaxLimit).value_or(kDefaultLimit);
   const HostIds hosts = inspection.RemoveGateways(inspection.SelectHosts(TenantId{query.tenant()}));
   query.mutable_connections()->set_limit(GetLimitPerHost(limit, hosts.size()));
-  inspection.SendQuery(hosts, query, [&inspection, query, limit](Answers answers) mutable {
-    // When most matches are on a few hosts, ask only those for more.
-    const HostIds hosts_with_more = SelectHostsWithMoreRecords(answers, limit);
-    query.mutable_connections()->set_limit(limit);
-    inspection.SendQuery(hosts_with_more, query,
-                         [&inspection, answers = std::move(answers), limit](Answers more) mutable {
-                           // A count that is complete stays, whatever has happened to the host since.
-                           for (auto& [host_id, answer] : more.by_host) {
-                             if (more.failures.empty() || answers.failures.contains(host_id)) {
-                               answers.by_host[host_id] = std::move(answer);
-                             } else {
-                               answers.by_host[host_id].mutable_connections()->mutable_records()->Swap(
-                                   answer.mutable_connections()->mutable_records());
-                             }
-                           }
-                           std::make_shared<Listing>(inspection, std::move(answers), limit)->Render(0);
-                         });
+  CollectAnswers(inspection, hosts, query, MakeListingPaging(limit), [&inspection, query, limit](Answers answers) {
+    if (!inspection.call().FindParameter("host_id"))
+      ReportUnlistedPorts(inspection, TenantId{query.tenant()}, query.connections().filter(), answers);
+    std::make_shared<Listing>(inspection, std::move(answers), limit)->Render(0);
   });
+}
+
+}  // namespace
+
+void ListConnections(Inspection& inspection) {
+  // A connection outlives the rule that admitted it, but not its port.
+  ResolveDeletedIds(inspection, {{"rule", proto::Resource::kRule}},
+                    std::bind_front(QueryConnections, std::ref(inspection)));
 }
 
 void DeleteConnections(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time) {

@@ -7,6 +7,7 @@ namespace {
 
 // Most of these switches have nothing to do with the tenant, so an overloaded one must not delay it for long.
 constexpr Duration kSurveyTimeout = 2s;
+constexpr size_t kMaxForegroundShareCount = 4;
 
 bool IsOutdated(const Inspection& inspection, HostNumber host) {
   return inspection.counted_tenants()[host].epoch < inspection.replicator().hosts().GetLastRemovalEpoch(host);
@@ -57,6 +58,28 @@ void FindCounterHosts(Inspection& inspection, TenantId tenant, std::function<voi
     handle(SelectCounterHosts(inspection, tenant));
   };
   inspection.SendQuery(ListOutdatedHosts(inspection), survey, std::move(select), kSurveyTimeout);
+}
+
+void QueryCounters(Inspection& inspection, const proto::SwitchQuery& query, HostShares shares,
+                   std::function<void(Answers)> handle) {
+  const std::optional<std::string> host_id = inspection.call().FindParameter("host_id");
+  const auto parsed_shares = std::make_shared<std::vector<proto::SwitchAnswer>>();
+  const bool is_large = shares.size() > kMaxForegroundShareCount;
+  const auto add_shares = [=, &inspection, handle = std::move(handle)](Answers answers) {
+    const auto sum = std::make_shared<Answers>(std::move(answers));
+    inspection.RunDetached(
+        is_large, [parsed_shares, sum] { AddCounterShares(std::exchange(*parsed_shares, {}), *sum); },
+        [sum, handle] { handle(std::move(*sum)); });
+  };
+  const auto query_hosts = [=, &inspection] {
+    if (host_id && !parsed_shares->empty() && inspection.replicator().store().FindHostById(*host_id) == nullptr)
+      return add_shares({});
+    FindCounterHosts(inspection, TenantId{query.tenant()}, [=, &inspection](const HostIds& hosts) {
+      inspection.SendQuery(inspection.RemoveGateways(hosts), query, add_shares);
+    });
+  };
+  inspection.RunDetached(
+      is_large, [=, shares = std::move(shares)] { *parsed_shares = ParseHostShares(shares, host_id); }, query_hosts);
 }
 
 }  // namespace epochwall::inspection

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include "control/inspection/counter_hosts.h"
+#include "control/inspection/fan_out.h"
 #include "control/inspection/filters.h"
 #include "control/inspection/handlers.h"
 #include "control/inspection/paths.h"
@@ -51,14 +52,40 @@ void RespondWithDrops(const Inspection& inspection, const Answers& answers, prot
   inspection.Respond(std::move(body), answers);
 }
 
+// A host has more if it has filled its share, and its oldest sample is among the newest `limit` of all.
+Paging MakeDropPaging(uint32_t limit) {
+  const auto plan_round = [limit, asked_limits = std::map<std::string, uint32_t>()](const Answers& answers,
+                                                                                    proto::SwitchQuery& query) mutable {
+    std::vector<uint64_t> times;
+    for (const auto& [host_id, answer] : answers.by_host) {
+      for (const proto::DropRecord& sample : answer.drops().samples()) times.push_back(sample.unix_time_ns());
+    }
+    const uint64_t oldest_time = FindThreshold(std::move(times), limit).value_or(0);
+    HostIds hosts;
+    for (const auto& [host_id, answer] : answers.by_host) {
+      const auto& samples = answer.drops().samples();
+      const uint32_t asked_limit = asked_limits.try_emplace(host_id, query.drops().limit()).first->second;
+      if (asked_limit < limit && std::cmp_equal(samples.size(), asked_limit) &&
+          std::cmp_greater_equal(samples[0].unix_time_ns(), oldest_time))
+        hosts.push_back(host_id);
+    }
+    query.mutable_drops()->set_limit(GetLimitPerHost(limit, hosts.size(), query.drops().limit()));
+    for (const std::string& host_id : hosts) asked_limits[host_id] = query.drops().limit();
+    return hosts;
+  };
+  return {plan_round,
+          [](proto::SwitchAnswer& total, proto::SwitchAnswer next, bool /*is_complete*/) { total = std::move(next); }};
+}
+
 void QueryDrops(Inspection& inspection, const HostIds& hosts, proto::SwitchQuery query, std::string body,
                 uint32_t limit) {
   query.mutable_drops()->set_limit(GetLimitPerHost(limit, hosts.size()));
   AddCursors(inspection, std::move(body), hosts, std::move(query),
              [&inspection, hosts, limit](const proto::SwitchQuery& query) {
-               inspection.SendQuery(hosts, query, [&inspection, query, limit](const Answers& answers) {
-                 RespondWithDrops(inspection, answers, query.drops(), limit);
-               });
+               CollectAnswers(inspection, hosts, query, MakeDropPaging(limit),
+                              [&inspection, query, limit](const Answers& answers) {
+                                RespondWithDrops(inspection, answers, query.drops(), limit);
+                              });
              });
 }
 

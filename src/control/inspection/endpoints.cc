@@ -5,6 +5,7 @@
 #include <array>
 
 #include "control/inspection/handlers.h"
+#include "control/inspection/removed_hosts.h"
 
 namespace epochwall::inspection {
 namespace {
@@ -50,6 +51,12 @@ class Dispatcher {
 
   bool operator()(const HttpRequest& request, const api::Caller& caller, const api::RequestTime& time,
                   const sequencer::Sequencer::Responder& respond) {
+    if (NeedsHostShares(environment_->sequencer.log().replica().catalog(), caller, request)) {
+      const auto inspection =
+          std::make_shared<Inspection>(environment_, caller, api::Call::Parse(request.method, request.target), respond);
+      inspection->RunCharged([&] { RemoveHost(*inspection, request, time); });
+      return true;
+    }
     const std::string_view path = std::string_view(request.target).substr(0, request.target.find('?'));
     const auto* const route = std::ranges::find_if(
         kRoutes, [&](const Route& candidate) { return candidate.method == request.method && candidate.path == path; });

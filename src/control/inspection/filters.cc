@@ -23,11 +23,14 @@ void ReadCursors(const std::string& body, const HostIds& hosts, Cursors& result)
 
 }  // namespace
 
-proto::ConnectionFilter ReadConnectionFilter(const Inspection& inspection, proto::SwitchQuery& query) {
+proto::ConnectionFilter ReadConnectionFilter(const Inspection& inspection, proto::SwitchQuery& query,
+                                             const DeletedResources& deleted) {
   const api::Call& call = inspection.call();
   query.set_tenant(ToNumber(inspection.SelectTenant()));
   const auto find_number = [&](std::string_view parameter, api::ResourceKind kind) -> uint64_t {
-    const std::optional<proto::Resource> resource = inspection.FindResource(parameter, kind);
+    const auto found = deleted.find(kind);
+    const std::optional<proto::Resource> resource =
+        found != deleted.end() ? found->second : inspection.FindResource(parameter, kind);
     if (!resource) return 0;
     query.set_tenant(resource->project().number());  // Spares the hosts of other projects a scan.
     return resource->number();

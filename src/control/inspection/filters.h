@@ -1,12 +1,13 @@
 // The parameters and cursors that several endpoints take.
 #pragma once
 
-#include "control/inspection/inspection.h"
+#include "control/inspection/deleted_resources.h"
 
 namespace epochwall::inspection {
 
 // Also sets the tenant of `query`.
-proto::ConnectionFilter ReadConnectionFilter(const Inspection& inspection, proto::SwitchQuery& query);
+proto::ConnectionFilter ReadConnectionFilter(const Inspection& inspection, proto::SwitchQuery& query,
+                                             const DeletedResources& deleted = {});
 
 using Cursors = google::protobuf::Map<std::string, uint64_t>;
 

@@ -1,12 +1,10 @@
 // GET and POST /v1/flows. The POST form changes nothing: its body carries the cursors of the previous response.
 #include <fmt/format.h>
 
-#include <set>
-
 #include "control/api/protocols.h"
 #include "control/api/resources/rendering.h"
 #include "control/inspection/edit_finder.h"
-#include "control/inspection/filters.h"
+#include "control/inspection/flow_search.h"
 #include "control/inspection/handlers.h"
 #include "switch/pipeline/flow_log_queue.h"
 
@@ -19,13 +17,13 @@ constexpr size_t kRecordsPerSlice = 25;
 constexpr size_t kSecondTimeLength = 19;  // Of a time without its fraction and its zone.
 constexpr int64_t kMicrosecondsPerSecond = 1'000'000;
 
-proto::SwitchQuery ReadQuery(const Inspection& inspection) {
+proto::SwitchQuery ReadQuery(const Inspection& inspection, const DeletedResources& deleted) {
   const api::Call& call = inspection.call();
   call.RefuseParametersExcept({"project_id", "host_id", "port", "address", "protocol", "l4_port", "rule", "event",
                                "epoch", "since", "until", "limit"});
   proto::SwitchQuery query;
   proto::FlowQuery& flows = *query.mutable_flows();
-  *flows.mutable_filter() = ReadConnectionFilter(inspection, query);
+  *flows.mutable_filter() = ReadConnectionFilter(inspection, query, deleted);
   if (query.tenant() != 0)
     flows.set_project_id(inspection.catalog().FindResource(inspection.caller(), query.tenant()).value().id());
   for (const std::string& event : call.ListParameters("event")) {
@@ -50,20 +48,6 @@ proto::SwitchQuery ReadQuery(const Inspection& inspection) {
   flows.set_until_unix_microseconds(read_time("until", kMicrosecondsPerSecond - 1));
   flows.set_reads_forward(call.method == "POST");
   return query;
-}
-
-// Records outlive a project's ports on their host.
-HostIds SelectLogHosts(const Inspection& inspection, TenantId tenant) {
-  const HostIds current_hosts = inspection.ListHosts(tenant);
-  std::set<std::string> hosts(current_hosts.begin(), current_hosts.end());
-  for (const uint64_t number :
-       tenant != TenantId{} ? inspection.catalog().ListFormerHosts(tenant) : std::vector<uint64_t>()) {
-    if (const policy::Host* const host = inspection.replicator().store().FindHost(HostNumber{number}))
-      hosts.insert(host->host_id);
-  }
-  const std::optional<std::string> selected = inspection.call().FindParameter("host_id");
-  if (!selected) return inspection.RemoveGateways({hosts.begin(), hosts.end()});
-  return hosts.contains(*selected) ? HostIds{*selected} : inspection.SelectHosts(tenant);
 }
 
 // A line's field, which may be absent.
@@ -191,41 +175,34 @@ class FlowRenderer {
   const EditRange* edits_ = nullptr;
 };
 
-// Oldest first.
-std::vector<json::object> ParseLines(const Answers& answers, const std::string& project_id) {
-  std::vector<json::object> lines;
-  for (const auto& [host_id, answer] : answers.by_host) {
-    for (const std::string& text : answer.flows().lines()) {
-      boost::system::error_code error;
-      json::value line = json::parse(text, error);
-      if (line.is_object() && (project_id.empty() || GetText(line.get_object(), "project_id") == project_id))
-        lines.push_back(std::move(line.get_object()));
-    }
-  }
-  std::ranges::stable_sort(lines, {}, [](const json::object& line) { return GetText(line, "time"); });
-  return lines;
-}
-
 class FlowListing : public std::enable_shared_from_this<FlowListing> {
  public:
-  FlowListing(Inspection& inspection, proto::FlowQuery query, uint32_t limit, Answers answers)
-      : inspection_(inspection), query_(std::move(query)), limit_(limit), answers_(std::move(answers)) {}
+  FlowListing(Inspection& inspection, proto::FlowQuery query, FlowSearchResult result)
+      : inspection_(inspection), query_(std::move(query)), result_(std::move(result)) {}
 
   void Start() {
-    size_t line_count = 0;
-    for (const auto& [host_id, answer] : answers_.by_host) line_count += answer.flows().lines_size();
+    const auto self = shared_from_this();
     inspection_.RunDetached(
-        line_count > kRecordsPerSlice,
-        [self = shared_from_this()] {
-          std::vector<json::object>& lines = self->lines_ = ParseLines(self->answers_, self->query_.project_id());
-          // The cursors are past every line of a forward search, so only a backward one may lose some.
-          self->has_more_ = !self->query_.reads_forward() && lines.size() > self->limit_;
-          if (self->has_more_) lines.erase(lines.begin(), lines.end() - self->limit_);
-        },
-        [self = shared_from_this()] { self->RenderSlice(0); });
+        result_.lines.size() > kRecordsPerSlice, [self] { self->ParseLines(); }, [self] { self->RenderSlice(0); });
   }
 
  private:
+  // Oldest first.
+  void ParseLines() {
+    for (const std::string& text : std::exchange(result_.lines, {})) {
+      boost::system::error_code error;
+      json::value line = json::parse(text, error);
+      // A line of release 0.4.0 has no checksum, so its switch cannot tell that it is damaged.
+      if (line.is_object() &&
+          (query_.project_id().empty() || GetText(line.get_object(), "project_id") == query_.project_id())) {
+        lines_.push_back(std::move(line.get_object()));
+      } else {
+        ++omitted_count_;
+      }
+    }
+    std::ranges::stable_sort(lines_, {}, [](const json::object& line) { return GetText(line, "time"); });
+  }
+
   void RenderSlice(size_t first) {
     const size_t end = std::min(first + kRecordsPerSlice, lines_.size());
     for (size_t index = first; index < end; ++index) {
@@ -239,32 +216,26 @@ class FlowListing : public std::enable_shared_from_this<FlowListing> {
   }
 
   void Respond() {
-    uint64_t omitted_count = 0;
     uint64_t pending_omitted_count = 0;
-    for (const auto& [host_id, answer] : answers_.by_host) {
-      const proto::FlowAnswer& flows = answer.flows();
-      omitted_count += flows.omitted_count();
-      pending_omitted_count += flows.pending_omitted_count();
-      has_more_ |= flows.has_more();
-      if (flows.error().empty()) {
-        (*query_.mutable_cursors())[host_id] = flows.next_cursor();
-      } else {
-        answers_.failures[host_id] = flows.error();
-      }
+    bool has_evicted_records = false;
+    for (const auto& [host_id, answer] : result_.answers.by_host) {
+      omitted_count_ += answer.flows().omitted_count();
+      pending_omitted_count += answer.flows().pending_omitted_count();
+      has_evicted_records |= answer.flows().has_evicted_records();
     }
-    inspection_.Respond({{"has_more", has_more_},
-                         {"omitted_count", omitted_count},
+    inspection_.Respond({{"has_more", result_.has_more},
+                         {"omitted_count", omitted_count_},
                          {"pending_omitted_count", pending_omitted_count},
-                         {"cursors", RenderCursors(query_.cursors())}},
-                        answers_, text_ + "]");
+                         {"has_evicted_records", has_evicted_records},
+                         {"cursors", RenderCursors(result_.cursors)}},
+                        result_.answers, text_ + "]");
   }
 
   Inspection& inspection_;
-  proto::FlowQuery query_;
-  const uint32_t limit_;
-  Answers answers_;
+  const proto::FlowQuery query_;
+  FlowSearchResult result_;
   std::vector<json::object> lines_;
-  bool has_more_ = false;
+  uint64_t omitted_count_ = 0;
   FlowRenderer renderer_{inspection_};
   std::string text_ = R"(,"flows":[)";
 };
@@ -272,20 +243,13 @@ class FlowListing : public std::enable_shared_from_this<FlowListing> {
 }  // namespace
 
 void ListFlows(Inspection& inspection, const HttpRequest& request, const api::RequestTime&) {
-  proto::SwitchQuery query = ReadQuery(inspection);
-  // No log exists before the upgrade has finished, and a switch of the previous release would not know the query.
-  const HostIds hosts = inspection.catalog().GetClusterVersion() >= policy::kClusterVersion4
-                            ? SelectLogHosts(inspection, TenantId{query.tenant()})
-                            : HostIds();
-  proto::FlowQuery& flows = *query.mutable_flows();
-  const uint32_t limit = flows.limit();
-  const auto host_count = static_cast<uint32_t>(std::max<size_t>(hosts.size(), 1));
-  flows.set_limit(flows.reads_forward() ? std::max(limit / host_count, 1U) : GetLimitPerHost(limit, host_count));
-  AddCursors(inspection, request.body, hosts, query, [&inspection, hosts, limit](const proto::SwitchQuery& query) {
-    inspection.SendQuery(hosts, query, [&inspection, query, limit](Answers answers) {
-      std::make_shared<FlowListing>(inspection, query.flows(), limit, std::move(answers))->Start();
-    });
-  });
+  ResolveDeletedIds(inspection, {{"port", proto::Resource::kPort}, {"rule", proto::Resource::kRule}},
+                    [&inspection, body = request.body](const DeletedResources& deleted) {
+                      const proto::SwitchQuery query = ReadQuery(inspection, deleted);
+                      SearchFlows(inspection, query, body, [&inspection, query](FlowSearchResult result) {
+                        std::make_shared<FlowListing>(inspection, query.flows(), std::move(result))->Start();
+                      });
+                    });
 }
 
 }  // namespace epochwall::inspection

@@ -13,6 +13,7 @@ void ListFlows(Inspection& inspection, const HttpRequest& request, const api::Re
 void CountRuleHits(Inspection& inspection);
 void ListUsage(Inspection& inspection);
 void RunDryRun(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time);
+void RemoveHost(Inspection& inspection, const HttpRequest& request, const api::RequestTime& time);
 void ListPeers(Inspection& inspection);
 void DescribeStatus(Inspection& inspection);
 

@@ -18,7 +18,6 @@ namespace {
 
 constexpr uint32_t kQueryFormatVersion = 1;
 constexpr size_t kMaxForegroundAnswerBytes = 32 << 10;
-constexpr size_t kRecordBudget = 2000;
 // An estimate of what routing a query and receiving its answer costs, which happens outside RunCharged.
 constexpr uint64_t kTransportMicrosecondsPerHost = 5;
 
@@ -63,6 +62,16 @@ std::optional<uint8_t> Inspection::FindProtocol() const {
 }
 
 std::optional<proto::Resource> Inspection::FindResource(std::string_view parameter, api::ResourceKind kind) const {
+  std::optional<proto::Resource> resource = FindExistingResource(parameter, kind);
+  const std::optional<std::string> text = call_.FindParameter(parameter);
+  if (resource || !text) return resource;
+  const api::ResourceNames& names = api::GetNames(kind);
+  throw api::ApiError(404, fmt::format("{}NotFound", names.class_name),
+                      fmt::format("No {} has the ID or name {}.", names.singular, api::Quote(*text)));
+}
+
+std::optional<proto::Resource> Inspection::FindExistingResource(std::string_view parameter,
+                                                                api::ResourceKind kind) const {
   const std::optional<std::string> text = call_.FindParameter(parameter);
   if (!text) return std::nullopt;
   const TenantId tenant = kind == proto::Resource::kProjectSettings ? TenantId{} : SelectTenant();
@@ -77,13 +86,9 @@ std::optional<proto::Resource> Inspection::FindResource(std::string_view paramet
   std::erase_if(matches, [&](const proto::Resource& match) {
     return tenant != TenantId{} && TenantId{match.project().number()} != tenant;
   });
-  const api::ResourceNames& names = api::GetNames(kind);
-  if (matches.empty()) {
-    throw api::ApiError(404, fmt::format("{}NotFound", names.class_name),
-                        fmt::format("No {} has the ID or name {}.", names.singular, api::Quote(*text)));
-  }
+  if (matches.empty()) return std::nullopt;
   if (matches.size() > 1) {
-    api::ThrowInvalidInput(parameter, *text, fmt::format("names several {}; use an ID", names.plural));
+    api::ThrowInvalidInput(parameter, *text, fmt::format("names several {}; use an ID", api::GetNames(kind).plural));
   }
   return std::move(matches.front());
 }
@@ -127,7 +132,7 @@ void Inspection::SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::
   if (hosts.empty()) return handle({});  // To the relays, no host would mean every host.
   environment_->cpu_limiter.Charge(caller_.tenant, hosts.size() * kTransportMicrosecondsPerHost);
   query.set_format_version(kQueryFormatVersion);
-  query.set_min_epoch(replicator().store().applied_epoch());
+  query.set_min_epoch(std::max(query.min_epoch(), replicator().store().applied_epoch()));
   if (query.nonce() == 0) query.set_nonce(GenerateNonce());
   if (query.has_drops() || query.has_rule_hits() || query.has_usage()) {
     if (const std::optional<proto::Resource> project = catalog().FindResource(caller_, query.tenant()))
@@ -201,13 +206,22 @@ void Inspection::ResolveOnce(const HttpRequest& request, const api::RequestTime&
       });
 }
 
+api::RequestTime Inspection::AdvanceTime(const api::RequestTime& time) const {
+  const Instant now = ReadTime();
+  return {now, time.wall + (now - time.monotonic)};
+}
+
+void Inspection::SubmitWrite(std::shared_ptr<api::ParsedRequest> write, const api::RequestTime& time) {
+  environment_->sequencer.Submit(AdvanceTime(time), std::move(write), respond_);
+}
+
 void Inspection::ExecuteDryRun(HttpRequest write, const api::RequestTime& time,
-                               std::function<void(api::Deltas)> handle) {
+                               std::function<void(api::Deltas, Epoch)> handle) {
   environment_->sequencer.SubmitDryRun(
-      time, std::make_shared<api::ParsedRequest>(std::move(write)),
+      AdvanceTime(time), std::make_shared<api::ParsedRequest>(std::move(write)),
       [self = shared_from_this(), handle = std::move(handle)](Instant, api::Execution execution) {
         if (execution.response.status >= 400) return self->Respond(std::move(execution.response));
-        self->RunCharged([&] { handle(std::move(execution.deltas)); });
+        self->RunCharged([&] { handle(std::move(execution.deltas), execution.epoch); });
       });
 }
 
@@ -237,10 +251,6 @@ void Inspection::Respond(json::object body, const Answers& answers, std::string_
 uint64_t GenerateNonce() {
   thread_local std::random_device device;
   return std::uniform_int_distribution<uint64_t>(1)(device);
-}
-
-uint32_t GetLimitPerHost(uint32_t limit, size_t host_count) {
-  return std::min<size_t>(limit, 1 + std::max<size_t>(limit, kRecordBudget) / std::max<size_t>(host_count, 1));
 }
 
 }  // namespace epochwall::inspection

@@ -61,6 +61,8 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   std::optional<uint8_t> FindProtocol() const;
   // By ID or, failing that, by a name that is unique in the selected project.
   std::optional<proto::Resource> FindResource(std::string_view parameter, api::ResourceKind kind) const;
+  // The same, but returns nothing instead of throwing a 404.
+  std::optional<proto::Resource> FindExistingResource(std::string_view parameter, api::ResourceKind kind) const;
   // The caller's tenant. For the operator, that of `project_id`, or 0 for all.
   TenantId SelectTenant() const;
   // The hosts that hold `tenant` (0: all).
@@ -73,8 +75,11 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   // Calls `handle` once, unless this controller stops being active, which is answered here.
   void SendQuery(const HostIds& hosts, proto::SwitchQuery query, std::function<void(Answers)> handle,
                  Duration timeout = replication::kQueryTimeout, replication::QueryOptions options = {});
-  // Executes and undoes `write`. Calls `handle` with its deltas, or answers with its error.
-  void ExecuteDryRun(HttpRequest write, const api::RequestTime& time, std::function<void(api::Deltas)> handle);
+  // Executes `write`, and answers with its response. `time` is that of the request, here and below.
+  void SubmitWrite(std::shared_ptr<api::ParsedRequest> write, const api::RequestTime& time);
+  // Executes and undoes `write`. Calls `handle` with its deltas and the epoch that they follow, or answers with its
+  // error.
+  void ExecuteDryRun(HttpRequest write, const api::RequestTime& time, std::function<void(api::Deltas, Epoch)> handle);
   // Calls `handle` with the result of `resolve`. For a keyed `request` that result is stored, and every later attempt
   // gets the same one, also if `resolve` would now throw because a resource that the request names is gone.
   void ResolveOnce(const HttpRequest& request, const api::RequestTime& time, absl::FunctionRef<std::string()> resolve,
@@ -91,6 +96,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   void Respond(HttpResponse response) const { respond_(ReadTime(), std::move(response)); }
 
  private:
+  api::RequestTime AdvanceTime(const api::RequestTime& time) const;
   void HandleResult(replication::QueryResult result, proto::SwitchQuery::KindCase kind,
                     const std::function<void(Answers)>& handle);
 
@@ -104,8 +110,5 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
 
 // For proto::SwitchQuery.
 uint64_t GenerateNonce();
-
-// How many records to ask of each host for a response of `limit`, so that a large fleet sends few that go unused.
-uint32_t GetLimitPerHost(uint32_t limit, size_t host_count);
 
 }  // namespace epochwall::inspection

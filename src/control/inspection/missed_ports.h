@@ -13,5 +13,8 @@ void ReportMigrations(const policy::Store& store, TenantId tenant, Epoch epoch, 
 // a holder lacks the policy that a filter needs.
 void ReportUnboundPorts(const Inspection& inspection, TenantId tenant, const proto::ConnectionFilter& filter,
                         Answers& answers);
+// The same for a listing or a dry run of `tenant` (0: all), which miss only the connections that have no bound end.
+void ReportUnlistedPorts(const Inspection& inspection, TenantId tenant, const proto::ConnectionFilter& filter,
+                         Answers& answers);
 
 }  // namespace epochwall::inspection

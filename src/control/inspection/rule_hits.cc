@@ -59,10 +59,10 @@ void CountRuleHits(Inspection& inspection) {
   query.set_tenant(ToNumber(inspection.SelectTenant()));
   if (query.tenant() == 0) api::ThrowBadRequest("The operator must select a project with project_id.");
   query.mutable_rule_hits();
-  FindCounterHosts(inspection, TenantId{query.tenant()}, [&inspection, query](const HostIds& hosts) {
-    inspection.SendQuery(inspection.RemoveGateways(hosts), query, [&inspection](Answers answers) {
-      std::make_shared<HitCounter>(inspection, std::move(answers))->RunSlice();
-    });
+  HostShares shares;
+  api::ReadHostShares(inspection.catalog().GetRows(), query.tenant(), api::ShareKind::kRuleHits, shares);
+  QueryCounters(inspection, query, std::move(shares), [&inspection](Answers answers) {
+    std::make_shared<HitCounter>(inspection, std::move(answers))->RunSlice();
   });
 }
 

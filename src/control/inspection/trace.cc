@@ -9,7 +9,9 @@
 #include "control/api/resources/rules.h"
 #include "control/inspection/handlers.h"
 #include "control/inspection/paths.h"
+#include "control/inspection/public_targets.h"
 #include "control/inspection/renderer.h"
+#include "protocol/policy/assignment_number.h"
 #include "protocol/policy/flow_log_table.h"
 
 namespace epochwall::inspection {
@@ -119,6 +121,7 @@ class TraceRenderer {
       }
     }
     body["hosts"] = std::move(hosts);
+    body["untraced_reason"] = nullptr;
     body["rules"] = std::move(rules_);
     AddLogging(query.source_port(), destination_port, answers, body);
     json::array& limits = body["limits"].emplace_array();
@@ -161,6 +164,7 @@ class TraceRenderer {
       };
       return trace.verdict_reason() != "answered_by_router" && !is_dropped_as(datapath::DropReason::kNoRoute) &&
              !is_dropped_as(datapath::DropReason::kSpoofedSource) &&
+             !is_dropped_as(datapath::DropReason::kNoAssignment) &&
              (trace.is_source_local() || answers.CountHosts() == 1) &&
              (events & (trace.verdict().allowed() ? policy::kAcceptEvents : policy::kDropEvents)) != 0;
     });
@@ -204,31 +208,130 @@ const std::string& GetHostId(const proto::Resource& port) {
                       fmt::format("Port {} is bound to no host, so it has no packets.", port.id()));
 }
 
-// `source` is outside the cluster, and `destination` is a port.
+// Asks the host of `port` about a packet that a gateway sends to it. `tuple` has the private destination.
+void TraceArrival(Inspection& inspection, PortId port, proto::FiveTuple tuple,
+                  std::function<void(json::object body, Answers answers)> handle) {
+  const std::optional<proto::Resource> resource =
+      inspection.catalog().FindResource(inspection.caller(), ToNumber(port));
+  if (!resource) throw api::ApiError(404, "PortNotFound", "The destination's port has just been deleted.");
+  proto::SwitchQuery query;
+  query.set_tenant(resource->project().number());
+  query.mutable_trace()->set_source_port(resource->number());
+  query.mutable_trace()->mutable_header()->set_is_from_outside(true);
+  *query.mutable_trace()->mutable_tuple() = std::move(tuple);
+  inspection.SendQuery(
+      {GetHostId(*resource)}, query, [&inspection, query, handle = std::move(handle)](Answers answers) {
+        json::object body = TraceRenderer(inspection).Render(query.trace(), query.trace().source_port(), answers);
+        handle(std::move(body), std::move(answers));
+      });
+}
+
+// Prefers an address that the outside can open connections to: a fixed IP, or else a virtual IP that `port` has now.
+PublicTarget SelectTargetOfPort(const Inspection& inspection, const proto::Resource& port, IpFamily family) {
+  const TenantId tenant{port.project().number()};
+  const PortId id{port.number()};
+  const NetworkId network{port.port().network().number()};
+  const auto find_target = [&](const IpAddress& address) -> std::optional<PublicTarget> {
+    if (address.family != family) return std::nullopt;
+    const std::vector<PublicTarget> targets = ListPublicTargets(inspection, tenant, address, [&](const auto& each) {
+      return each.network == network && each.HasPrivateAddress(address);
+    });
+    return targets.empty() ? std::nullopt : std::optional(targets.front());
+  };
+  for (const auto& fixed_ip : port.port().fixed_ips()) {
+    if (const auto target = find_target(IpAddress::Decode(fixed_ip.address()).value()))
+      return {target->owner != PortId{} ? target->owner : id, target->private_address};
+  }
+  for (const std::string& pair : port.port().allowed_address_pairs()) {
+    if (const auto target = find_target(IpPrefix::Parse(pair).value().address); target && target->owner == id)
+      return *target;
+  }
+  const std::optional<IpAddress> address = FindFixedIp(port, family);
+  if (!address) api::ThrowInvalidInput("destination", port.id(), "has no fixed IP of the source's version");
+  return {id, *address};
+}
+
+// `address` is public, or the private address of one of the selected project's floating IPs.
+PublicTarget SelectTargetOfAddress(const Inspection& inspection, const IpAddress& address) {
+  std::vector<PublicTarget> targets;
+  if (const std::optional<PublicTarget> target = FindPublicTarget(inspection, address)) {
+    targets.push_back(*target);
+  } else if (inspection.SelectTenant() != TenantId{}) {
+    targets = ListPublicTargets(inspection, inspection.SelectTenant(), address,
+                                [&](const auto& each) { return each.HasPrivateAddress(address); });
+  }
+  if (targets.size() != 1) {
+    api::ThrowInvalidInput("destination", address.ToString(),
+                           targets.empty()
+                               ? "is no floating IP or routed address of the project, and has no floating IP"
+                               : "has floating IPs in several networks; name one of those");
+  }
+  if (targets[0].owner == PortId{}) {
+    throw api::ApiError(
+        409, "PortNotBound",
+        fmt::format("No bound port has {}, so it has no packets.", targets[0].private_address.ToString()));
+  }
+  return targets[0];
+}
+
+// `source` is outside the cluster.
 void TraceFromOutside(Inspection& inspection, const std::string& source_text) {
   const IpAddress source = api::ReadAddress("source", json::value(source_text));
-  const std::optional<proto::Resource> port = inspection.FindResource("destination", proto::Resource::kPort);
-  if (!port) api::ThrowBadRequest("The query parameter 'destination' is required.");
+  const std::optional<std::string> destination_text = inspection.call().FindParameter("destination");
+  if (!destination_text) api::ThrowBadRequest("The query parameter 'destination' is required.");
   if (inspection.call().FindParameter("via")) api::ThrowBadRequest("The query parameter 'via' requires 'port'.");
-  // The address that the outside can open connections to, if the port has several.
-  const policy::Scope* const tenant = inspection.replicator().store().FindScope(TenantId{port->project().number()});
-  std::optional<IpAddress> destination = FindFixedIp(*port, source.family);
-  for (const auto& fixed_ip : port->port().fixed_ips()) {
-    const IpAddress address = IpAddress::Decode(fixed_ip.address()).value();
-    const policy::Assignment* const assignment =
-        tenant ? tenant->assignment_table().FindByPrivateAddress(NetworkId{port->port().network().number()}, address)
-               : nullptr;
-    if (address.family == source.family && assignment != nullptr && !assignment->IsBlock()) destination = address;
+  const std::optional<IpAddress> destination = IpAddress::Parse(*destination_text);
+  if (destination && destination->family != source.family)
+    api::ThrowInvalidInput("destination", *destination_text, "is not of the source's IP version");
+  const PublicTarget target =
+      destination ? SelectTargetOfAddress(inspection, *destination)
+                  : SelectTargetOfPort(inspection, *inspection.FindResource("destination", proto::Resource::kPort),
+                                       source.family);
+  TraceArrival(
+      inspection, target.owner, ReadTuple(inspection, source, target.private_address),
+      [&inspection](json::object body, const Answers& answers) { inspection.Respond(std::move(body), answers); });
+}
+
+// Adds the trace of the second connection to that of the first.
+void AppendArrival(const json::object& arrival, json::object& body) {
+  for (const char* const name : {"hosts", "limits", "logged_events"}) {
+    json::array& items = body.at(name).as_array();
+    for (const json::value& item : arrival.at(name).as_array()) {
+      if (std::ranges::count(items, item) == 0) items.push_back(item);
+    }
   }
-  if (!destination) api::ThrowInvalidInput("destination", port->id(), "has no fixed IP of the source's version");
-  proto::SwitchQuery query;
-  query.set_tenant(port->project().number());
-  query.mutable_trace()->set_source_port(port->number());
-  query.mutable_trace()->mutable_header()->set_is_from_outside(true);
-  *query.mutable_trace()->mutable_tuple() = ReadTuple(inspection, source, *destination);
-  inspection.SendQuery({GetHostId(*port)}, query, [&inspection, query](const Answers& answers) {
-    inspection.Respond(TraceRenderer(inspection).Render(query.trace(), query.trace().source_port(), answers), answers);
-  });
+  for (const auto& [id, rule] : arrival.at("rules").as_object()) body.at("rules").as_object()[id] = rule;
+  for (const char* const name : {"port_id", "port_name"})
+    body.at("destination").at(name) = arrival.at("destination").at(name);
+  body.at("is_logged") = body.at("is_logged").as_bool() || arrival.at("is_logged").as_bool();
+}
+
+// The source's switch would send the packet to a gateway. For a public address of the cluster, that sends it back as a
+// second connection, from the first one's public end.
+void TraceBeyondGateway(Inspection& inspection, const proto::SwitchQuery& query, const Answers& answers) {
+  const proto::TraceAnswer& departure = answers.by_host.begin()->second.trace();
+  json::object body = TraceRenderer(inspection).Render(query.trace(), departure.destination_port(), answers);
+  proto::FiveTuple tuple = query.trace().tuple();
+  const IpAddress destination = IpAddress::Decode(tuple.destination_address()).value();
+  const std::optional<PublicTarget> target = FindPublicTarget(inspection, destination);
+  if (!target || target->owner == PortId{}) {
+    if (const std::string reason = ExplainMissingTarget(inspection, destination); !reason.empty())
+      body["untraced_reason"] = reason;
+    return inspection.Respond(std::move(body), answers);
+  }
+  tuple.set_destination_address(target->private_address.Encode());
+  if (departure.has_public_end()) {
+    tuple.set_source_address(departure.public_end().address());
+    // SNAT chooses a new connection's L4 port only when it opens.
+    const IpAddress source = IpAddress::Decode(tuple.source_address()).value();
+    if (!FindPublicTarget(inspection, source)) tuple.set_src_port(departure.public_end().l4_port());
+  }
+  TraceArrival(inspection, target->owner, std::move(tuple),
+               [&inspection, body, failures = answers.failures](const json::object& arrival, Answers other) mutable {
+                 AppendArrival(arrival, body);
+                 other.failures.merge(failures);
+                 inspection.Respond(std::move(body), other);
+               });
 }
 
 }  // namespace
@@ -257,6 +360,8 @@ void TracePacket(Inspection& inspection) {
   inspection.SendQuery({source_host}, query, [&inspection, query, source_host](Answers answers) {
     const uint64_t destination =
         answers.by_host.empty() ? 0 : answers.by_host.begin()->second.trace().destination_port();
+    if (policy::IsAssignment(PortId{destination}) && answers.by_host.begin()->second.trace().drop_reason().empty())
+      return TraceBeyondGateway(inspection, query, answers);
     HostIds other_hosts;
     if (const auto resource = inspection.catalog().FindResource(inspection.caller(), destination)) {
       const std::string& host_id = resource->port().host().id();

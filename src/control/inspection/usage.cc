@@ -75,10 +75,8 @@ class UsageReport : public std::enable_shared_from_this<UsageReport> {
     query.set_tenant(ToNumber(tenant_));
     query.mutable_usage()->set_first_number(page.empty() ? 0 : page.begin()->first);
     query.mutable_usage()->set_last_number(page.empty() ? 0 : page.rbegin()->first);
-    FindCounterHosts(inspection_, tenant_, [self = shared_from_this(), query](const HostIds& hosts) {
-      self->inspection_.SendQuery(self->inspection_.RemoveGateways(hosts), query,
-                                  [self](Answers answers) { self->HandleAnswers(std::move(answers)); });
-    });
+    QueryCounters(inspection_, query, std::move(shares_),
+                  [self = shared_from_this()](Answers answers) { self->HandleAnswers(std::move(answers)); });
   }
 
  private:
@@ -91,6 +89,9 @@ class UsageReport : public std::enable_shared_from_this<UsageReport> {
     const std::optional<proto::Resource> resource = inspection_.catalog().FindResource(inspection_.caller(), number);
     if (resource && resource->has_project_settings()) {
       projects_[number] = {resource->id(), resource->name(), api::ComputeProjectFingerprint(resource->id())};
+      const api::RowStore& store = inspection_.catalog().GetRows();
+      api::ReadHostShares(store, number, api::ShareKind::kProjectUsage, shares_);
+      if (tenant_ != TenantId{}) api::ReadHostShares(store, number, api::ShareKind::kPortUsage, shares_);
     } else if (resource && resource->has_port()) {
       ports_[number] = {resource->id(), resource->name(),
                         api::ComputePortFingerprint(resource->project().id(), resource->id())};
@@ -128,6 +129,7 @@ class UsageReport : public std::enable_shared_from_this<UsageReport> {
   size_t next_index_ = 0;
   Items projects_;
   Items ports_;
+  HostShares shares_;
   Answers answers_;
   std::string fields_;
 };

@@ -33,11 +33,15 @@ class ConnectionMatcher {
     if (filter_.network() != 0 && connection.network != network && connection.responder_network != network)
       return false;
     if (filter_.port() != 0 && connection.initiator_port != port && connection.responder_port != port) return false;
-    if (prefix_ && !prefix_->Contains(tuple.source) && !prefix_->Contains(tuple.destination)) return false;
+    const std::optional<datapath::PublicEndView>& public_end = connection.public_end;
+    if (prefix_ && !prefix_->Contains(tuple.source) && !prefix_->Contains(tuple.destination) &&
+        !(public_end && prefix_->Contains(public_end->address)))
+      return false;
     // As in a rule, `icmp` also stands for ICMPv6.
     const bool matches_icmp = filter_.protocol() == IPPROTO_ICMP && tuple.IsIcmp();
     if (filter_.has_protocol() && tuple.protocol != filter_.protocol() && !matches_icmp) return false;
     if (!filter_.has_l4_port()) return true;
+    if (public_end && public_end->l4_port != 0 && public_end->l4_port == filter_.l4_port()) return true;
     return !tuple.IsIcmp() && (tuple.ports.src_port == filter_.l4_port() || tuple.ports.dst_port == filter_.l4_port());
   }
 

@@ -40,6 +40,11 @@ bool ReadsConnections(const proto::SwitchQuery& query) {
   return query.has_trace() || query.has_connections() || query.has_deletion() || query.has_dry_run();
 }
 
+// A switch records the cuts of an edit only once it has applied it.
+Epoch GetRequiredEpoch(const proto::SwitchQuery& query) {
+  return ReadsConnections(query) ? query.min_epoch() : std::min(query.flows().epoch(), query.min_epoch());
+}
+
 // Tenant 0 stands for all.
 Epoch GetAppliedEpoch(const policy::Store& store, TenantId tenant) {
   if (tenant == TenantId{}) return store.GetMinAppliedEpoch();
@@ -76,12 +81,11 @@ void QueryService::ScheduleQuery(WaitingQuery waiting) {
 bool QueryService::TryStartQuery(Instant now, WaitingQuery& waiting) try {
   proto::SwitchQuery& query = *waiting.query;
   if (!waiting.deadline) waiting.deadline = now + replication::kQueryReadinessTimeout;
-  const bool is_behind =
-      ReadsConnections(query) && GetAppliedEpoch(dependencies_.store, TenantId{query.tenant()}) < query.min_epoch();
+  const bool is_behind = GetAppliedEpoch(dependencies_.store, TenantId{query.tenant()}) < GetRequiredEpoch(query);
   const bool is_restoring = ReadsConnections(query) && !is_behind && IsRestoring(TenantId{query.tenant()});
   if ((is_behind || is_restoring) && now < *waiting.deadline) return false;
   if (is_behind) {
-    SendError(waiting.query_id, fmt::format("it has not applied epoch {}", query.min_epoch()));
+    SendError(waiting.query_id, fmt::format("it has not applied epoch {}", GetRequiredEpoch(query)));
     return true;
   }
   try {
@@ -160,7 +164,8 @@ std::optional<proto::SwitchAnswer> QueryService::Dispatch(Instant now, uint64_t 
       return answer;
     case proto::SwitchQuery::kRuleHits:
       if (!has_counters) {
-        answer.mutable_rule_hits();
+        answer.mutable_rule_hits()->set_counting_since_unix_ns(
+            dependencies_.datapath.GetTunnelTotals().creation_unix_ns);
         return answer;
       }
       StartRuleHits(query_id, tenant);
@@ -288,7 +293,10 @@ void QueryService::FinishLargeQuery(uint64_t query_id, TenantId tenant,
 
 void QueryService::StartRuleHits(uint64_t query_id, TenantId tenant) {
   // The controller omits deleted rules: a switch that the tenant has left cannot tell which they are.
-  auto fill_answer = [all_hits = dependencies_.datapath.ListRuleHits(tenant)](proto::SwitchAnswer& answer) {
+  auto fill_answer = [all_hits = dependencies_.datapath.ListRuleHits(tenant),
+                      start_time =
+                          dependencies_.datapath.GetTunnelTotals().creation_unix_ns](proto::SwitchAnswer& answer) {
+    answer.mutable_rule_hits()->set_counting_since_unix_ns(start_time);
     auto& counts = *answer.mutable_rule_hits()->mutable_hit_counts();
     for (const datapath::RuleHits& hits : all_hits) counts[ToNumber(hits.rule)] = hits.count;
   };
@@ -409,6 +417,10 @@ bool QueryService::ScanNextSlot(Instant now, RunningScan& running) {
   };
   const auto visit = [&](const datapath::ConnectionView& connection) {
     has_visited = true;
+    // No switch has the table of an unbound initiator, so this end stands for the connection.
+    const policy::Port* const initiator = dependencies_.store.FindPort(connection.initiator_port);
+    if (!connection.is_initiator_local && initiator != nullptr && initiator->host_number == HostNumber{})
+      return running.scan->Visit(connection);
     running.verifier.AddConnection(connection, *running.scan);
   };
   datapath::Datapath& datapath = dependencies_.datapath;

@@ -249,3 +249,32 @@ def test_rate_limit_and_full_disk_count_records_and_drop_no_packet(
     assert metrics['epochwall_switch_omitted_flow_records_total{reason="write_error"}'] == 3
     omitted_count = metrics['epochwall_switch_omitted_flow_records_total{reason="rate_limit"}']
     assert omitted_count > 0 and omitted_count + metrics["epochwall_switch_flow_records_total"] == 301
+
+
+def test_filters_take_the_id_of_a_deleted_rule_or_port(cluster: Cluster, tenant: Tenant) -> None:
+    pair = WebPair(tenant)
+    create_log(tenant.api)
+    connection = pair.open_connection()
+    tenant.delete_rule(pair.rule_id)
+    assert tenant.api.call("GET", f"/v1/connections?rule={pair.rule_id}")["blocked_count"] == 1
+    tenant.api.delete_resource("port", pair.server.id)
+    for name, value in (("rule", pair.rule_id), ("port", pair.server.id)):
+        for api in (tenant.api, cluster.admin):
+            [opened] = wait_for_flows(api, 1, event="open", **{name: value})
+            assert opened["source"]["l4_port"] == connection.src_port
+        assert Tenant(cluster).api.request("GET", f"/v1/flows?{name}={value}").status == 404
+
+
+def test_search_for_an_edit_names_a_host_whose_cuts_are_deferred(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    edit_configs(cluster, "switch", lambda config: config["switch"].update(flow_log={"records_per_second": 1}))
+    cluster.wait_until_switches_recovered()
+    tenant = Tenant(cluster)
+    pair = WebPair(tenant)
+    create_log(tenant.api, event="DROP")
+    for _ in range(100):
+        pair.open_connection()
+    tenant.delete_rule(pair.rule_id)
+    answer = search_flows(tenant.api, epoch=tenant.api.last_epoch)
+    assert 0 < len(answer["flows"]) < 100
+    assert [host["host_id"] for host in answer["unanswered_hosts"]] == ["host-0"]

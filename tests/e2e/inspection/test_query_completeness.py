@@ -2,14 +2,18 @@
 
 import ipaddress
 import itertools
+import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from support.api import Json, get_path
 from support.cli import Cli
 from support.cluster import Cluster
 from support.connection import Connection
 from support.network import PrivateNetwork
+from support.routers import RoutedConnection, Router, add_network
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -69,6 +73,61 @@ def test_deletion_is_incomplete_while_a_port_is_unbound(tenant: Tenant, cli: Cli
     tenant.migrate_vm(connection.server, 1)
     cli.run("delete-connections", "--all")
     connection.assert_blocked()
+
+
+def test_deletion_names_an_unbound_port_in_another_network(tenant: Tenant, cli: Cli) -> None:
+    other = add_network(tenant, 1)
+    router = Router(tenant, other)
+    group_id = tenant.create_open_security_group()
+    client, server = tenant.create_vm(0, [group_id]), other.create_vm(1, [group_id])
+    RoutedConnection(client, server).open()
+    tenant.cluster.admin.update_resource("port", server.id, **{"binding:host_id": ""})
+    router.detach_network(other)  # The connection would resume with the interface.
+    for option, value in (("--port", client.id), ("--network", tenant.network_id)):
+        assert f"unbound port {server.id}" in cli.run_failing(3, "delete-connections", option, value).stderr
+
+
+def test_scans_cover_a_connection_with_one_unbound_end_and_name_one_with_two(tenant: Tenant) -> None:
+    connection = open_connection(tenant)
+
+    def scan() -> list[tuple[int, bool]]:
+        listing = tenant.api.call("GET", "/v1/connections")
+        dry_run = run_dry_run(tenant, "PUT", get_path("port", connection.server.id), {"port": {"security_groups": []}})
+        return [(listing["count"], "unbound port" in str(listing["unanswered_hosts"])),
+                (dry_run["denied_connection_count"], "unbound port" in str(dry_run["unanswered_hosts"]))]
+
+    for vm, expected in ((connection.client, (1, False)), (connection.server, (0, True))):
+        tenant.cluster.admin.update_resource("port", vm.id, **{"binding:host_id": ""})
+        tenant.cluster.admin.wait_until_enforced()
+        assert scan() == [expected] * 2
+
+
+@pytest.mark.parametrize("edited_kind", ["rule", "port"])
+def test_dry_run_does_not_undo_a_concurrent_edit(tenant: Tenant, edited_kind: str) -> None:
+    old_group_id, new_group_id = tenant.create_security_group("old"), tenant.create_security_group("new")
+    old_rule_id = tenant.create_rule(old_group_id, protocol="tcp", dst_port=80)
+    tenant.create_rule(new_group_id, protocol="tcp", dst_port=80)
+    connection = Connection(*(tenant.create_vm(index, [old_group_id]) for index in (0, 1))).open()
+
+    def build_rule_creation(dst_port: int) -> tuple[str, str, Json]:
+        return "POST", "/v2.0/security-group-rules", {"security_group_rule": {
+            "security_group_id": old_group_id, "direction": "ingress", "protocol": "tcp",
+            "port_range_min": dst_port, "port_range_max": dst_port}}
+
+    def build_port_update(**fields: object) -> tuple[str, str, Json]:
+        return "PUT", get_path("port", connection.server.id), {"port": fields}
+
+    # Neither operation cuts the connection, in either order.
+    tried, committed = {
+        "rule": (build_rule_creation(9999), build_rule_creation(80)),
+        "port": (build_port_update(allowed_address_pairs=[{"ip_address": "10.0.9.9"}]),
+                 build_port_update(security_groups=[new_group_id]))}[edited_kind]
+    with ThreadPoolExecutor() as executor, tenant.cluster.keep_paused("switch-0"):
+        dry_run = executor.submit(run_dry_run, tenant, *tried)
+        time.sleep(0.1)  # The switch then gets the query and the edit together.
+        tenant.api.run_transaction(("DELETE", get_path("security_group_rule", old_rule_id), None), committed)
+        time.sleep(0.1)
+    assert dry_run.result()["denied_connection_count"] == 0
 
 
 def test_deletion_names_an_unbound_port_whose_former_host_was_deleted(start_cluster: Callable[..., Cluster]) -> None:

@@ -130,6 +130,33 @@ def test_floating_ip_follows_a_virtual_ip(outside: Outside, tenant: Tenant, atta
         assert find_observed_address(outside, OUTSIDE_ADDRESS, floating_address) == OUTSIDE_ADDRESS
         assert find_observed_address(vm, virtual_address, OUTSIDE_ADDRESS) == floating_address
         server.kill()
+        for destination in (floating_address, virtual_address, reservation["id"], vm.id):
+            trace = tenant.api.call("GET", f"/v1/trace?source={OUTSIDE_ADDRESS}&destination={destination}&dst_port=80")
+            assert (trace["destination"]["port_id"], trace["hosts"][0]["drop_reason"]) == (vm.id, None)
+
+
+def test_trace_follows_a_packet_to_a_public_address_of_the_cluster(outside: Outside, cluster: Cluster, tenant: Tenant,
+                                                                   cli: Cli, attach_vm: AttachVm) -> None:
+    outside.create_router(tenant, enables_snat=True)
+    group_id = tenant.create_security_group()
+    tenant.create_rule(group_id, protocol="icmp")
+    client, server = (attach_vm(index, [group_id]) for index in range(2))
+    floating_address = outside.create_floating_ip(tenant, server.id)["floating_ip_address"]
+    wait_for_ping(client, floating_address)
+    for arguments, drop_reason in ((("--protocol", "icmp"), None), (("--dst-port", 443), "policy_denied")):
+        trace = cli.run_json("trace", client.id, floating_address, *arguments)
+        assert [(host["host_id"], host["drop_reason"]) for host in trace["hosts"]] == [
+            ("host-0", None), ("host-1", drop_reason)]
+        assert (trace["destination"]["port_id"], trace["untraced_reason"]) == (server.id, None)
+    assert cli.run_json("trace", client.id, OUTSIDE_ADDRESS, "--dst-port", 443)["untraced_reason"] is None
+
+    other = Tenant(cluster)
+    outside.create_router(other)
+    other_address = outside.create_floating_ip(other, other.create_vm(2, []).id)["floating_ip_address"]
+    for address in (other_address, get_snat_address(tenant, client.id)):
+        output = cli.run("trace", client.id, address, "--dst-port", 443)
+        assert "was not traced" in output and "host-2" not in output
+    cli.run_failing(1, "trace", OUTSIDE_ADDRESS, other_address, "--dst-port", 443)
 
 
 def test_only_a_subnet_of_the_pool_is_routed(outside: Outside, cluster: Cluster, tenant: Tenant,
@@ -169,6 +196,9 @@ def test_inspection_shows_and_ends_connections_with_the_outside(outside: Outside
     assert (inbound["source"]["port_id"], inbound["public"]) == (None, {"address": floating_ip["floating_ip_address"]})
     assert outbound["public"]["address"] == get_snat_address(tenant, vm.id) and outbound["public"]["l4_port"] >= 1024
     assert f" as {outbound['public']['address']}:" in cli.run("connections")
+    for arguments in (("--address", inbound["public"]["address"]),
+                      ("--address", outbound["public"]["address"], "--l4-port", outbound["public"]["l4_port"])):
+        assert cli.run_json("connections", "--protocol", "tcp", *arguments)["count"] == 1
     for source, drop_reason in ((OUTSIDE_ADDRESS, None), ("198.51.100.2", "policy_denied")):
         assert cli.run_json("trace", source, vm.id, "--dst-port", 22)["hosts"][0]["drop_reason"] == drop_reason
     assert floating_ip["floating_ip_address"] in cli.run("trace", vm.id, OUTSIDE_ADDRESS, "--dst-port", 80)

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "control/api/store/cluster_version_row.h"
+#include "control/api/store/removed_hosts.h"
 
 namespace epochwall::api {
 namespace {
@@ -38,6 +39,27 @@ std::vector<uint64_t> ReadFormerHosts(const RowStore& store, uint64_t project) {
   return {hosts.begin(), hosts.end()};
 }
 
+std::vector<uint64_t> ListFormerProjects(const RowStore& store, uint64_t host) {
+  const auto find_project_from = [&](uint64_t first_project) {
+    std::optional<uint64_t> project;
+    store.VisitRowsFrom(MakeKey(RowType::kFormerHosts, first_project), [&](std::string_view key, std::string_view) {
+      if (GetRowType(key) == RowType::kFormerHosts) project = ReadNumber(key, 1);
+      return false;
+    });
+    return project;
+  };
+  const auto has_host = [&](const std::string& key) {
+    return std::ranges::binary_search(ReadNumbers(store.Find(key).value_or("")), host);
+  };
+  std::vector<uint64_t> projects;
+  for (auto project = find_project_from(0); project; project = find_project_from(*project + 1)) {
+    if (has_host(MakeKey(RowType::kFormerHosts, *project, host % kRowCount)) ||
+        has_host(MakeKey(RowType::kFormerHosts, *project)))
+      projects.push_back(*project);
+  }
+  return projects;
+}
+
 void UpdateFormerHosts(Edit& edit, std::span<const proto::ResourceChange> changes,
                        std::span<const uint64_t> changed_projects) {
   const RowStore& store = edit.GetStore();
@@ -64,6 +86,7 @@ void UpdateFormerHosts(Edit& edit, std::span<const proto::ResourceChange> change
     std::vector<std::string> keys;
     VisitRowsOfProject(store, project, [&](std::string_view key, std::string_view) { keys.emplace_back(key); });
     for (std::string& key : keys) edit.SetRow(std::move(key), std::nullopt);
+    DeleteHostShares(edit, project);
   }
 }
 

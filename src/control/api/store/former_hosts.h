@@ -10,7 +10,10 @@ namespace epochwall::api {
 
 // Ascending. A deleted host stays until its row gets a new one.
 std::vector<uint64_t> ReadFormerHosts(const RowStore& store, uint64_t project);
-// Adds the hosts that ports leave in `changes`, and forgets those of `changed_projects` that no longer exist.
+// The projects for which that has `host`.
+std::vector<uint64_t> ListFormerProjects(const RowStore& store, uint64_t host);
+// Adds the hosts that ports leave in `changes`, and forgets those of `changed_projects` that no longer exist, with
+// the shares of their removed hosts.
 void UpdateFormerHosts(Edit& edit, std::span<const proto::ResourceChange> changes,
                        std::span<const uint64_t> changed_projects);
 

@@ -4,6 +4,8 @@
 #include "cli/client/command.h"
 #include "cli/client/commands.h"
 #include "cli/client/output.h"
+#include "common/command_error.h"
+#include "protocol/policy/cluster_version.h"
 
 namespace epochwall::client {
 namespace {
@@ -25,9 +27,22 @@ void PrintUpgrade(const json::value& body, const CommandOptions& options) {
   table.Print();
 }
 
-void ShowUpgrade(ApiClient& client, const CommandOptions& options) { PrintUpgrade(client.Get("/v1/upgrade"), options); }
+// An active controller of an earlier release takes its own version for the newest.
+void AddOutdatedActiveController(json::value& body) {
+  if (body.at("max_cluster_version").to_number<uint32_t>() >= policy::kClusterVersion) return;
+  body.at("max_cluster_version") = policy::kClusterVersion;
+  body.at("has_outdated_controller") = true;
+}
+
+void ShowUpgrade(ApiClient& client, const CommandOptions& options) {
+  json::value body = client.Get("/v1/upgrade");
+  AddOutdatedActiveController(body);
+  PrintUpgrade(body, options);
+}
 
 void FinishUpgrade(ApiClient& client, const CommandOptions& options) {
+  if (client.Get("/v1/upgrade").at("max_cluster_version").to_number<uint32_t>() < policy::kClusterVersion)
+    throw CommandError(ExitCode::kFailure, "the active controller runs an earlier release; upgrade it first");
   PrintUpgrade(client.Send("POST", "/v1/upgrade/finish", nullptr).body, options);
 }
 

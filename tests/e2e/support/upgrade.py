@@ -6,6 +6,8 @@ from support.cluster import Cluster
 from support.vm import Tenant
 from support.waiting import wait_until
 
+CLUSTER_VERSION = 5
+
 
 def list_resources(tenant: Tenant) -> list[Any]:
     return [tenant.api.call("GET", f"/v2.0/{path}")
@@ -30,6 +32,6 @@ def assert_contains(actual: Any, expected: Any, path: str = "") -> None:
 def wait_until_upgraded(cluster: Cluster) -> None:
     def is_upgraded() -> bool:
         upgrade = cluster.admin.call("GET", "/v1/upgrade")
-        return upgrade["cluster_version"] == upgrade["max_cluster_version"]
+        return upgrade["cluster_version"] == CLUSTER_VERSION
 
     wait_until(is_upgraded, "the cluster version is raised")

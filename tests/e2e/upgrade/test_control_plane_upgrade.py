@@ -76,3 +76,11 @@ def test_an_outdated_leaf_delays_the_raise(start_cluster: Callable[..., Cluster]
     wait_until(lambda: cluster.admin.call("GET", "/v1/upgrade")["outdated_relays"] == ["leaf-0"], "leaf-0 is named")
     cluster.run_command("node", "restart", "leaf-0")
     wait_until_upgraded(cluster)
+
+
+def test_an_active_controller_of_0_4_0_counts_as_outdated(start_cluster: Callable[..., Cluster],
+                                                          release_0_4_0_directory: Path) -> None:
+    cluster = start_cluster(1, build_directory=release_0_4_0_directory)
+    cluster.build_directory = BUILD_DIRECTORY
+    assert re.search("a controller +outdated", cluster.run_command("upgrade", "status").stdout)
+    assert cluster.run_command("upgrade", "finish", check=False).returncode == 1

@@ -68,13 +68,18 @@ std::string NodeRemoval::DescribeObstacle(const std::string& name, const rpc::Me
     return std::ranges::any_of(daemon_.config().controller().controllers(), remains) ? ""
                                                                                      : "no other controller answers";
   }
-  // Also after RemoveDuringSpaceAlarm, when the member that has cleared the alarm briefly lacks its key.
-  if (std::ranges::count(list.members(), name, &rpc::Member::name) == 0) return "";
+  const auto removed = std::ranges::find(list.members(), name, &rpc::Member::name);
+  if (removed == list.members().end()) return "";
+  // A member lacks its key from when it clears an alarm until just after the last one. By then RemoveDuringSpaceAlarm
+  // has left at most a learner, which any upgraded member removes.
+  const bool needs_upgraded_members =
+      std::ranges::none_of(statuses, [](const auto& status) { return status && etcd::HasSpaceAlarm(*status); }) &&
+      (!removed->is_learner() || upgraded_names.empty());
   int voter_count = 0;
   int working_count = 0;
   for (const rpc::Member& member : list.members()) {
     const bool is_working = IsWorking(member, statuses);
-    if (is_working && !upgraded_names.contains(member.name()))
+    if (needs_upgraded_members && is_working && !upgraded_names.contains(member.name()))
       return member.name() + " runs an earlier release, or has just joined";
     if (member.name() == name || member.is_learner()) continue;
     ++voter_count;

@@ -61,6 +61,7 @@ class Maintenance {
     if (!HasSpaceAlarm(*status) && !status->is_learner()) CreateReplayBarrier();
     AdvanceDiskStamp(*status);
     if (status->is_learner()) {
+      if (!HasSpaceToVote()) return kSteadyInterval;
       RequestPromotion(status->header().member_id());
       return kStartupInterval;
     }
@@ -77,6 +78,17 @@ class Maintenance {
   std::optional<Response> CallSelf(Method<Request, Response> method, const Request& request,
                                    Duration timeout = kCallTimeout) {
     return client_.CallAndWait(member_.index(), method, request, timeout);
+  }
+
+  int64_t GetFreeBytes() const { return static_cast<int64_t>(std::filesystem::space(config_.state_dir()).available); }
+
+  // A voter without it would stop every write by its alarm.
+  bool HasSpaceToVote() {
+    const int64_t free_bytes = GetFreeBytes();
+    const bool has_space = free_bytes >= kAlarmFreeBytes;
+    if (std::exchange(has_space_to_vote_, has_space) && !has_space)
+      spdlog::error("only {} MiB are free in {}: staying a learner", free_bytes >> 20, config_.state_dir());
+    return has_space;
   }
 
   // etcd itself would promote a learner that has 90% of the log. But a member serves Status only once it has applied
@@ -236,7 +248,7 @@ class Maintenance {
   void ManageSpaceAlarm(const rpc::StatusResponse& status) {
     if (status.leader() == 0) return;  // `errors` then lists that too.
     const uint64_t member_id = status.header().member_id();
-    const auto free_bytes = static_cast<int64_t>(std::filesystem::space(config_.state_dir()).available);
+    const int64_t free_bytes = GetFreeBytes();
     // Also beside another member's alarm, which that member may clear at any time.
     if (free_bytes < kAlarmFreeBytes && !HasOwnSpaceAlarm(status)) {
       spdlog::error("only {} MiB are free in {}: refusing writes", free_bytes >> 20, config_.state_dir());
@@ -304,6 +316,7 @@ class Maintenance {
   RestoreLockWatchdog restore_lock_watchdog_;
   LogTrimmer log_trimmer_;
   ElectionTuner election_tuner_{member_, loop_, client_};
+  bool has_space_to_vote_ = true;
   bool has_requested_promotion_ = false;
   bool is_promotion_logged_ = false;
   bool has_replay_barrier_ = false;

@@ -140,6 +140,39 @@ def test_a_member_without_disk_space_can_be_removed(small_disk: Path, start_clus
     assert subprocess.check_output(command, text=True).split() == ["removed/etcd-0"]
 
 
+def test_a_dead_member_is_removed_after_another_has_cleared_its_alarm(small_disk: Path,
+                                                                      start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(0)
+    cluster.kill_nodes("etcd-0")
+    shutil.rmtree(get_state_directory(cluster, "etcd-0"))
+    get_state_directory(cluster, "etcd-0").symlink_to(small_disk)
+    cluster.start_nodes("etcd-0")
+    wait_for_promotion(cluster, "etcd-0")
+    with open(small_disk / "filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(small_disk).free - (100 << 20))
+    wait_until(lambda: try_create_network(cluster).status == 507, "etcd-0 has raised its alarm")
+    cluster.kill_nodes("etcd-0")
+    # As etcd-1 does before it clears an alarm of its own.
+    subprocess.run(make_etcdctl_command(cluster, "etcd-1", "del", "replay-barrier/etcd-1"), check=True)
+    cluster.run_command("node", "remove", "etcd-0")
+    cluster.admin.create_resource("network")
+
+
+def test_a_member_without_disk_space_stays_a_learner(small_disk: Path, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(0)
+    with open(small_disk / "filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(small_disk).free - (180 << 20))
+    cluster.kill_nodes("etcd-0")
+    shutil.rmtree(get_state_directory(cluster, "etcd-0"))
+    (small_disk / "state").mkdir(mode=0o700)
+    get_state_directory(cluster, "etcd-0").symlink_to(small_disk / "state")
+    cluster.start_nodes("etcd-0")
+    wait_until(lambda: "staying a learner" in cluster.read_log("etcd-0"), "etcd-0 stays a learner")
+    cluster.admin.create_resource("network")
+    (small_disk / "filler").unlink()
+    wait_for_promotion(cluster, "etcd-0")
+
+
 def test_each_member_without_disk_space_raises_its_own_alarm(small_disk: Path,
                                                              start_cluster: Callable[..., Cluster]) -> None:
     """Otherwise writes resume on its full disk as soon as another member clears its alarm."""

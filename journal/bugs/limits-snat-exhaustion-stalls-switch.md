@@ -8,7 +8,7 @@
 
 **Fix.** An open tries 32 ports from a random one, as before. After that it continues its destination's search, which all its opens share, by at most 512 ports,
 and waits if that is unfinished. The probes are charged to the tenant like [route lookups](limits-route-lookup-stalls-switch.md). A search that has
-tried every port stands for 20 ms plus 4 us for each port, also if it found only ports that wait for a holder. The shared cursor also makes the last opens
+tried every port stands for 20 ms plus 4 us for each port ([since changed](fix1-exhausted-destinations-block-other-opens.md)), also if it found only ports that wait for a holder. The shared cursor also makes the last opens
 before exhaustion cost one pass together, instead of one each.
 
 **Rejected.** A bound of 128 probes refuses opens while ports are free. A bitmap for each destination costs up to 8 KiB for each of a million destinations,

@@ -10,9 +10,9 @@ using conntrack::Key;
 constexpr Duration kMinScanInterval = 20ms;
 constexpr Duration kScanIntervalPerEntry = 100ns;
 constexpr size_t kPagesPerScanStep = 4;
-// Trying every port costs a lookup for each, so further opens to that destination fail at once for this long.
+// Trying every port costs a lookup for each, so further opens to that destination try only a few for this long.
 constexpr Duration kMinExhaustionRetryInterval = 20ms;
-constexpr Duration kExhaustionRetryIntervalPerPort = 4us;
+constexpr Duration kExhaustionRetryIntervalPerPort = 16us;
 constexpr uint32_t kMaxProbesPerPacket = 512;
 constexpr uint32_t kVisitsPerLookup = 30;  // Of a hint and its entry, which miss the cache.
 constexpr Duration kSearchTimeout = 10s;
@@ -154,8 +154,17 @@ class PortAllocator {
     search.use_time = context_.now;
     if (ProbePorts(search, kMaxProbesPerPacket)) return kForward;
     if (search.used_count < port_count_) return kSearchWait;
-    if (search.retry_time == Instant::min())
-      search.retry_time = context_.now + kMinExhaustionRetryInterval + kExhaustionRetryIntervalPerPort * port_count_;
+    if (search.retry_time == Instant::min()) {
+      search.retry_time = context_.now + GetRetryInterval();
+    } else if (!search.tombstone_index) {
+      SnatIndex::Search sample{.next_index = search.next_index};
+      const bool has_port = ProbePorts(sample, kGrowthProbeCount);
+      search.next_index = sample.next_index;
+      if (has_port) {
+        search = sample;
+        return kForward;
+      }
+    }
     if (!search.tombstone_index) return {DropReason::kSnatPortsExhausted};
     Slot tombstone = kNoSlot;
     if (!IsFree(*search.tombstone_index, tombstone) &&
@@ -163,6 +172,14 @@ class PortAllocator {
       return kHolderWait;
     TakePort(search);
     return kForward;
+  }
+
+  // The searches of all exhausted destinations together take a fixed part of the tenant's share.
+  Duration GetRetryInterval() const {
+    const int64_t search_count =
+        std::ranges::count_if(index_.searches, [&](const auto& each) { return each.second.used_count != 0; });
+    return kMinExhaustionRetryInterval +
+           kExhaustionRetryIntervalPerPort * port_count_ * context_.costly_tenants.shards_per_worker * search_count;
   }
 
   // Returns whether it has taken a port.

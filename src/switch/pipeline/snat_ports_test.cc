@@ -159,7 +159,7 @@ class SnatLargeTest : public ExternalTest {
   static constexpr uint16_t kPortCount = 8192;  // The switch requests no more.
 
   SnatLargeTest() {
-    fleet.config.max_entries = 50'000;
+    fleet.config.max_entries = 250'000;
     for (size_t index = 0; index < kHostCount; ++index) WipeAndStart(index);
     fleet.Run(2s);
     AddBlock(kPortCount);
@@ -196,6 +196,22 @@ TEST_P(SnatLargeTest, OpensToExhaustedDestinationsDoBoundedWork) {
   EXPECT_LT(CountRevalidations() - revalidation_count, kPortCount / 2);
   EXPECT_TRUE(TakePackets(kExternalPort, 1s).empty());
   EXPECT_EQ(CountDrops(DropReason::kSnatPortsExhausted), 64);
+}
+
+TEST_P(SnatLargeTest, RetriesToExhaustedDestinationsLeaveTimeForOtherOpens) {
+  std::vector<std::string> peers;
+  for (int index = 1; index <= 12; ++index) {
+    peers.push_back("198.51.100." + std::to_string(index));
+    ASSERT_EQ(OpenFlows(1, kPortCount, peers.back().c_str()).size(), kPortCount);
+  }
+  int prompt_open_count = 0;
+  for (uint16_t round = 0; round < 300; ++round) {
+    for (const std::string& peer : peers) SendOpens(10'000 + round, 1, peer.c_str());
+    SendOpens(1 + round, 1, "198.51.100.99");
+    const bool is_prompt = TakePackets(kExternalPort, 20ms).size() == 1;
+    if (round >= 100) prompt_open_count += is_prompt;
+  }
+  EXPECT_GT(prompt_open_count, 150) << "of 200";
 }
 
 TEST_P(SnatLargeTest, IndexIsRebuiltInSlicesAndWholly) {

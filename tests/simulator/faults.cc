@@ -57,4 +57,16 @@ void Faults::StepWallClock(Node& node, Duration step) {
   node.StepWallClock(step);
 }
 
+void Faults::ScheduleHandovers(Duration period) {
+  const Duration max_interval = world_.profile().max_handover_interval;
+  if (max_interval == Duration()) return;
+  Random& random = world_.random();
+  for (Duration delay{}; delay < period; delay += random.DrawDuration(0s, max_interval)) {
+    SwitchNode& node =
+        random.DrawElement(!fleet_.gateways.empty() && random.DrawChance(0.5) ? fleet_.gateways : fleet_.switches);
+    world_.ScheduleAfter(
+        delay, [&node, request_delay = random.DrawDuration(0s, 200ms)] { node.StartHandover(request_delay); });
+  }
+}
+
 }  // namespace epochwall::simulator

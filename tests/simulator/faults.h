@@ -28,6 +28,8 @@ class Faults {
   void CutFromRelays(SwitchNode& node, Duration duration, bool is_one_way = false);
   void CutFromSwitches(SwitchNode& node, Duration duration, size_t spared_index);
   void StepWallClock(Node& node, Duration step);
+  // If the profile has them. They are no outages.
+  void ScheduleHandovers(Duration period);
 
  private:
   Fleet& fleet_;

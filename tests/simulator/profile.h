@@ -45,6 +45,7 @@ struct Profile {
   double late_migration_probability = 0.2;  // That a VM goes on running at its previous host.
   Duration max_batch_delay{};           // For which a switch's input accumulates. Without it, each call has one packet.
   double worker_pause_probability = 0;  // That a worker pauses before it sends a call's output, while the others go on.
+  Duration max_handover_interval{};     // Unless it is 0, switches and gateways hand over to successors all the time.
   // Of the operator's shared groups, which have equal members. With several, a re-created rule names the next one.
   size_t shared_group_count = 1;
   Duration max_shared_edit_interval = 8s;
@@ -121,6 +122,23 @@ constexpr Profile MakeZonesProfile() {
   return profile;
 }
 
+inline constexpr Profile kGatewaysProfile{.name = "gateways",
+                                          .min_required_share = 0.2,
+                                          .min_forbidden_share = 0.05,
+                                          .min_restored_share = 0.015,
+                                          .fault_period = 22s,
+                                          .idle_probability = 0.08,
+                                          .loss_probability = 0,
+                                          .initial_flow_count = 16,
+                                          .max_live_flow_count = 32,
+                                          .gateway_count = 3};
+
+constexpr Profile AddHandovers(Profile profile, std::string_view name) {
+  profile.name = name;
+  profile.max_handover_interval = 600ms;
+  return profile;
+}
+
 inline constexpr std::array kProfiles{
     kDefaultProfile,
     kRecoveryProfile,
@@ -148,16 +166,9 @@ inline constexpr std::array kProfiles{
             .shared_group_count = 16,
             .max_shared_edit_interval = 5s,
             .max_group_preload_time = 6s},
-    Profile{.name = "gateways",
-            .min_required_share = 0.2,
-            .min_forbidden_share = 0.05,
-            .min_restored_share = 0.015,
-            .fault_period = 22s,
-            .idle_probability = 0.08,
-            .loss_probability = 0,
-            .initial_flow_count = 16,
-            .max_live_flow_count = 32,
-            .gateway_count = 3},
+    kGatewaysProfile,
+    AddHandovers(MakeWorkersProfile(), "handovers"),
+    AddHandovers(kGatewaysProfile, "gateway-handovers"),
     Profile{.name = "long-idle",
             .outlasts_blocked_entries = true,
             .fault_period = 6s,

@@ -19,6 +19,7 @@ RandomFaults::RandomFaults(Simulation& simulation, Traffic& traffic)
 RealTime RandomFaults::ScheduleFaults(Duration duration) {
   Random& random = world_.random();
   end_time_ = world_.now() + duration;
+  faults_.ScheduleHandovers(duration);
   for (RealTime time = world_.now() + 1s; !fleet_.leaves.empty();) {
     time += random.DrawDuration(0s, 12s);
     if (time + kMaxLeafFaultLength >= end_time_) break;

@@ -18,7 +18,7 @@ SwitchNode::SwitchNode(Deployment& deployment, size_t index, bool is_gateway)
       index_(index),
       is_gateway_(is_gateway) {}
 
-void SwitchNode::CreateProcess() {
+vswitch::SwitchCore::Options SwitchNode::MakeOptions() {
   vswitch::SwitchCore::Options options{.datapath = {.cluster_id = kClusterId,
                                                     .host_id = GetHostId(),
                                                     .tunnel_address = GetTunnelAddress(),
@@ -28,28 +28,37 @@ void SwitchNode::CreateProcess() {
                                        .relays = deployment_.relays,
                                        .leaves = deployment_.leaves};
   options.datapath.is_gateway = is_gateway_;
-  if (world().profile().has_flow_logs) {
-    options.datapath.flow_log_queue = std::make_shared<datapath::FlowLogQueue>();
-    flow_log_queues_.emplace(world().now(), options.datapath.flow_log_queue);
-  }
+  if (world().profile().has_flow_logs) options.datapath.flow_log_queue = std::make_shared<datapath::FlowLogQueue>();
+  options.datapath.stall_timeout = 1us;  // Of real time, in which no other thread runs.
   // A restart may change the number of shards.
-  worker_count_ = options.datapath.worker_count = 1 + world().random().DrawNumber() % kMaxWorkerCount;
+  options.datapath.worker_count = 1 + world().random().DrawNumber() % kMaxWorkerCount;
   if (deployment_.has_small_limits) {
     options.max_inline_update_size = 0;
     options.min_preload_item_count = options.min_lag_bytes = 1;
     options.datapath.min_deferring_port_count = 1;
   }
+  return options;
+}
+
+void SwitchNode::CreateProcess() {
+  const std::shared_ptr<Successor> successor = std::move(successor_);
+  vswitch::SwitchCore::Options options = successor ? successor->options : MakeOptions();
+  if (successor) options.datapath.prepared_index = &successor->index;
+  if (options.datapath.flow_log_queue) flow_log_queues_.emplace(world().now(), options.datapath.flow_log_queue);
+  worker_count_ = options.datapath.worker_count;
   storage_.emplace(datapath::Datapath::GetMaxStorageSize(kMaxEntryCount, /*partition_count=*/0), table_bytes_);
   transport_.emplace(deployment_.network, *this, deployment_.listeners);
-  core_.emplace(ReadClock(), options, vswitch::SwitchCore::Dependencies{*storage_, *this, *this, *transport_, *this});
+  core_.emplace(ReadClock(), options, vswitch::SwitchCore::Dependencies{*storage_, *this, *this, *transport_, *this},
+                successor ? std::move(successor->policy) : nullptr);
   for (const PortId port : ethernet_ports_) core_->datapath().SetEthernetDevice(port, /*is_attached=*/true);
   traced_drop_sequence_ = 0;
+  if (successor) return core_->ImportState(ReadClock(), ReadClock(), successor->state);
   started_at_ = world().now();
 }
 
 void SwitchNode::DestroyProcess() {
   table_bytes_.assign(storage_->GetBytes().begin(), storage_->GetBytes().end());
-  if (std::exchange(pending_task_count_, 0) > 0) policy_lost_at_ = world().now();
+  if (std::exchange(pending_task_count_, 0) > 0 && !is_handing_over_) policy_lost_at_ = world().now();
   // Queued preloads end with their process. An injected stall of the policy queue continues.
   queue_end_times_.erase(vswitch::BackgroundQueue::kPreload);
   queue_end_times_.erase(vswitch::BackgroundQueue::kLag);
@@ -57,6 +66,9 @@ void SwitchNode::DestroyProcess() {
   core_.reset();
   transport_.reset();
   storage_.reset();
+  paused_worker_count_ = 0;
+  if (is_handing_over_) return;
+  successor_.reset();
   datagrams_.clear();
   deliveries_.clear();
   inputs_ = {};
@@ -102,14 +114,14 @@ void SwitchNode::ReceiveFromPeer(Endpoint source, packet::ByteSpan datagram, std
 void SwitchNode::QueueInput(Input input, bool is_from_vm) {
   inputs_[is_from_vm].push_back(std::move(input));
   const Duration max_delay = world().profile().max_batch_delay;
-  if (max_delay == Duration()) return ProcessInputs(is_from_vm);
+  if (max_delay == Duration()) return ProcessInputs(is_from_vm, ChooseWorker());
   if (inputs_[is_from_vm].size() > 1) return;
   world().ScheduleAfter(world().random().DrawDuration(0s, max_delay), [this, process = incarnation(), is_from_vm] {
-    Execute(process, [this, is_from_vm] { ProcessInputs(is_from_vm); });
+    Execute(process, [this, is_from_vm] { ProcessInputs(is_from_vm, ChooseWorker()); });
   });
 }
 
-void SwitchNode::ProcessInputs(bool is_from_vm) {
+void SwitchNode::ProcessInputs(bool is_from_vm, size_t worker_index) {
   std::vector<Input> inputs = std::exchange(inputs_[is_from_vm], {});
   std::vector<datapath::Datagram> batch;
   for (Input& input : inputs) {
@@ -118,9 +130,9 @@ void SwitchNode::ProcessInputs(bool is_from_vm) {
     batch.insert(batch.end(), input.copy_count,
                  {.source = input.source, .bytes = input.bytes, .min_arrival_time = input.arrival_time});
   }
-  if (is_from_vm) return core_->ProcessVmFrames(ReadClock(), batch, ChooseWorker());
+  if (is_from_vm) return core_->ProcessVmFrames(ReadClock(), batch, worker_index);
   has_tunnel_input_ = true;
-  core_->ProcessTunnelDatagrams(ReadClock(), batch, ChooseWorker());
+  core_->ProcessTunnelDatagrams(ReadClock(), batch, worker_index);
 }
 
 // A worker sends without a lock, so the tables and the policy go on changing meanwhile.
@@ -128,6 +140,7 @@ void SwitchNode::PauseWorker() {
   Random& random = world().random();
   const Duration pause = random.DrawDuration(0s, random.DrawChance(0.5) ? 100ms : kMaxWorkerPause);
   world().Trace("a worker of {} pauses for {:.3f} s", name(), ToSeconds(pause));
+  ++paused_worker_count_;
   const auto schedule_send = [&](const Action& send, Instant deadline) {
     world().ScheduleAfter(pause, [this, process = incarnation(), send, deadline] {
       Execute(process, [this, send, deadline] {
@@ -142,6 +155,9 @@ void SwitchNode::PauseWorker() {
     delivered_step_ = delivery.step;
     if (ReadClock() < delivery.deadline) schedule_send(wire_->DeferDelivery(*this, delivery.frame), delivery.deadline);
   }
+  world().ScheduleAfter(pause, [this, process = incarnation()] {
+    if (incarnation() == process) --paused_worker_count_;
+  });
 }
 
 Instant SwitchNode::Poll() {

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "control_nodes.h"
+#include "proto/handover.pb.h"
+#include "switch/conntrack/prepared_index.h"
 #include "switch/core/switch_core.h"
 #include "switch/pipeline/flow_log_queue.h"
 #include "tunnel_tap.h"
@@ -57,6 +59,11 @@ class SwitchNode final : public Node,
   // Pauses the process between its next delivery gate and the send.
   void PauseBeforeNextDelivery(std::function<Duration()> start_pause) { start_pause_ = std::move(start_pause); }
 
+  // As `node restart`. The successor reads the table now, and takes over after `request_delay`, or once no worker or
+  // cache write is pending. That is no outage, so it excuses nothing.
+  void StartHandover(Duration request_delay);
+  size_t handover_count() const { return handover_count_; }
+
   // Leases keep arriving, but an update that is built in the background is not applied.
   void StallPolicyBuilds(Duration duration);
 
@@ -105,12 +112,27 @@ class SwitchNode final : public Node,
     datapath::CoarseInstant arrival_time = datapath::CoarseInstant::max();
   };
 
+  struct Successor {
+    explicit Successor(const vswitch::SwitchCore::Options& core_options)
+        : options(core_options), index(options.datapath.seed, options.datapath.GetShardCount()) {}
+
+    vswitch::SwitchCore::Options options;
+    conntrack::PreparedIndex index;
+    std::unique_ptr<vswitch::CachedPolicy> policy;
+    proto::CoreState state;
+  };
+
+  vswitch::SwitchCore::Options MakeOptions();
+  void ScheduleTakeover(Duration delay, const std::weak_ptr<Successor>& successor);
+  // Calls `work` while a paused worker has the shards from `first_index` on.
+  void RunWithStalledShards(size_t first_index, const Action& work);
+  void HandOver();
   void CreateProcess() override;
   void DestroyProcess() override;
   Instant Poll() override;
   size_t ChooseWorker() const { return step_number_ % worker_count_; }
   void QueueInput(Input input, bool is_from_vm);
-  void ProcessInputs(bool is_from_vm);
+  void ProcessInputs(bool is_from_vm, size_t worker_index);
   void PauseWorker();
   void EndStep();
   void FlushDeliveries();
@@ -155,6 +177,10 @@ class SwitchNode final : public Node,
   std::optional<vswitch::SwitchCore> core_;
   std::map<vswitch::BackgroundQueue, RealTime> queue_end_times_;
   size_t pending_task_count_ = 0;
+  size_t paused_worker_count_ = 0;
+  std::shared_ptr<Successor> successor_;
+  bool is_handing_over_ = false;
+  size_t handover_count_ = 0;
   std::vector<std::pair<Endpoint, packet::Bytes>> datagrams_;
   std::vector<Delivery> deliveries_;
   std::array<std::vector<Input>, 2> inputs_;  // By is_from_vm.

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <span>
 #include <utility>
 #include <vector>
@@ -116,7 +117,11 @@ void Index::Insert(uint64_t hash, Slot slot) {
 void Index::Erase(uint64_t hash, Slot slot) {
   Shard& shard = GetShard(hash);
   uint32_t position = shard.GetHome(hash);
-  while (Bucket::MatchValue(shard.buckets[position].slots, slot) == 0) position = shard.GetNext(position);
+  while (Bucket::MatchValue(shard.buckets[position].slots, slot) == 0) {
+    // The search would never end. A restart rebuilds the index from the table.
+    if (!shard.buckets[position].IsFull()) std::abort();
+    position = shard.GetNext(position);
+  }
   Bucket* hole = &shard.buckets[position];
   bool was_full = hole->IsFull();
   hole->Remove(std::countr_zero(Bucket::MatchValue(hole->slots, slot)));

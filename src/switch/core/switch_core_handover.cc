@@ -6,6 +6,8 @@ namespace epochwall::vswitch {
 
 void SwitchCore::ExportState(Instant now, proto::CoreState& state) {
   const ExclusiveAccess access(datapath_);
+  // First, because it judges the shards' backlogs, which changes entries and leases.
+  datapath_.ExportPendingPackets(*state.mutable_packets());
   if (!cache_writer_.is_behind()) state.set_cache_checksum(policy_->cache.checksum());
   state.set_applied_position(replication::EncodePosition(policy_->position).SerializeAsString());
   for (lease::Lease lease = leases_.GetFloor(now); lease.expiry > now; lease = leases_.GetFloor(lease.expiry)) {
@@ -16,7 +18,6 @@ void SwitchCore::ExportState(Instant now, proto::CoreState& state) {
   }
   state.set_unchanged_pages(datapath_.GetTable().ListUnchangedPages());
   TrackPageChanges();  // For the successor's next attempt.
-  datapath_.ExportPendingPackets(*state.mutable_packets());
 }
 
 bool SwitchCore::AdoptPosition(const proto::CoreState& state, CachedPolicy& policy) {

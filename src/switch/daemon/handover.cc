@@ -142,7 +142,7 @@ HandoverClient::HandoverClient(Endpoint tunnel_address, std::string_view identit
   link_round_trip_ = Duration(offer.link_round_trip_nanoseconds());
 }
 
-HandoverClient::State HandoverClient::ClaimState(const std::function<void(const proto::HandoverState&)>& catch_up) {
+HandoverClient::State HandoverClient::ClaimState(const std::function<bool(const proto::HandoverState&)>& catch_up) {
   for (int count = 0; count < kMaxClaimCount; ++count) {
     State state{.request_time = BootClock::now()};
     const Instant deadline = state.request_time + kStateTimeout;
@@ -159,8 +159,13 @@ HandoverClient::State HandoverClient::ClaimState(const std::function<void(const 
     state.message = *std::move(message);
     const bool declines = count < kMaxDeclineCount && CountChangedPages(state.fields) > kMaxChangedPageCount &&
                           SendLocalMessage(socket_, kDeclineMessage, {}, deadline);
-    catch_up(state.fields);
-    if (!declines && TakeToken(state.message.TakeDescriptor(state.fields.token_descriptor()))) return state;
+    const bool has_same_policy = catch_up(state.fields);
+    const FileDescriptor token = state.message.TakeDescriptor(state.fields.token_descriptor());
+    // A predecessor that has taken the token back applies further edits, so its cache may be newer than `state`.
+    if (declines || !WaitUntilReadable(token, Instant())) continue;
+    if (!has_same_policy)
+      throw HandoverUnavailable("the policy cache lacks changes that the running switch has applied");
+    if (TakeToken(token)) return state;
   }
   throw std::runtime_error(
       fmt::format("{} attempts to take over each took more than {} ms", kMaxClaimCount, kClaimTimeout / 1ms));

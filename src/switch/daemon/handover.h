@@ -96,9 +96,10 @@ class HandoverClient {
   size_t max_segment_size() const { return max_segment_size_; }
   Duration link_round_trip() const { return link_round_trip_; }
 
-  // Returns once this process owns the table. Calls `catch_up` before each attempt to read the token. After an
-  // exception the predecessor, if it is alive, still owns the table.
-  State ClaimState(const std::function<void(const proto::HandoverState&)>& catch_up);
+  // Returns once this process owns the table. Calls `catch_up` before each attempt to read the token. It
+  // returns whether the policy cache matches the state. After an exception the predecessor, if it is alive, still owns
+  // the table.
+  State ClaimState(const std::function<bool(const proto::HandoverState&)>& catch_up);
   // Whether ReceiveBacklog must follow ClaimState.
   bool awaits_backlog() const { return awaits_backlog_; }
   // May run on another thread. Returns a proto::TunBacklog, which is empty if the predecessor dies or hangs.

@@ -75,10 +75,11 @@ bool SwitchDaemon::ExportState(proto::HandoverState& state, DescriptorList& desc
   state.set_lock_descriptor(descriptors.Add(lock_));
   if (keeper_.connection().is_open()) state.set_keeper_descriptor(descriptors.Add(keeper_.connection()));
   io_->ExportSockets(*state.mutable_sockets(), descriptors);
-  for (const TenantId tenant : io_->tun_ports().slow_writers().ListBackloggedTenants())
-    state.add_backlog_tenants(ToNumber(tenant));
   attach_server_->ExportState(*state.mutable_attachments(), descriptors);
   core_->ExportState(BootClock::now(), *state.mutable_core());
+  // Last, because the core has just delivered its shards' backlogs.
+  for (const TenantId tenant : io_->tun_ports().slow_writers().ListBackloggedTenants())
+    state.add_backlog_tenants(ToNumber(tenant));
   return segment_->IsPersistent() && is_offered_segment_current_;
 }
 
@@ -133,11 +134,9 @@ void SwitchDaemon::TakeOver() {
       throw std::runtime_error("the running switch cannot write its policy cache; check the file system of state_dir");
     }
     load_policy();
-    // The leases would otherwise let an older policy undo an edit that has been reported as enforced.
-    if (!SwitchCore::AdoptPosition(offered.core(), *policy)) {
-      throw HandoverUnavailable("the policy cache lacks changes that the running switch has applied");
-    }
     update_index(offered.core().unchanged_pages());
+    // The leases would otherwise let an older policy undo an edit that has been reported as enforced.
+    return SwitchCore::AdoptPosition(offered.core(), *policy);
   });
   lock_ = message.TakeDescriptor(state.lock_descriptor());
   segment_->RefreshSize();

@@ -78,6 +78,7 @@ class EdgeRun {
   bool RunFaultPeriod() {
     for (size_t index = 0; index < world_.profile().initial_flow_count; ++index) traffic_.OpenRandomFlow();
     const Duration period = world_.profile().fault_period;
+    faults_.ScheduleHandovers(period);
     const Duration max_gap = random_.DrawDuration(2s, 9s);
     for (Duration delay = 1s; delay < period; delay += random_.DrawDuration(0s, max_gap))
       world_.ScheduleAfter(delay, [this] { InjectFault(); });

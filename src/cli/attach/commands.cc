@@ -1,14 +1,15 @@
 #include "cli/attach/commands.h"
 
 #include <fmt/format.h>
+#include <net/if.h>
 
 #include <CLI/CLI.hpp>
-#include <thread>
 
 #include "cli/attach/adoption.h"
 #include "cli/attach/background_process.h"
 #include "cli/attach/device_holder.h"
 #include "cli/attach/gateway_command.h"
+#include "cli/attach/host_filter.h"
 #include "cli/attach/shared_namespace.h"
 #include "cli/attach/tun_device.h"
 #include "cli/client/api_client.h"
@@ -23,7 +24,7 @@ namespace {
 namespace json = boost::json;
 using client::GetText;
 
-constexpr Duration kPolicyTimeout = 2s;
+constexpr Duration kReleaseTimeout = 2s;
 
 struct AttachOptions {
   client::ConnectionOptions connection;
@@ -46,6 +47,7 @@ struct PortDescription {
 json::value FetchAttachment(const AttachOptions& options) {
   constexpr std::string_view kPath = "/v1/attachment";
   client::Parameters parameters = {{"port", options.port}};
+  if (!options.host_id.empty()) parameters.emplace_back("host_id", options.host_id);
   const std::vector<client::Credentials> identities = client::LoadSwitchCredentials(options.connection);
   if (identities.empty()) {
     client::ApiClient api(options.connection);
@@ -64,7 +66,8 @@ json::value FetchAttachment(const AttachOptions& options) {
   throw CommandError(
       ExitCode::kFailure,
       matches.empty()
-          ? fmt::format("no port with a binding:host_id on this machine has the name or ID '{}'", options.port)
+          ? fmt::format("no port with a binding{} on this machine has the name or ID '{}'",
+                        options.host_id.empty() ? ":host_id" : " to " + options.host_id, options.port)
           : fmt::format("{} ports on this machine are named '{}'; use an ID", matches.size(), options.port));
 }
 
@@ -106,29 +109,26 @@ cluster::ClusterDirectory RequireClusterDirectory(const AttachOptions& options) 
 }
 
 PortLocation LocatePort(const AttachOptions& options) {
-  if (options.host_id.empty()) {
-    const PortDescription port = DescribePort(options);
-    return {port.number, api::ComputePortFingerprint(port.project_id, port.id), port.tunnel_address, port.epoch};
-  }
-  if (!api::IsUuid(options.port))
+  if (!options.host_id.empty() && !api::IsUuid(options.port))
     throw CommandError(ExitCode::kUsage, fmt::format("port is '{}'; with --host, expected an ID", options.port));
-  const cluster::ClusterDirectory directory = RequireClusterDirectory(options);
-  // The edit that names the host may be on its way to the switch.
-  const Instant deadline = BootClock::now() + kPolicyTimeout;
-  do {
-    if (const auto location = FindPortByDeviceName(directory, options.host_id, api::GetTapDeviceName(options.port)))
-      return *location;
-    std::this_thread::sleep_for(kPolicyTimeout / 100);
-  } while (BootClock::now() < deadline);
-  throw CommandError(ExitCode::kFailure, fmt::format("port {} is neither bound nor migrating to a running switch of {}",
-                                                     options.port, options.host_id));
+  const PortDescription description = DescribePort(options);
+  PortLocation location{.tunnel_address = description.tunnel_address};
+  location.port.set_port(ToNumber(description.number));
+  location.port.set_port_fingerprint(api::ComputePortFingerprint(description.project_id, description.id));
+  location.port.set_epoch(description.epoch);
+  location.port.set_is_arriving(!options.host_id.empty());
+  return location;
 }
 
 void AttachEthernetDevice(const AttachOptions& options) {
   ReserveStandardStreams();
+  const PortLocation location = LocatePort(options);
+  EthernetDevice::RequestRelease(if_nametoindex(options.device_name.c_str()),
+                                 location.MakeReleaseRequest(/*is_from_operator=*/true), kReleaseTimeout);
   EthernetDevice device(options.device_name);
+  FilterAttachedDevices();
   const std::optional<cluster::ClusterDirectory> directory = client::FindClusterDirectory(options.connection);
-  ServeEthernetDevice(device, LocatePort(options), directory ? directory->path() : "");
+  ServeEthernetDevice(device, location, directory ? directory->path() : "", vswitch::ReadAttachTime());
   fmt::print("Attached port {} to device {}.\n", options.port, client::EscapeText(options.device_name));
 }
 

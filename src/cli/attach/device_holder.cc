@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "cli/attach/announced_addresses.h"
+#include "cli/attach/port_query.h"
 #include "common/command_error.h"
 #include "common/local_socket.h"
 #include "protocol/policy/claim_request.h"
@@ -40,9 +41,9 @@ DeviceHolder::DeviceHolder(Device& device, TrustedUsers trusted_users, PortId po
   offer_.set_epoch(epoch);
 }
 
-void DeviceHolder::LendToSwitch() {
+void DeviceHolder::LendToSwitch(uint64_t attach_time) {
   const std::string subject = "the switch at " + tunnel_address_.ToString();
-  offer_.set_attach_time(vswitch::ReadAttachTime());
+  offer_.set_attach_time(attach_time);
   const ConnectResult result = Connect();
   if (result == ConnectResult::kAbsent)
     throw CommandError(ExitCode::kUnavailable, subject + " is not running on this machine");
@@ -65,7 +66,8 @@ void DeviceHolder::LendToSwitch() {
 }
 
 void DeviceHolder::KeepLending(ExternalRoutes* routes) {
-  while (device_.Exists() && ReceiveNotices()) {
+  while (device_.Exists() && ReceiveNotices() && ReceiveReleaseRequest()) {
+    device_.RestoreSettings();
     ClaimNoticeSocket();
     if (!socket_.is_open() && !outage_start_time_) outage_start_time_ = BootClock::now();
     if (!socket_.is_open() && Connect() != ConnectResult::kConnected) {
@@ -74,8 +76,8 @@ void DeviceHolder::KeepLending(ExternalRoutes* routes) {
       continue;
     }
     if (!outage_start_time_) ReportOverflow();
-    const std::optional<proto::TunStatus> status =
-        WaitForStatus(routes != nullptr ? ExternalRoutes::kHeartbeatTimeout : kExistenceCheckInterval);
+    const std::optional<proto::TunStatus> status = WaitForStatus(
+        routes != nullptr ? ExternalRoutes::kHeartbeatTimeout : kExistenceCheckInterval, /*watches_device=*/true);
     if (routes != nullptr) UpdateRoutes(status, *routes);
     if (!socket_.is_open() && outage_start_time_) {  // The switch closed the connection without accepting the offer.
       DiscardStalePackets();
@@ -119,6 +121,34 @@ bool DeviceHolder::ReceiveNotices() {
     if (notice.moved().epoch() > offer_.epoch()) FollowPort(notice.moved());
   }
   return true;
+}
+
+bool DeviceHolder::ReceiveReleaseRequest() {
+  const FileDescriptor socket = AcceptLocally(device_.lock());
+  if (!socket.is_open() || !IsPeerOfSameUser(socket)) return true;
+  const std::optional<LocalMessage> message = ReceiveLocalMessage(socket, BootClock::now() + kNoticeTimeout);
+  proto::ReleaseRequest request;
+  if (!message || !request.ParseFromString(message->bytes) || !ShouldRelease(request)) return true;
+  shutdown(socket_.get(), SHUT_RDWR);
+  device_.Unlock();  // The sender takes the lock when `socket` closes.
+  return false;
+}
+
+bool DeviceHolder::ShouldRelease(const proto::ReleaseRequest& request) {
+  const proto::TunStatus::FoundPort& port = request.port();
+  if (port.port_fingerprint() == offer_.port_fingerprint()) {
+    if (port.port() == offer_.port() && request.tunnel_address() == tunnel_address_.ToString()) return false;
+    // A switch that is cut off still claims the ports that have left it.
+    if (!port.is_arriving()) return port.epoch() >= offer_.epoch();
+  } else if (!request.is_from_operator()) {
+    return false;
+  }
+  // A device is not taken from a port that its switch may still have.
+  if (!socket_.is_open()) return request.is_from_operator();
+  proto::TunOffer query;
+  query.mutable_port_query()->add_ports(offer_.port());
+  const proto::TunStatus status = SwitchQuerier(tunnel_address_).SendQuery(query, trusted_users_, kNoticeTimeout);
+  return status.has_port_list() && status.port_list().ports().empty();
 }
 
 void DeviceHolder::FollowPort(const proto::TunStatus::Move& move) {
@@ -171,9 +201,11 @@ DeviceHolder::ConnectResult DeviceHolder::Connect() {
   return ConnectResult::kConnected;
 }
 
-std::optional<proto::TunStatus> DeviceHolder::WaitForStatus(Duration timeout) {
-  std::array requests{pollfd{socket_.get(), POLLIN}, pollfd{notice_listener_.get(), POLLIN}};
-  if (poll(requests.data(), requests.size(), static_cast<int>(timeout / 1ms)) <= 0) return std::nullopt;
+std::optional<proto::TunStatus> DeviceHolder::WaitForStatus(Duration timeout, bool watches_device) {
+  std::array requests{pollfd{socket_.get(), POLLIN}, pollfd{notice_listener_.get(), POLLIN},
+                      pollfd{device_.lock().get(), POLLIN}, pollfd{device_.events().get(), POLLIN}};
+  if (poll(requests.data(), watches_device ? requests.size() : 2, static_cast<int>(timeout / 1ms)) <= 0)
+    return std::nullopt;
   proto::TunStatus status;
   const vswitch::ReceiveResult result = vswitch::ReceiveAttachMessage(socket_, status);
   if (result == vswitch::ReceiveResult::kReceived) {

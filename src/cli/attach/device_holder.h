@@ -13,7 +13,7 @@
 #include "common/clock.h"
 #include "common/ids.h"
 #include "common/ip_address.h"
-#include "proto/attach.pb.h"
+#include "switch/io/attach_socket.h"
 
 namespace epochwall::attach {
 
@@ -24,8 +24,10 @@ class DeviceHolder {
                Endpoint tunnel_address, Epoch epoch);
 
   // Returns once the switch has accepted the device. Throws CommandError.
-  void LendToSwitch();
-  // Returns when the device or its namespace is deleted, a switch refuses it, or the port is attached again.
+  // The port's device with the latest `attach_time` serves it.
+  void LendToSwitch(uint64_t attach_time = vswitch::ReadAttachTime());
+  // Returns when the device or its namespace is deleted, a switch refuses it, the port is attached again, or the device
+  // is released.
   // `routes` is null except for a gateway.
   void KeepLending(ExternalRoutes* routes = nullptr);
 
@@ -37,6 +39,9 @@ class DeviceHolder {
   void ClaimNoticeSocket();
   // Returns false if the port has a newer device.
   bool ReceiveNotices();
+  // Returns false if the device was released.
+  bool ReceiveReleaseRequest();
+  bool ShouldRelease(const proto::ReleaseRequest& request);
   void FollowPort(const proto::TunStatus::Move& move);
   void DiscardStalePackets();
   // The next offer names `address`, whose announcement no switch has read.
@@ -44,8 +49,8 @@ class DeviceHolder {
   void ReportOverflow();
   void UpdateRoutes(const std::optional<proto::TunStatus>& status, ExternalRoutes& routes);
   // Closes the connection at its end, and the queues that an accepting switch does not read. A notice ends the
-  // wait.
-  std::optional<proto::TunStatus> WaitForStatus(Duration timeout);
+  // wait, and so does the device's lock or event if `watches_device`.
+  std::optional<proto::TunStatus> WaitForStatus(Duration timeout, bool watches_device = false);
 
   Device& device_;
   uint64_t reported_overflow_count_ = device_.ReadOverflowCount();

@@ -5,18 +5,22 @@
 #include <linux/filter.h>
 #include <linux/if_ether.h>
 #include <linux/if_packet.h>
+#include <linux/rtnetlink.h>
 #include <net/if.h>
+#include <netinet/in.h>
 
 #include <algorithm>
+#include <span>
 
+#include "cli/attach/host_filter.h"
 #include "cli/attach/iproute.h"
+#include "cli/attach/netlink_events.h"
 #include "cli/attach/queue_steering.h"
 #include "cli/client/json_fields.h"
 #include "cli/client/output.h"
 #include "common/command_error.h"
 #include "common/local_socket.h"
 #include "common/mtu.h"
-#include "switch/io/attach_socket.h"
 #include "switch/io/packet_socket.h"
 
 namespace epochwall::attach {
@@ -41,6 +45,8 @@ constexpr sock_filter kAcceptUntaggedInput[] = {
     BPF_STMT(BPF_RET | BPF_K, 0)};
 // A classic BPF program, as `tc` reads it, that returns TC_ACT_SHOT.
 constexpr char kDropProgram[] = "1,6 0 0 2";
+// libvirt builds a bandwidth limit with several commands, and fails to start the VM if its qdisc vanishes between them.
+constexpr Duration kQdiscRemovalDelay = 1s;
 
 std::string GetLockName(uint32_t index) { return fmt::format("epochwall/ethernet/{}", index); }
 
@@ -76,9 +82,30 @@ FileDescriptor OpenPacketSocket(uint32_t index) {
   return queue;
 }
 
+FileDescriptor SubscribeToQdiscEvents(uint32_t index) {
+  FileDescriptor events = SubscribeToEvents(NETLINK_ROUTE, RTNLGRP_TC);
+  const sock_filter accept_device[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, NLMSG_HDRLEN + offsetof(tcmsg, tcm_ifindex)),
+                                       BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, htonl(index), 0, 1),
+                                       BPF_STMT(BPF_RET | BPF_K, UINT32_MAX), BPF_STMT(BPF_RET | BPF_K, 0)};
+  SetFilter(events, accept_device);
+  return events;
+}
+
+// A frame must not wait in a qdisc after its lease has expired.
+void RemoveQdisc(const std::string& name) {
+  RunNetworkCommand("tc", {}, fmt::format("qdisc replace dev {} root noqueue", name));
+}
+
 }  // namespace
 
 bool EthernetDevice::IsHeld(uint32_t index) { return !ListenLocally(GetLockName(index)).is_open(); }
+
+void EthernetDevice::RequestRelease(uint32_t index, const proto::ReleaseRequest& request, Duration timeout) {
+  const FileDescriptor socket = ConnectLocally(GetLockName(index));
+  const Instant deadline = BootClock::now() + timeout;
+  if (socket.is_open() && SendLocalMessage(socket, request.SerializeAsString(), {}, deadline))
+    WaitUntilReadable(socket, deadline);
+}
 
 // Serving a device cuts it off from this machine, so one that the machine may be using is refused.
 EthernetDevice::EthernetDevice(std::string name) : name_(std::move(name)), index_(if_nametoindex(name_.c_str())) {
@@ -99,28 +126,55 @@ EthernetDevice::EthernetDevice(std::string name) : name_(std::move(name)), index
     throw CommandError(ExitCode::kFailure, fmt::format("device {} is already attached", client::EscapeText(name_)));
 }
 
-bool EthernetDevice::BelongsToOtherPort(uint64_t port_fingerprint) const {
-  return alias_.starts_with(MakeLinkAlias("")) && alias_ != MakeAlias(port_fingerprint);
+bool EthernetDevice::IsMarked() const { return alias_.starts_with(MakeLinkAlias("")); }
+
+bool EthernetDevice::IsMarkedFor(uint64_t port_fingerprint) const { return alias_ == MakeAlias(port_fingerprint); }
+
+void EthernetDevice::MarkAmbiguous() {
+  alias_ = MakeLinkAlias("ambiguous");
+  RunNetworkCommand("ip", {}, fmt::format("link set dev {} alias {}", name_, alias_));
 }
 
-void EthernetDevice::Configure(uint64_t port_fingerprint) {
+void EthernetDevice::Configure(uint64_t port_fingerprint, size_t queue_count) {
   RunNetworkCommand("tc", {}, fmt::format("qdisc replace dev {} ingress", name_));
   RunNetworkCommand("tc", {}, fmt::format("filter replace dev {} ingress pref 1 handle 1 bpf da bytecode", name_),
                     kDropProgram);
-  // A frame must not wait in a qdisc after its lease has expired.
-  RunNetworkCommand("tc", {}, fmt::format("qdisc replace dev {} root noqueue", name_));
-  // The switch enforces the network's MTU. The machine would send its own router solicitations from a link-local
-  // address.
-  RunNetworkCommand("ip", {},
-                    fmt::format("link set dev {} alias {} mtu {}", name_, MakeAlias(port_fingerprint), kMaxNetworkMtu));
+  events_ = SubscribeToQdiscEvents(index_);
+  RemoveQdisc(name_);
+  // The machine would send its own router solicitations from a link-local address.
   if (const std::string path = fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", name_);
       std::filesystem::exists(path))
     WriteAll(OpenFile(path, O_WRONLY | O_CLOEXEC), "1");
-  RunNetworkCommand("ip", {}, fmt::format("link set dev {} up", name_));
-  OpenQueues();
+  // The switch enforces the network's MTU.
+  RunNetworkCommand("ip", {},
+                    fmt::format("link set dev {} alias {} mtu {} group {} up", name_, MakeAlias(port_fingerprint),
+                                kMaxNetworkMtu, kAttachedDeviceGroup));
+  OpenQueues(queue_count);
 }
 
-void EthernetDevice::OpenQueues() {
+// Frames bypass a qdisc only until it can be removed, because that drops a burst which the device cannot take whole.
+void EthernetDevice::RestoreSettings() try {
+  const Instant now = BootClock::now();
+  if (DiscardEvents(events_)) {
+    const json::value link = ListNetworkObjects({}, "link show dev " + vswitch::GetBoundDeviceName(queues_[0])).at(0);
+    const bool has_qdisc = GetText(link, "qdisc") != "noqueue";
+    SetQdiscBypass(has_qdisc);
+    qdisc_removal_time_ = has_qdisc ? std::optional(now + kQdiscRemovalDelay) : std::nullopt;
+  } else if (qdisc_removal_time_ && now >= *qdisc_removal_time_) {
+    qdisc_removal_time_ = now + kQdiscRemovalDelay;
+    RemoveQdisc(vswitch::GetBoundDeviceName(queues_[0]));
+  }
+} catch (const CommandError&) {
+  // The device was deleted, or the machine cannot start a process now.
+  SetQdiscBypass(true);
+  qdisc_removal_time_ = BootClock::now() + kQdiscRemovalDelay;
+}
+
+void EthernetDevice::SetQdiscBypass(bool is_enabled) const {
+  for (const FileDescriptor& queue : queues_) SetOption(queue, SOL_PACKET, PACKET_QDISC_BYPASS, int{is_enabled});
+}
+
+void EthernetDevice::OpenQueues(size_t queue_count) {
   queues_.push_back(OpenPacketSocket(index_));
   // Without the program, only a single queue keeps flows in order. It sees a frame from its IP header on.
   if (const FileDescriptor steering = LoadQueueSteeringProgram(/*is_external=*/false); steering.is_open()) {
@@ -130,7 +184,7 @@ void EthernetDevice::OpenQueues() {
     socklen_t size = sizeof group;
     if (getsockopt(queues_.front().get(), SOL_PACKET, PACKET_FANOUT, &group, &size) != 0)
       ThrowSystemError("read a packet socket's fanout group");
-    while (queues_.size() < vswitch::kMaxTunQueueCount)
+    while (queues_.size() < queue_count)
       SetOption(queues_.emplace_back(OpenPacketSocket(index_)), SOL_PACKET, PACKET_FANOUT,
                 PACKET_FANOUT_EBPF << 16 | (group & 0xffff));
   }

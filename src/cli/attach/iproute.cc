@@ -46,7 +46,8 @@ std::string RunNetworkCommand(const char* program, const std::string& namespace_
   }
   posix_spawn_file_actions_destroy(&actions);
   if (error != 0) {
-    throw CommandError(ExitCode::kFailure, fmt::format("cannot run {}, from the package iproute2: {}", program,
+    throw CommandError(ExitCode::kFailure, fmt::format("cannot run {}, from the package {}: {}", program,
+                                                       program == std::string_view("nft") ? "nftables" : "iproute2",
                                                        std::generic_category().message(error)));
   }
   int status = 0;

@@ -11,6 +11,7 @@
 #include "control/api/request/api_error.h"
 #include "control/api/resources/cluster.h"
 #include "control/api/store/cluster_version_row.h"
+#include "control/api/store/device_names.h"
 #include "control/api/store/former_hosts.h"
 #include "control/api/store/reserved_ids.h"
 
@@ -112,6 +113,7 @@ PreparedWrite::PreparedWrite(const Router& router, Edit& edit, const EpochPlaceh
   }
   body_ = placeholder.MakeJsonTemplate(std::move(response_.body));
   std::vector<proto::ResourceChange> changes = ListResourceChanges(edit.GetStore(), edit.GetUndoLog());
+  CheckDeviceNames(edit.GetStore(), changes);
   for (proto::ScopeDelta& delta : BuildDeltas(edit.GetStore(), edit.GetUndoLog(), changes)) {
     *record_.add_deltas() = std::move(delta);
   }

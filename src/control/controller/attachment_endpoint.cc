@@ -24,9 +24,14 @@ class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
   // An empty `host_id` is the operator.
   Lookup(AttachmentEndpoint& endpoint, std::string host_id, const api::Call& call)
       : endpoint_(endpoint), host_id_(std::move(host_id)), port_(call.FindParameter("port").value_or("")) {
-    call.RefuseParametersExcept({"port", "project_id"});
+    call.RefuseParametersExcept({"port", "project_id", "host_id"});
     if (port_.empty()) api::ThrowInvalidInput("port", port_, "is empty");
-    if (!host_id_.empty()) filters_ += "&binding:host_id=" + api::EncodeUrlComponent(host_id_);
+    requested_host_id_ = call.FindParameter("host_id").value_or("");
+    if (!requested_host_id_.empty() && !api::IsUuid(port_))
+      api::ThrowInvalidInput("port", port_, "is not an ID, which host_id requires");
+    if (!requested_host_id_.empty() && !host_id_.empty() && requested_host_id_ != host_id_) ThrowPortNotFound();
+    if (!host_id_.empty() && requested_host_id_.empty())
+      filters_ += "&binding:host_id=" + api::EncodeUrlComponent(host_id_);
     if (const auto project_id = call.FindParameter("project_id"))
       filters_ += "&project_id=" + api::EncodeUrlComponent(*project_id);
   }
@@ -65,25 +70,45 @@ class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
     }
   }
 
+  [[noreturn]] void ThrowPortNotFound() const {
+    const std::string& host_id = host_id_.empty() ? requested_host_id_ : host_id_;
+    throw api::ApiError(
+        404, "PortNotFound",
+        fmt::format("No port{} has the name or ID {}.", host_id.empty() ? "" : " of " + host_id, api::Quote(port_)));
+  }
+
   void HandlePorts(const json::value& body) {
     const json::array& ports = body.at("ports").as_array();
-    if (ports.empty()) {
-      throw api::ApiError(404, "PortNotFound",
-                          fmt::format("No port{} has the name or ID {}.", host_id_.empty() ? "" : " of " + host_id_,
-                                      api::Quote(port_)));
-    }
+    if (ports.empty()) ThrowPortNotFound();
     if (ports.size() > 1) {
       throw api::ApiError(409, "PortNameAmbiguous",
                           fmt::format("Several ports are named {}; use an ID.", api::Quote(port_)));
     }
-    const json::value& port = ports.front();
-    const std::string_view host_id = port.at("binding:host_id").as_string();
+    found_port_ = ports.front();
+    if (requested_host_id_.empty())
+      return DescribePort(found_port_.at("binding:host_id").as_string(), found_port_.at("binding:profile"));
+    Read("/v2.0/ports/" + port_ + "/bindings", &Lookup::HandleBindings);
+  }
+
+  void HandleBindings(const json::value& body) {
+    const json::value host_id(requested_host_id_);
+    for (const json::value& binding : body.at("bindings").as_array()) {
+      if (binding.at("host") == host_id) return DescribePort(requested_host_id_, binding.at("profile"));
+    }
+    const json::value& profile = found_port_.at("binding:profile");
+    const json::value* const migrating_to = profile.as_object().if_contains("migrating_to");
+    if (migrating_to == nullptr || *migrating_to != host_id) ThrowPortNotFound();
+    DescribePort(requested_host_id_, profile);
+  }
+
+  void DescribePort(std::string_view host_id, const json::value& profile) {
+    const json::value& port = found_port_;
     if (host_id.empty()) {
       throw api::ApiError(
           409, "PortNotBound",
           fmt::format("Port {} has no binding:host_id; bind it to this machine's host first.", api::Quote(port_)));
     }
-    if (port.at("binding:profile").as_object().contains("udp_address")) {
+    if (profile.as_object().contains("udp_address")) {
       throw api::ApiError(
           409, "PortUsesVmLink",
           fmt::format("Port {} uses the VM link; clear its binding:profile.udp_address first.", api::Quote(port_)));
@@ -121,7 +146,9 @@ class AttachmentEndpoint::Lookup : public std::enable_shared_from_this<Lookup> {
   AttachmentEndpoint& endpoint_;
   std::string host_id_;
   std::string port_;
+  std::string requested_host_id_;  // The port may be migrating to it.
   std::string filters_;
+  json::value found_port_;
   std::string network_id_;
   HttpServer::Responder respond_;
   json::object attachment_;

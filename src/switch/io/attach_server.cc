@@ -103,25 +103,56 @@ bool AttachServer::IsBoundOrArriving(const policy::Port& port) const {
   return port.host->tunnel == tunnel_address_ || (next_host != nullptr && next_host->tunnel == tunnel_address_);
 }
 
-// Clients may choose their ports' IDs, so a name that two ports have must select neither.
-void AttachServer::AnswerQuery(HolderList::iterator holder, const std::string& device_name) {
-  std::set<PortId> candidates = ports_.local_ports();
-  for (const ScopeId id : store_.ListScopes()) {
-    if (const policy::Scope* const scope = store_.FindScope(id))
-      scope->link_table().migrating_ports().VisitAll([&](PortId port) { candidates.insert(port); });
-  }
-  std::vector<const policy::Port*> matches;
-  for (const PortId id : candidates) {
+proto::TunStatus::PortList AttachServer::FindPorts(const proto::PortQuery& query) const {
+  proto::TunStatus::PortList list;
+  const auto add_port = [&](const policy::Port* port) {
+    if (port == nullptr || !IsBoundOrArriving(*port)) return;
+    const bool is_arriving = port->host->tunnel != tunnel_address_;
+    if (!is_arriving && port->udp_address != Endpoint{}) return;
+    proto::TunStatus::FoundPort& found = *list.add_ports();
+    found.set_port(ToNumber(port->id));
+    found.set_port_fingerprint(port->fingerprint);
+    found.set_epoch(store_.applied_epoch());
+    if (port->link) found.set_device_name(port->link->device_name);
+    found.set_is_arriving(is_arriving);
+    found.set_has_device(ports_.ShareDevice(port->id) != nullptr);
+  };
+  for (const uint64_t number : query.ports()) add_port(store_.FindPort(PortId{number}));
+  // Two ports make a name ambiguous, and more would not fit in the answer.
+  std::map<std::string_view, int> remaining_counts;
+  for (const std::string& name : query.device_names()) remaining_counts[name] = 2;
+  const auto add_if_named = [&](PortId id) {
     const policy::Port* const port = store_.FindPort(id);
-    if (port != nullptr && port->link && port->link->device_name == device_name && IsBoundOrArriving(*port))
-      matches.push_back(port);
+    if (port == nullptr || !port->link) return;
+    const auto remaining = remaining_counts.find(port->link->device_name);
+    if (remaining == remaining_counts.end() || remaining->second == 0) return;
+    const int earlier_size = list.ports_size();
+    add_port(port);
+    remaining->second -= list.ports_size() - earlier_size;
+  };
+  std::ranges::for_each(ports_.local_ports(), add_if_named);
+  for (const ScopeId id : store_.ListScopes()) {
+    const policy::Scope* const scope = store_.FindScope(id);
+    if (scope == nullptr) continue;
+    scope->link_table().migrating_ports().VisitAll([&](PortId port) {
+      if (!ports_.local_ports().contains(port)) add_if_named(port);
+    });
   }
-  if (matches.size() != 1)
-    return Refuse(holder, fmt::format("{} ports of the host have this device name", matches.size()));
+  return list;
+}
+
+void AttachServer::AnswerQuery(HolderList::iterator holder, const proto::TunOffer& offer) {
   proto::TunStatus status;
-  status.mutable_found_port()->set_port(ToNumber(matches.front()->id));
-  status.mutable_found_port()->set_port_fingerprint(matches.front()->fingerprint);
-  status.mutable_found_port()->set_epoch(store_.applied_epoch());
+  if (offer.has_port_query()) {
+    *status.mutable_port_list() = FindPorts(offer.port_query());
+    status.set_queue_count(std::min(ports_.reader_count(), kMaxTunQueueCount));
+    return Close(holder, &status);
+  }
+  proto::PortQuery query;
+  query.add_device_names(offer.queried_device_name());
+  const proto::TunStatus::PortList list = FindPorts(query);
+  if (list.ports_size() != 1) return Refuse(holder, "none or several of the host's ports have this device name");
+  *status.mutable_found_port() = list.ports(0);
   Close(holder, &status);
 }
 
@@ -144,7 +175,7 @@ void AttachServer::HandleReadable(HolderList::iterator holder) {
   const ReceiveResult result = ReceiveAttachMessage(holder->socket, offer, &queues);
   if (result == ReceiveResult::kWouldBlock) return;
   if (result == ReceiveResult::kClosed || HasPeerClosed(holder->socket)) return Close(holder, nullptr);
-  if (!offer.queried_device_name().empty()) return AnswerQuery(holder, offer.queried_device_name());
+  if (offer.has_port_query() || !offer.queried_device_name().empty()) return AnswerQuery(holder, offer);
   if (const std::string reason = CheckOffer(offer, queues); !reason.empty()) return Refuse(holder, reason);
   const PortId port{offer.port()};
   holder->port_fingerprint = offer.port_fingerprint();
@@ -161,6 +192,7 @@ void AttachServer::AcceptOffer(HolderList::iterator holder, const proto::TunOffe
   }
   const bool is_first_offer = offer.cluster_id().empty();
   holder->attach_time = is_first_offer && offer.attach_time() == 0 ? ReadAttachTime() : offer.attach_time();
+  const size_t offered_queue_count = queues.size();
   // Only a first offer is reduced, because closing a queue discards its packets. The external device's
   // queues isolate floods, with any number of readers.
   if (is_first_offer && port != datapath::kExternalPort) queues.resize(std::min(queues.size(), ports_.reader_count()));
@@ -180,8 +212,8 @@ void AttachServer::AcceptOffer(HolderList::iterator holder, const proto::TunOffe
   holder->port = port;
   holder->epoch = offer.epoch();
   AttachDevice(*holder, std::move(queues));
-  spdlog::info("attached the {} device of port {}; queue count: {}", holder->is_ethernet ? "Ethernet" : "TUN",
-               offer.port(), status.queue_count());
+  spdlog::info("attached the {} device of port {}; queue count: {} of {} offered",
+               holder->is_ethernet ? "Ethernet" : "TUN", offer.port(), status.queue_count(), offered_queue_count);
   if (!replaces_device) SendAttachMessage(holder->socket, status);
   RedirectMovedPorts();
 }

@@ -7,7 +7,7 @@
 //
 // The switch that a port leaves redirects its holder. It may be down or lack the port, so the switch that has a port
 // without a device also notifies the holder, if this machine has one. An Ethernet device belongs to a hypervisor on one
-// host, and so stays with its switch, before its port arrives and after it leaves.
+// host, and so stays with its switch, before its port arrives and after it leaves (but see cli/attach/adoption.h).
 #pragma once
 
 #include <list>
@@ -65,7 +65,8 @@ class AttachServer {
   void HandleReadable(HolderList::iterator holder);
   void AcceptOffer(HolderList::iterator holder, const proto::TunOffer& offer, std::vector<FileDescriptor> queues);
   void AttachDevice(Holder& holder, std::vector<FileDescriptor> queues, Instant min_arrival_time = {});
-  void AnswerQuery(HolderList::iterator holder, const std::string& device_name);
+  void AnswerQuery(HolderList::iterator holder, const proto::TunOffer& offer);
+  proto::TunStatus::PortList FindPorts(const proto::PortQuery& query) const;
   bool IsBoundOrArriving(const policy::Port& port) const;
   void ScheduleNotices();
   void NotifyHolders();

@@ -10,7 +10,7 @@ import pytest
 
 from support.attachment import wait_for_ping
 from support.cluster import Cluster
-from support.ethernet import AttachGuest, create_bound_port, list_device_holders, run_adopter, run_ip, wait_for_status
+from support.ethernet import AttachGuest, list_device_holders, run_adopter, run_ip, wait_for_status
 from support.namespace_vm import AttachVm, Stream
 from support.packets import build_udp
 from support.traffic import edit_continuously
@@ -126,16 +126,6 @@ def test_adoption_serves_novas_devices_and_leaves_the_others(tenant: Tenant, att
         cluster.admin.update_resource("port", unbound.id, **{"binding:host_id": "host-3"})
         wait_for_status(tenant, unbound.id, "ACTIVE")
     wait_for_ping(guest, peer.address)
-
-
-def test_a_device_name_that_two_projects_have_is_not_adopted(tenant: Tenant, attach_guest: AttachGuest) -> None:
-    guest = attach_guest(tenant, 0, [], attaches=False)
-    other_tenant = Tenant(tenant.cluster)
-    port_id = guest.id[:-12] + "0" * 12
-    create_bound_port(other_tenant, 0, [], id=port_id)
-    result = tenant.cluster.run_command("port", "attach", port_id, "--device", guest.host_device, "--host", "host-0",
-                                        check=False)
-    assert result.returncode == 1 and "alias" not in run_ip("link", "show", guest.host_device)
 
 
 def test_attach_refuses_a_device_that_the_machine_may_use(tenant: Tenant, attach_guest: AttachGuest) -> None:

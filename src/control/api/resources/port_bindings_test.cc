@@ -1,3 +1,4 @@
+#include "control/api/history/retention.h"
 #include "protocol/policy/store.h"
 #include "tests/fixtures/api/catalog_fixture.h"
 
@@ -22,6 +23,32 @@ class PortBindingsTest : public CatalogTest {
   }
   std::string ListHosts() { return ListField(admin_, "/v2.0/ports/$5/bindings", "host"); }
 };
+
+TEST_F(PortBindingsTest, ADeviceNameBelongsToOneProjectWhileItsHistoryLasts) {
+  const auto create_port = [&](const Project& project, std::string_view network, char last_digit) {
+    const std::string id = MakeTestId(5).substr(0, 35) + last_digit;
+    Call(project, FormatCreate("port", fmt::format(R"("id": "{}", "network_id": "{}")", id, network)));
+    return fmt::format(R"(PUT /v2.0/ports/{} {{"port": {{"binding:host_id": "host-1", "binding:profile": )", id);
+  };
+  Call(neighbour_, FormatCreate("network", R"("id": "$6")"));
+  const std::string bind_foreign_port = create_port(neighbour_, "$6", 'a');
+  const std::string bind_own_port = create_port(tenant_, "$1", 'b');
+  const auto is_refused = IsError(409, "DeviceNameInUse");
+  EXPECT_THAT(Send(admin_, bind_foreign_port + "{}}}"), is_refused);
+  Call(admin_, bind_foreign_port + R"({"udp_address": "127.0.0.1:9"}}})");
+  EXPECT_THAT(Send(admin_, bind_foreign_port + "{}}}"), is_refused);
+
+  Call("DELETE /v2.0/ports/$5");
+  catalog_.FailOver();
+  EXPECT_THAT(Send(admin_, bind_foreign_port + "{}}}"), is_refused);
+  Call(admin_, bind_own_port + "{}}}");
+  Call(admin_, bind_own_port + R"({"udp_address": "127.0.0.1:8"}}})");
+  EXPECT_THAT(Send(admin_, bind_foreign_port + "{}}}"), is_refused);
+
+  catalog_.AdvanceTime(kHistoryRetention.max_age);
+  for (int count = 0; count < 4; ++count) Create("network", "");
+  Call(admin_, bind_foreign_port + "{}}}");
+}
 
 TEST_F(PortBindingsTest, DestinationHoldsTheTenantBeforeThePortMoves) {
   Call(admin_, kCreateBinding);

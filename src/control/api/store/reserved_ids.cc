@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "common/crypto.h"
+#include "control/api/store/device_names.h"
 
 namespace epochwall::api {
 namespace {
@@ -17,6 +18,8 @@ std::map<uint64_t, std::string> EncodeReservedIds(std::span<const proto::Resourc
   std::map<uint64_t, std::string> values;
   for (const proto::ResourceChange& change : changes) {
     const Resource& resource = change.before();
+    if (HasDeviceName(resource) && !HasDeviceName(change.after()))
+      AppendNumber(values[resource.project().number()], ComputeDeviceNameFingerprint(resource));
     if (change.has_after() || !IsRestorable(resource.kind_case())) continue;
     AppendNumber(values[resource.project().number()], ComputeIdFingerprint(resource.kind_case(), resource.id()));
   }
@@ -34,8 +37,11 @@ void ReleaseReservedIds(Edit& edit, uint64_t project, Epoch epoch) {
 }
 
 bool IsIdReserved(const RowStore& store, uint64_t project, ResourceKind kind, const std::string& id) {
-  if (!IsRestorable(kind)) return false;
-  return std::ranges::any_of(store.ListReservations(ComputeIdFingerprint(kind, id)), [&](const auto& reservation) {
+  return IsRestorable(kind) && IsFingerprintReserved(store, project, ComputeIdFingerprint(kind, id));
+}
+
+bool IsFingerprintReserved(const RowStore& store, uint64_t project, uint64_t fingerprint) {
+  return std::ranges::any_of(store.ListReservations(fingerprint), [&](const auto& reservation) {
     const auto& [owner, epoch] = reservation;
     if (owner == project || !store.Contains(MakeKey(RowType::kResource, owner))) return false;
     // A controller of version 0.2.0 expires history and leaves these rows.

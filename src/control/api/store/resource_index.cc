@@ -4,6 +4,7 @@
 
 #include "absl/hash/hash.h"
 #include "control/api/store/allocation_keys.h"
+#include "control/api/store/device_names.h"
 
 namespace epochwall::api {
 
@@ -88,6 +89,7 @@ ResourceIndex::Entries ResourceIndex::ListEntries(const Resource* resource) {
       for (const IpPrefix& prefix : ListPortPrefixes(port)) {
         add(Index::kPrefix, port.network().number(), HashText(prefix.Encode()));
       }
+      if (HasDeviceName(*resource)) add(Index::kName, HashDeviceName(*resource), resource->project().number());
       if (port.has_router()) add(Index::kReference, port.router().number(), kind);
       if (port.has_host()) add(Index::kReference, port.host().number(), kind);
       for (const auto& fixed_ip : port.fixed_ips()) add(Index::kReference, fixed_ip.subnet().number(), kind);

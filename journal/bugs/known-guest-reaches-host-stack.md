@@ -1,0 +1,19 @@
+# A guest without any rule reached its host's sockets
+
+**Found by** an independent tester (a model), from a warning in the manual. All 10 datagrams arrived from a guest that booted while its switch was down, and from one
+whose bandwidth libvirt had limited.
+
+**Cause.** The only filter was a `tc` filter, which was added once, and only after a switch had named the device's port. libvirt deletes it with the ingress qdisc.
+Its inbound limit also replaced `noqueue`, so a frame could wait in a qdisc beyond its lease.
+
+**Fix.** nftables rules drop the IP packets and ARP of attached devices, by their link group. `port adopt` adds a rule for the prefix `tap`, which precedes every device,
+and installs it again after `nft flush ruleset`. It exempts other names than Nova's, and devices with an IPv4 route. The `tc` filter stays, as a second layer.
+The holder watches its device's qdisc. It makes frames bypass a new one at once, and removes it a second after its last change.
+
+**Rejected.** Restoring the `tc` filter at each event leaves a window, also at every boot. nft cannot match the `-` in a name's middle. `fib saddr . iif` as the exemption
+accepts 0.0.0.0 and link-local sources. Removing the qdisc at once fails libvirt's next command, and so the VM's start. A permanent bypass drops bursts. `tcx` needs Linux 6.6.
+
+**Cost.** Ethernet ports need nftables. Each IP packet of the machine passes two more comparisons. Another system's `tap...` device other than `tap0` to `tap9` loses its first
+10 to 260 ms, and stays cut off if `port adopt` has ended. Frames that enter libvirt's qdisc in the milliseconds before the bypass can still wait for a second.
+
+**Tests.** `test_random_operations`, `test_only_the_devices_of_guests_are_filtered` and `test_a_bandwidth_limit_neither_removes_the_filter_nor_queues_frames`. libvirt itself was not run.

@@ -51,6 +51,7 @@ class PageStore {
     // Until this `clock`, a port may lack the pin of a datagram flow of release 0.3.0. See pipeline/pin_recovery.h.
     Relaxed<uint32_t> entry_loss_expiry;
     Relaxed<uint32_t> upgrade_window_end;  // On `clock`. See upgrade_window.h.
+    Relaxed<uint32_t> cluster_version;     // 0 unless a process has known one with an encrypted tunnel.
   };
 
   // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if

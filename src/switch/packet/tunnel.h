@@ -10,6 +10,7 @@
 #include <string>
 
 #include "common/prefetch_list.h"
+#include "common/relaxed.h"
 #include "protocol/policy/cluster_version.h"
 #include "switch/packet/aes_gcm.h"
 #include "switch/packet/previous_format_tags.h"
@@ -32,6 +33,13 @@ class TunnelState {
     if (known == policy::kPreviousClusterVersion) previous_tags_.StartGracePeriod();
     while (known < version && !cluster_version_.compare_exchange_weak(known, version, std::memory_order_relaxed)) {
     }
+    if (version > policy::kPreviousClusterVersion && stored_version_ != nullptr) *stored_version_ = version;
+  }
+  // Starts from `stored_version`, and records there that the cleartext format has ended. A successor's policy cache may
+  // be older than the raise. Must precede any other call.
+  void StoreVersionIn(Relaxed<uint32_t>& stored_version) {
+    stored_version_ = &stored_version;
+    cluster_version_ = stored_version;
   }
   // 0 until it is known.
   uint32_t cluster_version() const { return cluster_version_.load(std::memory_order_relaxed); }
@@ -40,6 +48,7 @@ class TunnelState {
 
  private:
   std::atomic<uint32_t> cluster_version_ = 0;
+  Relaxed<uint32_t>* stored_version_ = nullptr;
   PreviousFormatTags previous_tags_;
   alignas(64) ReplayWindows windows_;
 };

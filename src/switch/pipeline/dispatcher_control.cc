@@ -25,6 +25,7 @@ Dispatcher::Dispatcher(const Config& config, const policy::Store& store, lease::
       shared(config, {store, leases, storage, workers.front(), *this}, time),
       host(shared, config.host_id),
       clock_(time.now) {
+  workers.front().codec.state().StoreVersionIn(shared.pages.progress().cluster_version);
   for (size_t index = 0; index < config.GetShardCount(); ++index)
     shards.emplace_back(shared, index, config.max_entries).lock.SetStallTimeout(config.stall_timeout);
 }

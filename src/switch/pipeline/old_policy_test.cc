@@ -38,6 +38,26 @@ class OldPolicyTest : public FleetTest {
 
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(OldPolicyTest, !scenario.is_ipv6);
 
+TEST_P(OldPolicyTest, ACacheFromBeforeTheUpgradeDoesNotSelectCleartext) {
+  cached_epoch = fleet.Commit(0, {PutClusterVersion(policy::kPreviousClusterVersion)});
+  fleet.Commit(0, {PutClusterVersion()});
+  size_t datagram_count = 0;
+  fleet.filter = [&](const TunnelSend& send) {
+    if (send.source == 0) ++datagram_count;
+    EXPECT_FALSE(packet::HasPreviousFormat(send.bytes));
+    return send.destination != 0;
+  };
+  RestartWithoutRelay(0);
+  PassesToServer(packet::kTcpAck);
+  fleet.Run(1s);
+  EXPECT_GT(datagram_count, 0);
+
+  fleet.Wipe(0);
+  RestartWithoutRelay(0);
+  PassesToServer(packet::kTcpAck);
+  fleet.Run(1s);
+}
+
 TEST_P(OldPolicyTest, AppliedDenialStaysEnforcedUnderAnOlderLease) {
   for (size_t index = 0; index < kHostCount; ++index) fleet.SetRelay(index, index == server.host_index);
   Revoke();

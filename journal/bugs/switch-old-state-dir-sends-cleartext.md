@@ -1,0 +1,14 @@
+# A switch on a `state_dir` from before the upgrade sent tenants' packets unencrypted
+
+**Found by** an independent tester (a model). With the relays and peers paused for 0.5 s, all 200 packets left in 0.3.0's format.
+
+**Cause.** The format followed the policy cache's cluster version. What the previous process had known was in private memory, and sending needs no lease.
+
+**Fix.** The table records a version with an encrypted tunnel as soon as any worker learns of it, from the policy or a peer, and a new process starts from it.
+A wiped switch needs no record: it sends nothing before it has applied a relay's epoch. The field was zero in earlier tables, so their version stays 4.
+
+**Rejected.** Waiting for a relay before any cleartext would stop a restarted switch during an upgrade, when connections must survive without the control plane.
+
+**Cost.** None on the packet path. A switch that was down or cut off throughout a forced `upgrade finish` cannot know of it, and sends cleartext until a relay or a peer answers.
+
+**Test.** `OldPolicyTest.ACacheFromBeforeTheUpgradeDoesNotSelectCleartext`.

@@ -155,11 +155,10 @@ class FaultInjector:
         with stop_thread(self._read_pid(name), f"worker-{generator.randint(1, worker_count)}") as step_thread:
             deadline = time.time() + MAX_STEPPING_SECONDS
             # A worker that is paused in a blocking lock can stop the control thread, which serves the metrics.
-            # That timeout then replaces `duration`, so that the pause ends before the next flow on a reused tuple.
             with suppress(TimeoutError):
                 while time.time() < deadline and not cluster.fetch_metrics(name)["epochwall_switch_stalled_shards"]:
                     step_thread(generator.randint(1, 300))
-                time.sleep(duration)
+            time.sleep(duration)
 
     def _get_clock_file(self, name: str) -> Path:
         return self._state_directory / f"{name}.clock"

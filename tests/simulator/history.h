@@ -186,6 +186,21 @@ class Timeline {
     }
     return false;
   }
+  // The half-open ranges of epochs in which a version that is enforceable at `now` may be current, if `predicate` holds
+  // for it. An unacknowledged version may have any later epoch.
+  template <typename Predicate>
+  std::vector<std::pair<Epoch, Epoch>> ListEnforceableEpochs(RealTime now, Predicate predicate) const {
+    std::vector<std::pair<Epoch, Epoch>> ranges;
+    Epoch end = std::numeric_limits<Epoch>::max();
+    for (auto version = versions_.rbegin(); version != versions_.rend(); ++version) {
+      const bool follows_unknown_epoch = version->epoch == 0 && std::next(version) != versions_.rend();
+      if (predicate(version->policy))
+        ranges.emplace_back(follows_unknown_epoch ? std::next(version)->epoch + 1 : version->epoch, end);
+      if (version->acknowledged_at <= now - kDeadline) break;
+      if (version->epoch != 0) end = version->epoch;
+    }
+    return ranges;
+  }
 
  private:
   struct Version {

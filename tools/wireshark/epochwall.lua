@@ -56,16 +56,21 @@ local INFERRED_FIELDS = {
   {58, 2, ProtoField.uint16("epochwall.dst_port", "L4 destination port")},
 }
 local HAIRPIN_EPOCH = {{52, 8, ProtoField.uint64("epochwall.hairpin_epoch", "Hairpin epoch")}}
+local HAIRPIN_SOURCE = {
+  {52, 2, ProtoField.int16("epochwall.hairpin_epoch_distance", "Hairpin epoch less the stamp")},
+  {54, 6, ProtoField.uint64("epochwall.hairpin_source_port", "Hairpin source port number"), expand_number},
+}
 local LISTS_BY_OPTION_TYPE = {
   [0x85] = {SESSION_FIELDS, MESSAGE_FIELDS},
   [0x86] = {SESSION_FIELDS, PACKET_FIELDS, SEND_TIME, SOURCE_BINDING, ENTRY_ID},
   [0x87] = {SESSION_FIELDS, PACKET_FIELDS, SOURCE_BINDING, INFERRED_FIELDS},
   [0x88] = {SESSION_FIELDS, PACKET_FIELDS, SEND_TIME, HAIRPIN_EPOCH},
+  [0x8a] = {SESSION_FIELDS, PACKET_FIELDS, SEND_TIME, HAIRPIN_SOURCE},
 }
 
 local registered_fields = {}
 for _, list in ipairs({SESSION_FIELDS, MESSAGE_FIELDS, PACKET_FIELDS, SEND_TIME, SOURCE_BINDING, ENTRY_ID,
-                       INFERRED_FIELDS, HAIRPIN_EPOCH}) do
+                       INFERRED_FIELDS, HAIRPIN_EPOCH, HAIRPIN_SOURCE}) do
   for _, entry in ipairs(list) do table.insert(registered_fields, entry[3]) end
 end
 protocol.fields = registered_fields

@@ -314,9 +314,12 @@ void SwitchDaemon::HandlePortChanges(bool includes_local_port) {
 }
 
 void SwitchDaemon::OpenPacketIo(const proto::SwitchSockets& sockets, LocalMessage* message) {
-  std::vector<PacketProcessor*> processors{&processors_.emplace_back(core_, 0, [this] { FinishPass(); })};
+  const auto wake_control_thread = [this] { io_->WakeControlThread(); };
+  std::vector<PacketProcessor*> processors{
+      &processors_.emplace_back(core_, 0, [this] { FinishPass(); }, wake_control_thread)};
   for (size_t index = 1; index < options_.datapath.GetThreadCount(); ++index)
-    processors.push_back(&processors_.emplace_back(core_, index, [this, index] { FinishWorkerPass(index); }));
+    processors.push_back(
+        &processors_.emplace_back(core_, index, [this, index] { FinishWorkerPass(index); }, wake_control_thread));
   io_.emplace(daemon_.loop(), io_options_, processors, sockets, message);
 }
 

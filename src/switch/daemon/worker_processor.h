@@ -10,8 +10,12 @@ namespace epochwall::vswitch {
 class WorkerProcessor final : public PacketProcessor {
  public:
   // `core` has a value before the first packet.
-  WorkerProcessor(std::optional<SwitchCore>& core, size_t worker_index, std::function<void()> on_pass_finished)
-      : core_(core), worker_index_(worker_index), on_pass_finished_(std::move(on_pass_finished)) {}
+  WorkerProcessor(std::optional<SwitchCore>& core, size_t worker_index, std::function<void()> on_pass_finished,
+                  std::function<void()> wake_control_thread)
+      : core_(core),
+        worker_index_(worker_index),
+        on_pass_finished_(std::move(on_pass_finished)),
+        wake_control_thread_(std::move(wake_control_thread)) {}
 
   // Before the first packet.
   void SetExtension(Extension& extension) { extension_ = &extension; }
@@ -32,7 +36,9 @@ class WorkerProcessor final : public PacketProcessor {
     return core_->datapath().GetDeliveryExpiry(effective_epoch, worker_index_);
   }
   datapath::DeliveryVerdict RevalidateDelivery(const datapath::DeliveryRecord& record) override {
-    return core_->datapath().RevalidateDelivery(BootClock::now(), record);
+    const datapath::DeliveryVerdict verdict = core_->datapath().RevalidateDelivery(BootClock::now(), record);
+    if (verdict.needs_tick) wake_control_thread_();
+    return verdict;
   }
   void RecordSentPackets(std::span<const datapath::SentPackets> counts) override {
     core_->RecordSentPackets(counts, worker_index_);
@@ -51,6 +57,7 @@ class WorkerProcessor final : public PacketProcessor {
   const size_t worker_index_;
   Extension* extension_ = nullptr;
   const std::function<void()> on_pass_finished_;
+  const std::function<void()> wake_control_thread_;  // For any thread.
 };
 
 }  // namespace epochwall::vswitch

@@ -1,5 +1,7 @@
 #include "switch/io/io_worker.h"
 
+#include "switch/io/steering_program.h"
+
 namespace epochwall::vswitch {
 namespace {
 
@@ -19,6 +21,7 @@ IoWorker::IoWorker(EventLoop& loop, size_t index, const Shared& shared, PacketPr
     : loop_(loop),
       index_(index),
       processor_(processor),
+      tun_ports_(shared.tun_ports),
       tunnel_reader_(MakeReader(Link::kTunnel, shared)),
       vm_link_reader_(MakeReader(Link::kVmLink, shared)),
       vm_output_(shared.vm_link_socket, shared.tun_ports, scheduler_, processor),
@@ -83,6 +86,12 @@ void IoWorker::SendReserved() {
   vm_output_.Flush();
   tunnel_output_.FlushPromptQueue();
   while (tunnel_output_.HasBulk()) tunnel_output_.SendBulkSlice();
+}
+
+bool IoWorker::HasReadVmFrames(PortId port, const datapath::PortQueueKeys& keys, Instant time) const {
+  return keys.udp_address == Endpoint{}
+             ? tun_ports_.HasReadUntil(port, time)
+             : vm_link_reader_.HasReadUntil(GetSourceKey(keys.udp_address), keys.tenant, time);
 }
 
 void IoWorker::Drain() {

@@ -50,6 +50,10 @@ class IoWorker final : public datapath::Output {
     return vm_output_.ReserveTun(tenant, size, flow_hash, lease, record);
   }
   void SendReserved() override;
+  bool HasReadVmFrames(PortId port, const datapath::PortQueueKeys& keys, Instant time) const override;
+  bool HasReadTunnelPackets(TenantId tenant, Instant time) const override {
+    return tunnel_reader_.HasReadUntil(ToNumber(tenant), tenant, time);
+  }
   // Sends what was reserved outside a pass.
   Instant Flush();
   // Processes and sends what this worker has read.
@@ -85,6 +89,7 @@ class IoWorker final : public datapath::Output {
   EventLoop& loop_;
   const size_t index_;
   PacketProcessor& processor_;
+  const TunPorts& tun_ports_;
   FairScheduler scheduler_;
   const UdpReceiver::Buffers receive_buffers_ = UdpReceiver::AllocateBuffers();
   LinkReader tunnel_reader_;

@@ -4,6 +4,7 @@ namespace epochwall::vswitch {
 
 void LinkReader::SetAssignment(const Assignment& assignment) {
   context_.directory = assignment.directory;
+  all_queues_ = assignment.all_queues;
   std::vector<std::unique_ptr<ReadWatcher>> old_watchers(watches_.size());
   for (size_t index = 0; index < watches_.size(); ++index) old_watchers[index] = std::move(watches_[index].watcher);
   for (ReceiveQueue* queue : assignment.queues) {
@@ -45,6 +46,16 @@ bool LinkReader::Receive(Instant now, size_t queue_index, std::vector<datapath::
   if (!splits_.empty()) FinishSplits();
   if (!has_more && watch.queue->is_buffer_limited()) RestoreIdleBuffers();
   return has_more;
+}
+
+bool LinkReader::HasReadUntil(uint64_t owner, TenantId tenant, Instant time) const {
+  if (!all_queues_) return false;
+  const auto found = all_queues_->owner_queues.find(owner);
+  const auto& queues = found != all_queues_->owner_queues.end() ? found->second : all_queues_->unowned_queues;
+  return std::ranges::all_of(queues, [&](const ReceiveQueue* queue) {
+    const TenantId account = queue->account;
+    return (account != tenant && account != kSharedAccount) || queue->progress.HasReadUntil(queue->socket, time);
+  });
 }
 
 void LinkReader::RestoreIdleBuffers() {

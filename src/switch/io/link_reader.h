@@ -15,10 +15,16 @@ class LinkReader {
     ReceiveQueue* source = nullptr;
     ReceiveQueue* target = nullptr;
   };
+  // Where the datagrams of each owner (socket_group.h) may wait, whichever worker reads them.
+  struct QueueDirectory {
+    absl::flat_hash_map<uint64_t, std::vector<const ReceiveQueue*>> owner_queues;
+    std::vector<const ReceiveQueue*> unowned_queues;  // For any other owner.
+  };
   struct Assignment {
     std::vector<ReceiveQueue*> queues;
     std::shared_ptr<const TenantDirectory> directory;
     std::vector<QueueSplit> new_splits;
+    std::shared_ptr<const QueueDirectory> all_queues;
   };
 
   // `on_readable` is not called again for a queue until Receive has emptied it.
@@ -36,6 +42,8 @@ class LinkReader {
   // As ReceiveQueue::Receive.
   bool Receive(Instant now, size_t queue_index, std::vector<datapath::Datagram>& datagrams);
   ReceiveQueue& GetQueue(size_t queue_index) const { return *watches_[queue_index].queue; }
+  // Whether all workers have processed the datagrams of `tenant` at `owner` that arrived before `time`.
+  bool HasReadUntil(uint64_t owner, TenantId tenant, Instant time) const;
   // Read since the last call. A GRO message counts once.
   size_t TakeMessageCount() { return std::exchange(message_count_, 0); }
   void ListHotMemory(PrefetchList& list) const;
@@ -53,6 +61,7 @@ class LinkReader {
   const std::function<void(const ReceiveQueue&)> on_readable_;
   std::vector<Watch> watches_;      // By the queue's index.
   std::vector<QueueSplit> splits_;  // The watchers of their targets are suspended.
+  std::shared_ptr<const QueueDirectory> all_queues_;
   Timer restore_timer_{loop_};
   size_t message_count_ = 0;
   ReceiveQueue::ReadContext context_;

@@ -59,7 +59,7 @@ PacketIo::PacketIo(EventLoop& loop, const Options& options, const std::vector<Pa
     if (forwards) tun_ports_.AddReader(workers_.back()->tun_reader());
   }
   first_worker_ = workers_.front().get();
-  if (workers_.size() > 1) WatchWakeups();
+  WatchWakeups();
   AssignQueues();
   loop.Post([this] { StartThreads(); });
   const size_t size = GetReceiveBufferSize(tunnel_.GetSocket(kDefaultQueueIndex));

@@ -62,6 +62,12 @@ class PacketIo final : public datapath::Output {
   uint64_t StartTenantBarrier(absl::FunctionRef<bool(TenantId)> is_affected) override;
   bool HasPassedBarrier(uint64_t barrier) const override;
   Instant GetTunnelReadTime(Instant now) const override { return std::min(now, tunnel_.GetMinArrivalTime()); }
+  bool HasReadVmFrames(PortId port, const datapath::PortQueueKeys& keys, Instant time) const override {
+    return first_worker_->HasReadVmFrames(port, keys, time);
+  }
+  bool HasReadTunnelPackets(TenantId tenant, Instant time) const override {
+    return first_worker_->HasReadTunnelPackets(tenant, time);
+  }
   void SetBarrierParticipant(BarrierParticipant& participant) { barrier_participant_ = &participant; }
   // Sends what was reserved outside a pass, and does periodic work. Call it at least once a second.
   void Flush();

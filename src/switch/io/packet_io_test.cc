@@ -79,6 +79,24 @@ TEST_F(PacketIoTest, AGatewayKnowsHowLongADatagramWaited) {
   EXPECT_TRUE(has_arrival_time);
 }
 
+TEST_F(PacketIoTest, InputCountsAsReadOnlyOnceItHasBeenProcessed) {
+  const datapath::PortQueueKeys keys{TenantId{1}, GetLocalEndpoint(client_)};
+  io_.PutPort(PortId{1}, keys);
+  io_.Flush();
+  EXPECT_TRUE(io_.HasReadVmFrames(PortId{1}, keys, BootClock::now()));
+  Send(options_.vm_link_address);
+  Send(options_.tunnel_address);
+  const Instant send_time = BootClock::now();
+  const TenantId tenant_without_queue{2};
+  EXPECT_FALSE(io_.HasReadVmFrames(PortId{1}, keys, send_time));
+  EXPECT_FALSE(io_.HasReadTunnelPackets(tenant_without_queue, send_time));
+  EXPECT_TRUE(io_.HasReadTunnelPackets(keys.tenant, send_time));
+  on_datagrams_ = [&] { EXPECT_FALSE(io_.HasReadTunnelPackets(tenant_without_queue, send_time)); };
+  ASSERT_TRUE(WaitForReplies(2));
+  EXPECT_TRUE(io_.HasReadVmFrames(PortId{1}, keys, send_time));
+  EXPECT_TRUE(io_.HasReadTunnelPackets(tenant_without_queue, send_time));
+}
+
 TEST_F(PacketIoTest, EditPrecedesPacketsThatArrivedEarlier) {
   const ReadWatcher watcher = WatchControlSocket();
   loop_.Poll();

@@ -33,6 +33,8 @@ bool ReceiveQueue::Receive(Instant now, ReadContext& context, std::vector<Datagr
   UdpReceiver& receiver = context.receiver;
   const size_t first_index = datagrams.size();
   unprocessed_time = empty_time;
+  progress.StartBatch();
+  const WallTime wall_time = has_timestamps_ ? WallClock::now() : WallTime::min();
   receiver.SetMessageLimit(size_message_limit_);
   WallTime first_arrival_time = WallTime::max();
   const auto add_datagram = [&](Endpoint source, std::span<uint8_t> bytes) {
@@ -44,15 +46,23 @@ bool ReceiveQueue::Receive(Instant now, ReadContext& context, std::vector<Datagr
     SetArrivalTimes(now, first_arrival_time, std::span(datagrams).subspan(first_index));
   size_message_limit_ = receiver.message_limit();
   last_message_count_ = receiver.message_count();
-  if (!has_more) empty_time = now;
+  if (!has_more) {
+    empty_time = batch_read_time_ = now;
+  } else if (receiver.arrival_time() < wall_time) {  // A message without a timestamp gets the time of its read.
+    batch_read_time_ = now - (wall_time - receiver.arrival_time());
+  }
   HandleBacklog(now, context, datagrams, first_index, has_more);
-  if (datagrams.empty()) unprocessed_time = Instant::max();
+  if (datagrams.empty()) {
+    unprocessed_time = Instant::max();
+    progress.FinishBatch(batch_read_time_);
+  }
   return has_more;
 }
 
 void ReceiveQueue::FinishBatch(Duration time) {
   busy_time = Duration(busy_time) + std::min(time, kMaxBatchBusyTime);
   unprocessed_time = Instant::max();
+  progress.FinishBatch(batch_read_time_);
   const size_t limit =
       time > kMaxBatchTime ? last_message_count_ * kMaxBatchTime.count() / time.count() : time_message_limit_ + 1;
   time_message_limit_ = std::clamp<size_t>(limit, 1, UdpReceiver::kMaxMessageCount);

@@ -10,6 +10,7 @@
 #include "common/relaxed.h"
 #include "switch/io/fair_scheduler.h"
 #include "switch/io/overload_control.h"
+#include "switch/io/read_progress.h"
 #include "switch/io/tenant_shares.h"
 #include "switch/io/udp_socket.h"
 
@@ -76,6 +77,7 @@ class alignas(64) ReceiveQueue {
   Relaxed<Duration> busy_time;                         // The sum of its batches' times, less long pauses.
   Relaxed<Instant> empty_time;                         // Of the last Receive that emptied the socket.
   Relaxed<Instant> unprocessed_time = Instant::max();  // Bounds the arrival of what has been read, but not processed.
+  ReadProgress progress;
 
  private:
   // These are in receive_queue_backlog.cc. The batch is `datagrams` from `first_index`.
@@ -96,6 +98,7 @@ class alignas(64) ReceiveQueue {
   size_t size_message_limit_ = UdpReceiver::kMaxMessageCount;
   size_t time_message_limit_ = UdpReceiver::kMaxMessageCount;
   size_t last_message_count_ = 0;
+  Instant batch_read_time_{};  // For `progress`, once the last batch has been processed.
   int64_t undrained_byte_count_ = 0;
   // What has been read since the socket was empty: one unit for each datagram and one for each KiB.
   uint64_t backlog_ = 0;

@@ -21,8 +21,6 @@ constexpr uint64_t kBacklogPerOverflowCheck = 4096;
 constexpr Duration kOverflowCheckInterval = 5s;
 // A tenant floods a queue if it sends this many times as much as another there.
 constexpr uint64_t kFloodRatio = 16;
-// The kernel charges a message more than this besides its bytes: its sk_buff and skb_shared_info.
-constexpr int64_t kMinMessageOverhead = 256;
 constexpr Duration kFloodReportInterval = 100ms;
 constexpr Duration kDropSampleInterval = 25ms;
 // Less than this is the time of the read itself, which a message without a timestamp gets.

@@ -145,6 +145,26 @@ TEST_F(SlowTunWritersTest, InheritedMessageNeedsTheVerdictsOfBothProcesses) {
   EXPECT_FALSE(HasUnreadBytes());
 }
 
+TEST_F(SlowTunWritersTest, SuccessorGetsEveryFieldOfARecord) {
+  // Only `deletion_sequence` is 0, because the successor has no DeletionLog.
+  const datapath::DeliveryRecord record{PortId{1}, 2,
+                                        PortId{3}, {.addresses = 4, .l4_ports = 5, .kind = IPPROTO_UDP},
+                                        8,         true,
+                                        9,         Instant(10ns),
+                                        0,         {11, PortId{12}, 13, 16}};
+  delivery_verdict_ = {.expiry = Instant::max()};
+  writers_.SuspendWrites();
+  writers_.TryEnqueue(kTenant, [&] {
+    return SlowTunWriters::Message{
+        .tenant = kTenant, .device = device_, .bytes = packet::Bytes(100), .records = {record}};
+  });
+  SlowTunWriters successor;
+  successor.SuspendWrites();
+  ImportTunBacklog(ExportTunBacklog(writers_, *this, kMaxBlockingBacklogSize), successor);
+  successor.EnqueueInheritedMessages(device_);
+  EXPECT_THAT(successor.ListBacklogs().at(0).at(0)->records, ElementsAre(record));
+}
+
 TEST_F(SlowTunWritersTest, InheritedMessageWaitsForTheFirstLease) {
   delivery_verdict_ = {.drop_reason = datapath::DropReason::kLeaseExpired};
   writers_.SuspendWrites();

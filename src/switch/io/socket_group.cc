@@ -246,6 +246,7 @@ bool SocketGroup::UpdateSteering(Instant now) {
     for (uint32_t offset = 0; offset < queues_per_owner_; ++offset) indexes.push_back(owner->first_index + offset);
   }
   if (waiting_indexes_.size() == 1) StartDrain();
+  are_assignments_stale_ = true;  // For the QueueDirectory.
   return true;
 }
 
@@ -333,6 +334,20 @@ bool SocketGroup::CanActivateQueues() const {
          std::ranges::none_of(unowned_indexes_, [&](uint32_t index) { return queues_[index].IsDraining(); });
 }
 
+LinkReader::QueueDirectory SocketGroup::BuildQueueDirectory() const {
+  LinkReader::QueueDirectory directory;
+  for (const uint32_t index : unowned_indexes_) directory.unowned_queues.push_back(&queues_[index]);
+  for (const auto& [id, owner] : owners_) {
+    if (owner.first_index == kDefaultQueueIndex) continue;
+    std::vector<const ReceiveQueue*>& queues = directory.owner_queues[id];
+    if (!active_indexes_.contains(owner.first_index)) queues = directory.unowned_queues;
+    for (uint32_t offset = 0; offset < queues_per_owner_; ++offset)
+      queues.push_back(&queues_[owner.first_index + offset]);
+    for (const auto& [tenant, queue] : owner.flooder_queues) queues.push_back(&queues_[queue.index]);
+  }
+  return directory;
+}
+
 std::vector<LinkReader::Assignment> SocketGroup::TakeAssignments() {
   while (CanActivateQueues()) {
     active_indexes_.insert(waiting_indexes_.front().begin(), waiting_indexes_.front().end());
@@ -340,7 +355,9 @@ std::vector<LinkReader::Assignment> SocketGroup::TakeAssignments() {
     if (!waiting_indexes_.empty()) StartDrain();
   }
   are_assignments_stale_ = false;
-  std::vector<LinkReader::Assignment> assignments(thread_count_, {.directory = directory_});
+  std::vector<LinkReader::Assignment> assignments(
+      thread_count_,
+      {.directory = directory_, .all_queues = std::make_shared<LinkReader::QueueDirectory>(BuildQueueDirectory())});
   for (const uint32_t index : active_indexes_) {
     if (!moving_indexes_.contains(index)) assignments[GetReaderIndex(index)].queues.push_back(&queues_[index]);
   }

@@ -112,6 +112,7 @@ class SocketGroup {
   void UpdateAccounts(const Owner& owner);
   void StartDrain();
   bool CanActivateQueues() const;
+  LinkReader::QueueDirectory BuildQueueDirectory() const;
 
   Endpoint address_;
   const bool is_tunnel_;

@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "proto/handover.pb.h"
+#include "protocol/policy/assignment_number.h"
 #include "switch/conntrack/record.h"
 #include "switch/io/tun_offload.h"
 #include "switch/io/tun_ports.h"
@@ -29,10 +30,16 @@ void EncodeDeliveryRecord(const DeliveryRecord& record, proto::TunBacklog::Admis
   encoded.set_has_entry(record.has_entry);
   encoded.set_epoch(record.epoch);
   encoded.set_boot_nanoseconds(record.time.time_since_epoch().count());
+  encoded.set_hairpin_epoch(record.hairpin.epoch);
+  encoded.set_hairpin_port(ToNumber(record.hairpin.port));
+  encoded.set_hairpin_destination_l4_port(record.hairpin.destination_l4_port);
+  encoded.set_hairpin_orientations(record.hairpin.orientations);
 }
 
 DeliveryRecord DecodeDeliveryRecord(PortId port, const proto::TunBacklog::Admission& encoded) {
   packet::Reader key(AsBytes(encoded.key()));
+  // Any external frame of release 0.4.0 may be a hairpin, whose sender was judged no earlier than `epoch`.
+  const bool may_omit_hairpin = !encoded.has_hairpin_epoch() && policy::IsAssignment(PortId{encoded.remote_port()});
   return {.port = port,
           .binding = encoded.binding(),
           .remote_port = PortId{encoded.remote_port()},
@@ -40,7 +47,10 @@ DeliveryRecord DecodeDeliveryRecord(PortId port, const proto::TunBacklog::Admiss
           .orientations = static_cast<uint8_t>(encoded.orientations()),
           .has_entry = encoded.has_entry(),
           .epoch = encoded.epoch(),
-          .time = std::min(Instant(Duration(encoded.boot_nanoseconds())), BootClock::now())};
+          .time = std::min(Instant(Duration(encoded.boot_nanoseconds())), BootClock::now()),
+          .hairpin = {may_omit_hairpin ? encoded.epoch() : encoded.hairpin_epoch(), PortId{encoded.hairpin_port()},
+                      static_cast<uint16_t>(encoded.hairpin_destination_l4_port()),
+                      static_cast<uint8_t>(encoded.hairpin_orientations())}};
 }
 
 void EncodeMessage(const Message& message, proto::TunBacklog::Write& encoded) {

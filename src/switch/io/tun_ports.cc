@@ -80,6 +80,17 @@ std::shared_ptr<const AttachedDevice> TunPorts::ShareDevice(PortId port) const {
   return found != attachments_.end() ? found->second.device : nullptr;
 }
 
+bool TunPorts::HasReadUntil(PortId port, Instant time) const {
+  // After a restart, a device that has kept its frames is about to be attached again.
+  constexpr Duration kReattachTime = 1s;
+  const auto device = ShareDevice(port);
+  if (!device) return BootClock::now() >= start_time_ + kReattachTime;
+  for (size_t index = 0; index < device->queues.size(); ++index) {
+    if (!device->queue_states[index].progress.HasReadUntil(device->queues[index], time)) return false;
+  }
+  return true;
+}
+
 // A TUN device is writable only while it is up.
 bool TunPorts::IsUp(PortId port) const {
   const auto device = ShareDevice(port);

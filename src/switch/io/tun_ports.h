@@ -16,8 +16,10 @@
 #include "common/files.h"
 #include "common/relaxed.h"
 #include "switch/io/arrival_bound.h"
+#include "switch/io/backlog_progress.h"
 #include "switch/io/packet_socket.h"
 #include "switch/io/queue_balancer.h"
+#include "switch/io/read_progress.h"
 #include "switch/io/slow_tun_writers.h"
 #include "switch/pipeline/io.h"
 
@@ -26,9 +28,11 @@ namespace epochwall::vswitch {
 class TunReader;
 
 struct DeviceQueueState {
-  Relaxed<TunReader*> backlog_reader;  // The control thread writes it, and the queue's reader the other two.
+  Relaxed<TunReader*> backlog_reader;  // The control thread writes it, and the queue's reader the others.
   Relaxed<TunReader*> reader;
   Relaxed<Duration> busy_time;
+  ReadProgress progress;
+  BacklogProgress backlog;
 };
 
 struct AttachedDevice {
@@ -43,7 +47,7 @@ struct AttachedDevice {
       std::vector<ArrivalBound>(port == datapath::kExternalPort ? queues.size() : 0);
 };
 
-// For worker 0's thread, except ShareDevice and slow_writers.
+// For worker 0's thread, except ShareDevice, HasReadUntil and slow_writers.
 class TunPorts {
  public:
   struct Handlers {
@@ -75,6 +79,8 @@ class TunPorts {
 
   // Returns null without a device.
   std::shared_ptr<const AttachedDevice> ShareDevice(PortId port) const;
+  // As datapath::Output::HasReadVmFrames.
+  bool HasReadUntil(PortId port, Instant time) const;
   // False if none is attached, or if it was deleted or is down.
   bool IsUp(PortId port) const;
   // A queue of the device was full, and dropped `message_count` more messages from the VM.
@@ -93,6 +99,7 @@ class TunPorts {
   };
 
   Handlers handlers_;
+  const Instant start_time_ = BootClock::now();
   std::vector<ReaderLoad> readers_;
   mutable AdaptiveMutex mutex_;  // For changing `attachments_`, and for reading it on other threads.
   std::map<PortId, Attachment> attachments_;

@@ -69,6 +69,33 @@ class TunPortsTest : public testing::Test {
   std::vector<datapath::Datagram> frames_;
 };
 
+TEST_F(TunPortsTest, DeviceCountsAsReadOnceEachQueueHasBeenProcessed) {
+  AttachDevice(PortId{1}, 2);
+  const Instant write_time = BootClock::now();
+  PollQueues();
+  ASSERT_THAT(readable_ids_[0], SizeIs(2));
+  for (const uint64_t id : readable_ids_[0]) {
+    frames_.clear();
+    readers_[0].Receive(id, frames_);
+    EXPECT_FALSE(ports_.HasReadUntil(PortId{1}, write_time));
+    readers_[0].RecordBusyTime(id, {});
+  }
+  EXPECT_TRUE(ports_.HasReadUntil(PortId{1}, write_time));
+}
+
+TEST(BacklogProgressTest, FramesFromAGapAreReadAfterOneRoundOfTheQueue) {
+  BacklogProgress backlog;
+  Instant read_time(1s);
+  const auto read_frames = [&](Duration time, int64_t count) {
+    return (read_time = backlog.RecordReads(Instant(time), read_time, count, [] { return 100; })).time_since_epoch();
+  };
+  EXPECT_EQ(read_frames(1001ms, 32), 1001ms);
+  EXPECT_EQ(read_frames(4000ms, 32), 1001ms);
+  EXPECT_EQ(read_frames(4001ms, 99), 1001ms);
+  EXPECT_EQ(read_frames(4002ms, 1), 4000ms);
+  EXPECT_EQ(read_frames(4003ms, 32), 4003ms);
+}
+
 TEST_F(TunPortsTest, BurstOfTinySegmentsArrivesInOrderOverSeveralTurns) {
   constexpr size_t kSegmentCount = 8000;
   constexpr size_t kSequenceOffset = packet::kVmLinkHeaderSize + packet::kIpv4HeaderSize + 4;

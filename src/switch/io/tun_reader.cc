@@ -5,6 +5,7 @@
 #include "common/logging.h"
 #include "switch/io/fair_scheduler.h"
 #include "switch/io/tun_offload.h"
+#include "switch/io/udp_socket.h"
 #include "switch/packet/ip_packet.h"
 #include "switch/packet/tunnel.h"
 
@@ -73,20 +74,24 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
   const AttachedDevice& device = *queue.device;
   TakePendingPackets(queue, frames);
   const bool is_external = device.port == datapath::kExternalPort;
-  const Instant start_time = is_external ? BootClock::now() : Instant();
+  const Instant start_time = BootClock::now();
+  queue.state().progress.StartBatch();
   bool is_empty = false;
   size_t read_count = 0;
+  size_t byte_count = 0;
   for (; !is_empty && read_count < kFramesPerReceive && packet_count_ < kFramesPerReceive && !is_read_buffer_in_use_;
        ++read_count) {
     const ssize_t size = ReadMessage(queue_id, queue);
     if (size < 0 && errno == EBADFD) {
       if (queue.index == 0) spdlog::warn("the TUN device of port {} was deleted", ToNumber(device.port));
+      queue.state().progress.FinishBatch(Instant::max());
       queues_.erase(found);
       return false;
     }
     // A packet socket reports once that its device went down, and each packet whose offload it cannot describe.
     if (size < 0 && device.is_ethernet && errno == ENETDOWN) continue;
     const bool is_unreadable = size < 0 && device.is_ethernet && errno == EINVAL;
+    byte_count += std::max<ssize_t>(size, 0);
     is_empty = size <= 0 && !is_unreadable;
     if (is_unreadable || (!is_empty && !AddMessage(queue, std::span(read_buffer_).first(size), frames))) {
       ++malformed_message_count_;
@@ -99,6 +104,13 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
       is_empty ? queue.arrivals().RecordEmptyQueue(start_time)
                : queue.arrivals().RecordReads(BootClock::now(), read_count);
   }
+  if (is_empty) {
+    queue.state().backlog.RecordEmptyQueue();
+    queue.batch_read_time = start_time;
+  } else {
+    RecordBacklog(queue, start_time, read_count, byte_count);
+  }
+  if (frames.empty()) FinishBatch(queue);
   has_read_home_queue_ |= this == queue.home_reader;
   if (TunReader* const reader = SelectReader(queue, packet_count_); reader != this && queue.pending_packets.empty()) {
     moving_queues_.emplace_back(queue_id, reader);
@@ -108,9 +120,25 @@ bool TunReader::Receive(uint64_t queue_id, std::vector<datapath::Datagram>& fram
   return !is_empty;
 }
 
+// A packet socket's capacity is in bytes, and a TUN device's in messages.
+void TunReader::RecordBacklog(Queue& queue, Instant start_time, size_t message_count, size_t byte_count) {
+  const bool is_socket = queue.device->is_ethernet;
+  const auto size = static_cast<int64_t>(is_socket ? byte_count + message_count * kMinMessageOverhead : message_count);
+  queue.batch_read_time =
+      queue.state().backlog.RecordReads(start_time, queue.state().progress.GetReadTime(), size, [&] {
+        return static_cast<int64_t>(is_socket ? GetReceiveQueueSize(queue.device->queues[queue.index])
+                                              : kVmQueueLength);
+      });
+}
+
+void TunReader::FinishBatch(Queue& queue) {
+  if (queue.pending_packets.empty()) queue.state().progress.FinishBatch(queue.batch_read_time);
+}
+
 void TunReader::RecordBusyTime(uint64_t queue_id, Duration time) {
   const auto found = queues_.find(queue_id);
   if (found == queues_.end()) return;
+  FinishBatch(found->second);
   Relaxed<Duration>& busy_time = found->second.state().busy_time;
   busy_time = Duration(busy_time) + std::min(time, kMaxBatchBusyTime);
 }

@@ -39,7 +39,7 @@ class TunReader {
 
   // Appends frames, which are valid until the next call. Returns true if this reader should read more.
   bool Receive(uint64_t queue_id, std::vector<datapath::Datagram>& frames);
-  // Adds the `time` that a Receive and its frames took to the queue's load.
+  // Must follow the processing of received frames. Adds the `time` that they and the Receive took to the queue's load.
   void RecordBusyTime(uint64_t queue_id, Duration time);
   // As Receive, for any queue, but only with frames that have already left their device. Returns false if none has.
   bool ReceivePending(std::vector<datapath::Datagram>& frames);
@@ -62,10 +62,14 @@ class TunReader {
     size_t packet_count = 0;  // Since then.
     std::unique_ptr<ReadWatcher> watcher;
     std::list<packet::Bytes> pending_packets;  // The rest of a burst that had too many segments for one turn.
+    Instant batch_read_time{};                 // For its ReadProgress, once the last batch has been processed.
   };
 
   // Records a Receive of `packet_count` packets, and returns the reader for the next one.
   TunReader* SelectReader(Queue& queue, size_t packet_count);
+  // These two are for the queue's ReadProgress. The first follows reads that have left more in the device.
+  static void RecordBacklog(Queue& queue, Instant start_time, size_t message_count, size_t byte_count);
+  static void FinishBatch(Queue& queue);
   // Keeps the ArrivalBounds of idle queues recent, while there is an external device.
   void ProbeExternalQueues();
   // Reads into `read_buffer_`, and returns as `read` does.

@@ -40,6 +40,8 @@ size_t GetReceiveBufferSize(const FileDescriptor& socket);
 Endpoint GetLocalEndpoint(const FileDescriptor& socket);
 // Datagrams, or whole GRO messages, that the kernel dropped because the receive buffer was full.
 uint32_t GetReceiveDropCount(const FileDescriptor& socket);
+// The kernel charges a message more than this besides its bytes: its sk_buff and skb_shared_info.
+inline constexpr int64_t kMinMessageOverhead = 256;
 // The part of the receive buffer that is in use, in bytes and as a fraction.
 uint32_t GetReceiveQueueSize(const FileDescriptor& socket);
 double GetReceiveBufferUsage(const FileDescriptor& socket);

@@ -30,6 +30,11 @@ struct PacketHeader {
     kUnsavedLocation = 0x200,  // The sender would forget the destination port's announced host at a restart.
     kRouted = 0x400,           // It has crossed a router, so an Ethernet port gets it from the router's MAC address.
     kExternal = 0x800,         // One of the two port numbers is that of a public address's assignment.
+    // With a `hairpin_epoch`. The first two are the orientation of the sender's entry.
+    kHairpinSourceOpened = 0x1000,
+    kHairpinDestinationOpened = 0x2000,
+    kHairpinJudged =
+        0x4000,  // The stamp is that epoch, and an orientation without its "may open" flag is denied at it.
   };
   static constexpr uint16_t kConnectionFlags =
       kHasEntry | kConfirmed | kFromInitiator | kSourceMayOpen | kDestinationMayOpen;
@@ -50,6 +55,7 @@ struct PacketHeader {
   // The stamp under which the packet reached the gateway that has turned it around, or 0. Its source is then an
   // assignment, so it has no `source_binding`, `entry_id` or inferred ports.
   Epoch hairpin_epoch = 0;
+  PortId hairpin_source_port{};  // The port that sent it. The wire omits it if that epoch is far from the stamp.
   // The source port's. A sender sets both; a receiver gets the network instead of the tenant from previous_format.h.
   TenantId tenant{};
   NetworkId network{};

@@ -37,6 +37,7 @@ constexpr size_t kEntryIdOffset = 56;
 constexpr size_t kInferredProtocolOffset = kSendTimeOffset;
 constexpr size_t kInferredPortsOffset = kEntryIdOffset;
 constexpr size_t kHairpinEpochOffset = kSourceBindingOffset;
+constexpr size_t kHairpinSourcePortOffset = kHairpinEpochOffset + 2;
 // The option's type shows kHasInferredPorts, so that bit is free on the wire.
 constexpr uint16_t kIcmpReplyFlag = PacketHeader::kHasInferredPorts;
 
@@ -51,7 +52,11 @@ TenantId CombineTenant(uint32_t high_bits, uint32_t vni) {
 }
 
 OptionType GetOptionType(const PacketHeader& header) {
-  if (header.hairpin_epoch != 0) return OptionType::kHairpinPacket;
+  if (header.hairpin_epoch != 0) [[unlikely]] {
+    const bool is_near_stamp = std::in_range<int16_t>(static_cast<int64_t>(header.hairpin_epoch - header.stamp));
+    return header.hairpin_source_port != PortId{} && is_near_stamp ? OptionType::kHairpinSourcePacket
+                                                                   : OptionType::kHairpinPacket;
+  }
   return header.Has(PacketHeader::kHasInferredPorts) ? OptionType::kInferredPacket : OptionType::kPacket;
 }
 
@@ -73,6 +78,9 @@ void WritePacketFields(const PacketHeader& header, OptionType type, uint8_t* dat
     Store<uint16_t>(datagram + kInferredPortsOffset + 2, header.inferred_ports.dst_port);
   } else if (type == OptionType::kHairpinPacket) [[unlikely]] {
     Store<uint64_t>(datagram + kHairpinEpochOffset, header.hairpin_epoch);
+  } else if (type == OptionType::kHairpinSourcePacket) [[unlikely]] {
+    Store<uint16_t>(datagram + kHairpinEpochOffset, header.hairpin_epoch - header.stamp);
+    CompactNumber::Write(datagram + kHairpinSourcePortOffset, ToNumber(header.hairpin_source_port));
   }
 }
 
@@ -85,10 +93,15 @@ void ReadPacketFields(const uint8_t* datagram, PacketHeader& header) {
   header.destination_port = PortId{CompactNumber::Read(datagram + kDestinationPortOffset)};
   header.destination_binding =
       BindingDistance::Decode(header.stamp, Load<uint32_t>(datagram + kDestinationBindingOffset));
-  const bool is_hairpin = type == OptionType::kHairpinPacket;
+  const bool is_hairpin = type >= OptionType::kHairpinPacket;
   header.source_binding =
       is_hairpin ? 0 : BindingDistance::Decode(header.stamp, Load<uint32_t>(datagram + kSourceBindingOffset));
   header.hairpin_epoch = is_hairpin ? Load<uint64_t>(datagram + kHairpinEpochOffset) : 0;
+  header.hairpin_source_port = {};
+  if (type == OptionType::kHairpinSourcePacket) [[unlikely]] {
+    header.hairpin_epoch = header.stamp + static_cast<int16_t>(Load<uint16_t>(datagram + kHairpinEpochOffset));
+    header.hairpin_source_port = PortId{CompactNumber::Read(datagram + kHairpinSourcePortOffset)};
+  }
   header.network = {};
   header.entry_id = type == OptionType::kPacket ? Load<uint32_t>(datagram + kEntryIdOffset) : 0;
   header.inferred_ports = {};
@@ -136,8 +149,8 @@ struct TunnelCodec::SealedDatagram {
     const bool has_messages = type == OptionType::kMessages;
     header_size = has_messages ? kMessageHeaderSize : kPacketHeaderSize;
     const size_t size = Load<uint16_t>(&datagram[kPayloadSizeOffset]) & ((1U << kEcnShift) - 1);
-    if (type > OptionType::kHairpinPacket || header_size + size > datagram.size() ||
-        size > (has_messages ? kMaxMessageBodySize : kMaxOverlayMtu) ||
+    if ((type > OptionType::kHairpinPacket && type != OptionType::kHairpinSourcePacket) ||
+        header_size + size > datagram.size() || size > (has_messages ? kMaxMessageBodySize : kMaxOverlayMtu) ||
         prefix != (has_messages ? GenevePrefix::ForMessages(type, header_size)
                                 : GenevePrefix::ForPacket(type, prefix.protocol(), prefix.vni()))) {
       return false;

@@ -32,6 +32,7 @@ enum class OptionType : uint8_t {
   kPacket = 0x86,
   kInferredPacket = 0x87,
   kHairpinPacket = 0x88,
+  kHairpinSourcePacket = 0x8a,  // The flow cache has 0x89.
 };
 
 // Checks only the size and Geneve's O bit.

@@ -96,6 +96,12 @@ TEST_F(TunnelTest, EveryLayoutRoundTripsWithPadding) {
   header.source_binding = header.entry_id = 0;
   header.hairpin_epoch = 1000;
   ExpectRoundTrip(header);
+  header.hairpin_source_port = PortId{77};
+  for (const Epoch epoch : {header.stamp - 1, header.stamp + INT16_MAX}) {
+    header.hairpin_epoch = epoch;
+    ExpectRoundTrip(header);
+  }
+  header.hairpin_source_port = {};
   header.hairpin_epoch = 0;
   header.flags |= PacketHeader::kHasInferredPorts;
   header.inferred_protocol = 200;

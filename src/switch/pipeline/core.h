@@ -3,6 +3,7 @@
 
 #include "switch/pipeline/deletion_log.h"
 #include "switch/pipeline/entry_queries.h"
+#include "switch/pipeline/hairpin.h"
 #include "switch/pipeline/packet_kinds.h"
 #include "switch/pipeline/peer_exchange.h"
 #include "switch/pipeline/pin_recovery.h"
@@ -12,7 +13,7 @@
 namespace epochwall::datapath {
 
 struct Core {
-  Core(SharedState& shared, size_t shard_index, uint32_t max_entries)
+  Core(SharedState& shared, size_t shard_index, uint32_t max_entries, const ShardBacklog& backlog)
       : context(shared.contexts[shard_index]),
         ports(shared.ports),
         port_states(shared.port_states),
@@ -24,7 +25,8 @@ struct Core {
         announcement_recovery(shared.announcement_recovery),
         flow_logger(context, ports, shared.flow_log_queue.get()),
         tracker(context, ports, flow_logger, max_entries),
-        drops(context, ports) {}
+        drops(context, ports),
+        reply_order(context, held, backlog) {}
 
   // The VM's announcement counts even if its packet is dropped.
   void HandleAnnouncement(const LocalPort& port, const packet::AddressAnnouncement& announcement) const {
@@ -51,7 +53,9 @@ struct Core {
   DropLog drops;
   PendingDrops pending_drops{context, ports, drops};
   HoldQueue held{context, ports};
-  PeerExchange exchange{context, ports, tracker, held};
+  ReplyOrder reply_order;
+  HairpinGate hairpins{context, gateways, held};
+  PeerExchange exchange{context, ports, tracker, held, reply_order};
   EntryQueries entry_queries{context, ports, locations, tracker, pending_drops};
 };
 

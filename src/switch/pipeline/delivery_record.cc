@@ -26,7 +26,11 @@ DeliveryVerdict RevalidateDelivery(Core& core, Instant now, const DeliveryRecord
     }
   }
   Epoch epoch = std::max(record.epoch, port->GetAppliedEpoch(context));
-  if (record.hairpin_epoch != 0) epoch = std::min(epoch, record.hairpin_epoch);
+  if (record.hairpin.epoch != 0) {
+    const std::optional<Epoch> common_epoch = core.hairpins.RenewEpoch(now, *port, record);
+    if (!common_epoch) return {.drop_reason = DropReason::kConnectionBlocked};
+    epoch = std::min(epoch, *common_epoch);
+  }
   const Instant expiry = context.leases.GetDeliveryExpiry(epoch);
   if (expiry <= now) return {.drop_reason = DropReason::kLeaseExpired};
   return {.expiry = std::min(expiry, deadline)};

@@ -80,6 +80,7 @@ bool Dispatcher::EnterShard(Worker& worker, Shard& shard, Time time) {
     if (chunk->time.now > shard.core.context.now) shard.core.context.BeginCall(worker, chunk->time);
     shard.AdoptSnapshots();
     shard.ProcessInbox(chunk->inbox);
+    shard.backlog.FinishChunk(*chunk);
     FlushOutput(worker);
     shard.lock.ReportProgress();
   }

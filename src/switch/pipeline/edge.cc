@@ -1,5 +1,6 @@
 #include "switch/pipeline/edge.h"
 
+#include "protocol/policy/cluster_version.h"
 #include "switch/pipeline/flow_message.h"
 #include "switch/pipeline/send_time.h"
 
@@ -65,7 +66,7 @@ void Edge::ProcessFrame(const Datagram& frame) {
   // Such a packet would evade the rules of the tenant whose address it has.
   if (addresses.Contains(ip.tuple.source) || (ip.is_icmp_error && addresses.Contains(packet::GetSourceAddress(ip))))
     return RecordDrop({DropReason::kSpoofedSource}, {.tenant = entry->tenant}, &ip);
-  SendToHost(*entry, ip, frame.gso_size, /*hairpin_epoch=*/0);
+  SendToHost(*entry, ip, frame.gso_size, /*hairpin=*/{});
 }
 
 bool Edge::ResolveFragment(const Datagram& frame, IpPacket& ip) {
@@ -95,19 +96,21 @@ bool Edge::ResolveFragment(const Datagram& frame, IpPacket& ip) {
 }
 
 void Edge::SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacket& ip, uint16_t gso_size,
-                      Epoch hairpin_epoch) {
+                      const HairpinSource& hairpin) {
   Subject subject{context_.store.FindScope(entry.tenant)};
   subject.assignment = subject.tenant->assignment_table().Find(entry.assignment);
   const IpAddress address = GetPrivateAddress(*subject.assignment, ip.tuple.destination);
   const policy::Port* const port = subject.port =
       subject.tenant->FindPortByAddress(subject.assignment->network, address);
-  PacketHeader header{.stamp = GetTenantEpoch(*subject.tenant),
-                      .source_port = PortId{entry.assignment},
-                      .hairpin_epoch = hairpin_epoch,
-                      .tenant = entry.tenant,
-                      .sender = context_.address,
-                      .send_time = EncodeSendTime(context_.now),
-                      .flags = PacketHeader::kExternal};
+  PacketHeader header{
+      .stamp = GetTenantEpoch(*subject.tenant),
+      .source_port = PortId{entry.assignment},
+      .hairpin_epoch = hairpin.epoch,
+      .hairpin_source_port = hairpin.port,
+      .tenant = entry.tenant,
+      .sender = context_.address,
+      .send_time = EncodeSendTime(context_.now),
+      .flags = static_cast<uint16_t>(PacketHeader::kExternal | hairpin.orientations << kHairpinOrientationShift)};
   const Endpoint host = port != nullptr
                             ? core_.locations.Resolve(port->id, {port->binding, context_.store.GetTunnel(*port)}).peer
                             : Endpoint{};
@@ -119,18 +122,26 @@ void Edge::SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacke
   header.destination_binding = port->binding;
   if (ip.IsSyn() && !AdmitSyn(port->id)) return RecordDrop({DropReason::kOutsideOpenLimit}, header, &ip);
   if (core_.locations.HasUnsavedLocation(port->id, port->binding)) header.flags |= PacketHeader::kUnsavedLocation;
-  if (state_.cut_off_hosts.Contains(context_.now, host) && !ip.HasInferredPorts() &&
-      !GetClassifier(entry.tenant).IsThrottled(context_.now)) [[unlikely]] {
-    for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
-      if ((GetPossibleOrientations(ip) & orientation) != 0 &&
-          ComputeVerdict(subject, ip.tuple, orientation == kSourceOpened).IsAllowed())
-        header.flags |= orientation;
-    }
-  }
+  StampPacket(subject, ip, host, header);
   // The fragments of one packet stay in order.
   header.flow_hash = packet::ComputeFlowHash(
       ip.fragment == FragmentKind::kNone ? ip.tuple : packet::Tuple{ip.tuple.source, ip.tuple.destination});
   context_.worker->QueueTunnelPacket(entry.tenant, host, header, ip.bytes, header.flow_hash, gso_size);
+}
+
+void Edge::StampPacket(const Subject& subject, const IpPacket& ip, Endpoint host, PacketHeader& header) {
+  // The receiver finds the flow of an ambiguous ICMP packet by itself, and may find another.
+  const bool is_judged =
+      header.hairpin_epoch == header.stamp && !HasAmbiguousIcmpFlow(ip) && !MayHaveUnsolicitedPorts(ip);
+  if (!is_judged && !state_.cut_off_hosts.Contains(context_.now, host)) [[likely]]
+    return;
+  if (ip.HasInferredPorts() || GetClassifier(header.tenant).IsThrottled(context_.now)) return;
+  for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
+    if ((GetPossibleOrientations(ip) & orientation) != 0 &&
+        ComputeVerdict(subject, ip.tuple, orientation == kSourceOpened).IsAllowed())
+      header.flags |= orientation;
+  }
+  if (is_judged) header.flags |= PacketHeader::kHairpinJudged;
 }
 
 bool Edge::AdmitSyn(PortId port) {
@@ -218,7 +229,12 @@ void Edge::SendHairpin(const PacketHeader& header, const IpPacket& ip, Epoch epo
     return RecordDrop({DropReason::kStalePacket}, header, &ip);
   IpPacket copy = ip;
   if (is_replay) copy.bytes = context_.worker->CopyBytes(ip.bytes);
-  SendToHost(*entry, copy, /*gso_size=*/0, epoch);
+  // A switch of release 0.4.0 would reject the layout that has the source port.
+  const bool names_port = context_.store.GetClusterVersion() >= policy::kClusterVersion;
+  SendToHost(*entry, copy, /*gso_size=*/0,
+             {.epoch = epoch,
+              .port = names_port ? header.source_port : PortId{},
+              .orientations = static_cast<Orientations>(header.flags & (kSourceOpened | kDestinationOpened))});
 }
 
 void Edge::SendToOutside(const PacketHeader& header, const IpPacket& ip, lease::Lease lease) {
@@ -239,6 +255,8 @@ bool Edge::HandleMessage(const PeerMessage& message) {
       AnswerVerdictRequest(message.peer, *request,
                            std::get<FlowMessage::VerdictRequest>(request->body).is_receiver_initiator);
     }
+  } else if (message.type == MessageType::kHairpinQuery) {
+    if (const HairpinQuery query = HairpinQuery::Read(body); body.is_valid()) AnswerHairpinQuery(message.peer, query);
   }
   return body.is_valid();
 }
@@ -255,6 +273,43 @@ void Edge::AnswerVerdictRequest(Endpoint peer, const FlowMessage& request, bool 
   SendFlowMessage(context_, peer,
                   request.MakeAnswer(FlowMessage::VerdictAnswer{!is_outside_initiator, GetTenantEpoch(*subject.tenant),
                                                                 subject.port->binding}));
+}
+
+Edge::Subject Edge::FindSubject(PortId port, const packet::Tuple& tuple) const {
+  Subject subject{.port = context_.store.FindPort(port)};
+  if (subject.port == nullptr) return subject;
+  subject.tenant = context_.store.FindScope(subject.port->tenant->id());
+  const auto* const entry = context_.store.public_addresses().Find(tuple.destination, tuple.ports.dst_port);
+  if (entry != nullptr) subject.assignment = subject.tenant->assignment_table().Find(entry->assignment);
+  return subject;
+}
+
+void Edge::AnswerHairpinQuery(Endpoint peer, const HairpinQuery& query) {
+  const packet::Tuple tuple = query.key.ToTuple();
+  const Subject receiver = FindSubject(query.port, tuple);
+  const Subject sender = FindSubject(query.source_port, tuple.Reverse());
+  if (receiver.port == nullptr || sender.port == nullptr) {
+    context_.worker->host_inbox.needs_update = true;  // The relay may have deferred the port's creation.
+    return;
+  }
+  HairpinAnswer answer{std::min(GetTenantEpoch(*receiver.tenant), GetTenantEpoch(*sender.tenant)), sender.port->binding,
+                       receiver.assignment != nullptr && PortId{receiver.assignment->number} == query.assignment &&
+                           sender.assignment != nullptr};
+  for (const policy::Scope* const tenant : {receiver.tenant, sender.tenant}) {
+    // While one tenant lags, the other's verdicts may be those of a later epoch.
+    if (tenant->last_change() > answer.epoch || GetClassifier(tenant->id()).IsThrottled(context_.now)) return;
+  }
+  for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
+    const bool is_source_initiator = orientation == kSourceOpened;
+    if (answer.is_allowed && (query.orientations & orientation) != 0)
+      answer.is_allowed = ComputeVerdict(receiver, tuple, is_source_initiator).IsAllowed();
+    if (answer.is_allowed && (query.source_orientations & orientation) != 0)
+      answer.is_allowed = ComputeVerdict(sender, tuple.Reverse(), !is_source_initiator).IsAllowed();
+  }
+  MessageWriter message(MessageType::kHairpinAnswer);
+  query.Write(message);
+  answer.Write(message);
+  context_.outbox.Add(peer, message);
 }
 
 policy::Verdict Edge::ComputeVerdict(const Subject& subject, packet::Tuple tuple, bool is_outside_initiator) {

@@ -7,8 +7,8 @@
 // Outbound, it is the delivery gate of the outside. The newer of the packet's stamp and its own verdict wins, and the
 // packet leaves only under a lease for that epoch.
 //
-// A packet between two public addresses takes both steps, and its receiver needs a lease for the sender's epoch too.
-// See journal/gateways.md.
+// A packet between two public addresses takes both steps, and its receiver needs one epoch that allows both
+// (hairpin.h). See journal/gateways.md.
 #pragma once
 
 #include "switch/pipeline/core.h"
@@ -45,8 +45,11 @@ class Edge {
   void ProcessFrame(const Datagram& frame);
   // Returns false, after disposing of the packet, if it is a later fragment whose L4 port is needed and unknown.
   bool ResolveFragment(const Datagram& frame, IpPacket& ip);
+  // `hairpin` is empty for a packet from the outside.
   void SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacket& ip, uint16_t gso_size,
-                  Epoch hairpin_epoch);
+                  const HairpinSource& hairpin);
+  // Sets the "may open" flags, if the receiver needs them.
+  void StampPacket(const Subject& subject, const IpPacket& ip, Endpoint host, PacketHeader& header);
 
   bool AdmitSyn(PortId port);
 
@@ -63,6 +66,9 @@ class Edge {
   // Returns false if `message` is malformed.
   bool HandleMessage(const PeerMessage& message);
   void AnswerVerdictRequest(Endpoint peer, const FlowMessage& request, bool is_outside_initiator);
+  void AnswerHairpinQuery(Endpoint peer, const HairpinQuery& query);
+  // Without an assignment if the tenant of `port` does not have the destination of `tuple`. Empty if `port` is unknown.
+  Subject FindSubject(PortId port, const packet::Tuple& tuple) const;
 
   Epoch GetTenantEpoch(const policy::Scope& tenant) const {
     return std::min(context_.GetAppliedEpoch(), tenant.max_epoch());

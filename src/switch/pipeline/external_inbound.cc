@@ -58,7 +58,7 @@ PacketDisposition TranslateTuple(Core& core, InboundPacket& packet) {
   const std::optional<uint16_t> private_port =
       FindPrivatePort(core.context, port, {header.source_port, tuple.ports.dst_port}, key);
   if (private_port) {
-    tuple.ports.dst_port = *private_port;
+    packet.public_l4_port = std::exchange(tuple.ports.dst_port, *private_port);
     return kForward;
   }
   if (packet.ip.IsSyn()) return {DropReason::kNoConnection};
@@ -68,10 +68,13 @@ PacketDisposition TranslateTuple(Core& core, InboundPacket& packet) {
   return kRestoreWait;
 }
 
-// A hairpin's sender was judged only at its own epoch.
-lease::Lease FindLease(const Context& context, const PacketHeader& header, Epoch verdict_epoch) {
-  const Epoch epoch = header.hairpin_epoch != 0 ? std::min(verdict_epoch, header.hairpin_epoch) : verdict_epoch;
-  return {epoch, context.leases.GetDeliveryExpiry(epoch)};
+// The delivery gate, for a packet that `orientations` allow at `epoch`. Sets `lease` if it returns kForward.
+PacketDisposition CheckLease(Core& core, const InboundPacket& packet, Orientations orientations, Epoch epoch,
+                             lease::Lease& lease) {
+  const Context& context = core.context;
+  lease = {epoch, context.leases.GetDeliveryExpiry(epoch)};
+  if (lease.expiry <= context.now) return {.reason = DropReason::kLeaseExpired, .timeout = kAnswerTimeout};
+  return packet.header.hairpin_epoch != 0 ? core.hairpins.CheckPacket(packet, orientations, lease) : kForward;
 }
 
 // Only the SYN's real source knows the number of the SYN-ACK.
@@ -96,10 +99,11 @@ bool Inbound::TryReceiveEstablishedExternal(const InboundPacket& packet) {
   const Slot slot = core_.tracker.FindCurrent(port, packet.key);
   if (slot == kNoSlot || MayConcernSynEntry(packet.ip)) return false;
   const Entry& entry = table_.GetEntry(slot);
-  const lease::Lease lease = FindLease(core_.context, packet.header, core_.tracker.GetEffectiveEpoch(port, entry));
+  lease::Lease lease;
   if (entry.remote_port != packet.header.source_port || !entry.IsAllowed() ||
       !entry.HasAll(Entry::kResolved | Entry::kReplicated) || IsUnacknowledgedHandshake(entry) ||
-      lease.expiry <= core_.context.now ||
+      !CheckLease(core_, packet, GetIngressOrientation(entry), core_.tracker.GetEffectiveEpoch(port, entry), lease)
+           .is_forward ||
       (!core_.held.empty() && core_.held.HasInboundFlow(port.id, HashFlow(packet))))
     return false;
   core_.tracker.RecordPacket(port, slot, conntrack::Sender::kRemote, packet.ip);
@@ -117,12 +121,9 @@ void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
   InboundPlan plan = PlanInboundPacket(core_, packet, slots, VerdictUse::kPacket);
   const Slot& connection = plan.flow[EntryType::kConnection];
   const bool is_open = packet.ip.IsSyn() || (connection == kNoSlot && CanOpenFlow(packet.ip));
-  const lease::Lease lease = FindLease(core_.context, packet.header, plan.gate_epoch);
+  lease::Lease lease;
   PacketDisposition result = plan.disposition;
-  if (result.is_forward && lease.expiry <= core_.context.now) {
-    core_.context.worker->host_inbox.lease_senders.push_back(packet.header.sender);
-    result = {.reason = DropReason::kLeaseExpired, .timeout = kAnswerTimeout};
-  }
+  if (result.is_forward) result = CheckLease(core_, packet, plan.orientations, plan.gate_epoch, lease);
   if (result.is_forward) result = is_open ? AdmitOutsideOpen(packet, plan) : TrackExternalPacket(packet, plan, slots);
   // A packet that has used its SYN entry could not be judged again.
   const bool has_connection = connection != kNoSlot && !packet.ip.IsSyn() &&
@@ -154,6 +155,7 @@ PacketDisposition Inbound::AdmitOutsideOpen(const InboundPacket& packet, Inbound
   const bool is_new = plan.flow[EntryType::kReceivedSyn] == kNoSlot && packet.ip.fragment != FragmentKind::kLater;
   const bool is_charged = is_new || !packet.ip.IsSyn();
   PacketDisposition result = is_charged ? CheckOutsideOpen(core_, port) : kForward;
+  if (result.is_forward && !packet.ip.IsSyn()) result = core_.reply_order.PollReceivedOpen(packet);
   if (result.is_forward) result = PollFormerTranslations(core_.context, port, packet.key, {assignment});
   if (!result.is_forward) return result;
   result =

@@ -120,7 +120,9 @@ PacketDisposition ExternalOutbound::OpenConnection(const OutboundPacket& packet,
     return plan.slot != kNoSlot ? kForward : PacketDisposition{DropReason::kNoConnection};
   }
   entry.flags |= Entry::kConfirmed;
-  result = core_.tracker.CreateConnection(port, packet.key, plan.flow, entry);
+  // An older packet cannot know the SNAT port.
+  if (end.l4_port == 0) result = core_.reply_order.PollExternalOpen(packet, end.assignment);
+  if (result.is_forward) result = core_.tracker.CreateConnection(port, packet.key, plan.flow, entry);
   if (!result.is_forward) return result;
   port.tenant_shard->CountRuleHits(plan.verdict.verdict);
   plan.slot = plan.flow[EntryType::kConnection];

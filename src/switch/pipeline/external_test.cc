@@ -303,7 +303,7 @@ TEST_P(FloatingIpUdpTest, HairpinNeedsALeaseForTheSendersEpoch) {
   fleet.Run(2s);
   fleet.SendTunnel(vm.host_index, delayed.value().bytes);
   EXPECT_TRUE(TakePackets(PortId{vm.port}, 500ms).empty());
-  EXPECT_EQ(CountDrops(DropReason::kLeaseExpired), 1);
+  EXPECT_EQ(CountDrops(DropReason::kConnectionBlocked), 1);
 }
 
 }  // namespace

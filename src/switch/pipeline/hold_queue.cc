@@ -49,7 +49,7 @@ bool IsWithinLimits(TenantId tenant, size_t port_byte_count, size_t tenant_byte_
 
 bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, packet::ByteSpan bytes,
                         PacketDisposition& disposition) {
-  const Instant arrival_time = replayed_ != nullptr ? replayed_->arrival_time : context_.now;
+  const Instant arrival_time = GetArrivalTime();
   if (arrival_time + disposition.timeout <= context_.now &&
       (arrival_time + kMaxExtendedWait <= context_.now || !MayExtendWait(ports_.Find(port), disposition.reason)))
     return false;
@@ -116,8 +116,14 @@ std::optional<PacketDisposition> HoldQueue::PollEarlierInbound(PortId port, uint
 }
 
 bool HoldQueue::HasInboundFlow(PortId port, uint64_t flow_hash) const {
+  return FindWait(port, Stage::kInbound, flow_hash).has_value();
+}
+
+std::optional<PacketDisposition> HoldQueue::FindWait(PortId port, Stage stage, uint64_t flow_hash) const {
   const auto queue = queues_.find(port);
-  return queue != queues_.end() && queue->second.flows.contains({Stage::kInbound, flow_hash});
+  if (queue == queues_.end()) return std::nullopt;
+  const auto flow = queue->second.flows.find({stage, flow_hash});
+  return flow != queue->second.flows.end() ? std::optional(flow->second.disposition) : std::nullopt;
 }
 
 void HoldQueue::Schedule(PortId port, Queue& queue, Instant time) {

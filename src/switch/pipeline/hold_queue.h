@@ -33,6 +33,9 @@ struct HeldPacket {
   CoarseInstant min_arrival_time{};  // At a gateway.
 };
 
+// The `flow_hash` of a frame from `source`.
+inline uint64_t HashSource(Endpoint source) { return uint64_t{source.address} << 16 | source.port; }
+
 class HoldQueue {
  public:
   using Visitor = absl::FunctionRef<void(const HeldPacket&, packet::ByteSpan)>;
@@ -48,6 +51,11 @@ class HoldQueue {
   // It overtakes one that a whole later replay has not released, such as a late duplicate from another connection.
   std::optional<PacketDisposition> PollEarlierInbound(PortId port, uint64_t flow_hash);
   bool HasInboundFlow(PortId port, uint64_t flow_hash) const;
+  // The disposition of the flow's last held packet, if it has one.
+  std::optional<PacketDisposition> FindWait(PortId port, HeldPacket::Stage stage, uint64_t flow_hash) const;
+  bool HasPackets(PortId port) const { return queues_.contains(port); }
+  // When the packet that is being processed, which may be a replayed one, was first processed.
+  Instant GetArrivalTime() const { return replayed_ != nullptr ? replayed_->arrival_time : context_.now; }
   bool empty() const { return queues_.empty(); }
 
   // Something that the port's packets may be waiting for has happened.

@@ -8,7 +8,7 @@
 //   tentative        admit the sender's  both              the local one's
 //   confirmed        the sender's        the sender's      both
 //
-// A step of a TCP handshake shows its own orientation instead.
+// A step of a TCP handshake shows its own orientation instead. reply_order.h restricts the first row for datagrams.
 #pragma once
 
 #include "switch/conntrack/tcp_handshake.h"

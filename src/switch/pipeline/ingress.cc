@@ -49,6 +49,7 @@ void Ingress::ParsePackets(std::span<const packet::TunnelDatagram* const> datagr
       return false;
     }
     packet.header = datagram->header;
+    packet.public_l4_port = 0;
     if (datagram->kind == Kind::kPacket) [[likely]]
       return true;
     packet.port = core_.ports.Find(packet.header.destination_port);
@@ -135,7 +136,7 @@ void Ingress::DeliverPacket(const InboundPacket& packet, Orientations orientatio
               .epoch = lease.epoch,
               .time = core_.context.now,
               .deletion_sequence = core_.deletions.sequence(),
-              .hairpin_epoch = packet.header.hairpin_epoch};
+              .hairpin = GetHairpinSource(packet)};
   }
   const bool is_routed = packet.header.Has(PacketHeader::kRouted);
   packet::ByteSpan bytes = packet.ip.bytes;

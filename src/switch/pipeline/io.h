@@ -39,6 +39,9 @@ inline size_t GetFrameHeaderSize(Endpoint source) {
   return packet::kVmLinkHeaderSize + (source == kEthernetSource ? packet::kEthernetHeaderSize : 0);
 }
 
+// Input that arrives within this time of an open counts as concurrent with it. See reply_order.h.
+inline constexpr Duration kMaxInputSkew = 20ms;
+
 // Small enough for the padding of a Datagram.
 using CoarseInstant = std::chrono::time_point<BootClock, std::chrono::duration<uint32_t, std::deci>>;
 
@@ -105,6 +108,9 @@ class Output {
   virtual bool HasPassedBarrier(uint64_t /*barrier*/) const { return true; }
   // Every tunnel packet that arrived before the returned time has been passed to the datapath, or has overflowed.
   virtual Instant GetTunnelReadTime(Instant now) const { return now; }
+  // Whether the datapath has returned from all of a port's frames, or a tenant's packets, that arrived before `time`.
+  virtual bool HasReadVmFrames(PortId /*port*/, const PortQueueKeys& /*keys*/, Instant /*time*/) const { return true; }
+  virtual bool HasReadTunnelPackets(TenantId /*tenant*/, Instant /*time*/) const { return true; }
 };
 
 }  // namespace epochwall::datapath

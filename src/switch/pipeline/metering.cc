@@ -22,6 +22,7 @@ void RecordDrop(Core& core, const DroppedPacket& packet, size_t byte_count, Traf
 
 void DropLimitedPacket(Core& core, const OutboundPacket& packet) {
   const LocalPort& port = *packet.port;
+  core.tracker.ExtendTimeouts(*port.partition, packet.ip);
   // A busy VM must still be able to take over a shared address.
   if (packet::MayAnnounceAddresses(packet.ip.tuple))
     core.HandleAnnouncement(port, packet::ParseAddressAnnouncement(packet.ip));

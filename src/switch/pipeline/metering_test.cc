@@ -85,6 +85,23 @@ TEST_P(MeteringTest, EachLimitPassesExactlyItsBurstAndItsRate) {
   EXPECT_EQ(SumUsage(server).ingress.limited_bytes, 440 * kPacketSize);
 }
 
+TEST_P(MeteringTest, DatagramsThatALimitDropsKeepTheirFlowBlocked) {
+  if (GetParam().is_tcp) return;
+  ASSERT_TRUE(Connect());
+  AllowReverse();
+  Revoke();
+  PutPolicy({.egress = kPacketRateLimit});
+  BindPort(client);
+  for (int round = 0; round < 10; ++round) {
+    fleet.Run(20s);
+    for (int index = 0; index < 10; ++index) Send(client, BuildPacket(kPacketSize, kClientPort + 1));
+    Send(client, BuildPacket());
+  }
+  EXPECT_EQ(CountDrops(DropReason::kQosLimit), 10);
+  EXPECT_FALSE(PassesToClient());
+  EXPECT_FALSE(PassesToServer());
+}
+
 TEST_P(MeteringTest, LimitsFollowEditsOfThePolicyThePortAndTheNetwork) {
   ASSERT_TRUE(Connect());
   PutPolicy({.egress = kPacketRateLimit});

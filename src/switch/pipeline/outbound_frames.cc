@@ -10,8 +10,6 @@ namespace {
 
 using packet::FragmentKind;
 
-uint64_t HashSource(Endpoint source) { return uint64_t{source.address} << 16 | source.port; }
-
 }  // namespace
 
 bool Outbound::AdmitFrame(PortId id, const LocalPort* port, const Datagram& frame) {

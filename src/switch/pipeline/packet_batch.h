@@ -17,6 +17,7 @@ struct InboundPacket {
   packet::IpPacket ip;
   LocalPort* port = nullptr;  // The destination, if it is bound here.
   conntrack::HashedKey key;
+  uint16_t public_l4_port = 0;  // Of a packet from a gateway: its destination's before the translation.
 };
 
 struct OutboundPacket {

@@ -44,10 +44,11 @@ void PeerExchange::HandleMessage(Endpoint peer, const FlowMessage& message) {
   if (const auto* request = std::get_if<FlowMessage::VerdictRequest>(&message.body))
     return AnswerVerdictRequest(peer, *port, message, request->is_receiver_initiator);
   conntrack::Table& table = context_.table;
-  const FlowSlots flow =
-      table.FindFlow(*port->partition, table.Hash(*port->partition, message.key), message.sending_port);
+  const HashedKey key = table.Hash(*port->partition, message.key);
+  const FlowSlots flow = table.FindFlow(*port->partition, key, message.sending_port);
   const Slot slot = flow[EntryType::kConnection];
   if (const auto* confirmation = std::get_if<FlowMessage::Confirmation>(&message.body)) {
+    if (slot != kNoSlot && !table.GetEntry(slot).HasAny(Entry::kConfirmed)) reply_order_.RecordConfirmation(*port, key);
     tracker_.ConfirmEntry(*port, slot, confirmation->flow_id);
   } else if (const auto* report = std::get_if<FlowMessage::BlockedDatagram>(&message.body)) {
     tracker_.RecordBlockedDatagram(*port, slot, report->is_receiver_initiator);

@@ -3,14 +3,15 @@
 
 #include "switch/pipeline/flow_message.h"
 #include "switch/pipeline/hold_queue.h"
+#include "switch/pipeline/reply_order.h"
 #include "switch/pipeline/tracker.h"
 
 namespace epochwall::datapath {
 
 class PeerExchange {
  public:
-  PeerExchange(Context& context, PortTable& ports, Tracker& tracker, HoldQueue& held)
-      : context_(context), ports_(ports), tracker_(tracker), held_(held) {}
+  PeerExchange(Context& context, PortTable& ports, Tracker& tracker, HoldQueue& held, ReplyOrder& reply_order)
+      : context_(context), ports_(ports), tracker_(tracker), held_(held), reply_order_(reply_order) {}
 
   // Both answer a received packet, which has `header` and `tuple`.
   // The local port has accepted the flow of the sender's tentative entry.
@@ -43,6 +44,7 @@ class PeerExchange {
   PortTable& ports_;
   Tracker& tracker_;
   HoldQueue& held_;
+  ReplyOrder& reply_order_;
   // A packet may need an orientation that no local entry has.
   absl::flat_hash_map<AnswerKey, VersionedVerdict> answers_;
   RecentFlows reported_flows_;

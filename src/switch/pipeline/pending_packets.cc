@@ -24,6 +24,7 @@ void EncodeHeldPacket(const HeldPacket& held, packet::ByteSpan bytes, proto::Pen
   encoded.set_entry_id(header.entry_id);
   encoded.set_tenant(ToNumber(header.tenant));
   encoded.set_hairpin_epoch(header.hairpin_epoch);
+  encoded.set_hairpin_source_port(ToNumber(header.hairpin_source_port));
   encoded.set_inferred_src_port(header.inferred_ports.src_port);
   encoded.set_inferred_dst_port(header.inferred_ports.dst_port);
   encoded.set_is_inferred_icmp_reply(header.inferred_ports.is_icmp_reply);
@@ -43,6 +44,7 @@ HeldPacket DecodeHeldPacket(const proto::PendingPackets::HeldPacket& encoded) {
        .source_binding = encoded.source_binding(),
        .destination_binding = encoded.destination_binding(),
        .hairpin_epoch = encoded.hairpin_epoch(),
+       .hairpin_source_port = PortId{encoded.hairpin_source_port()},
        .tenant = TenantId{encoded.tenant()},
        .network = NetworkId{encoded.network()},
        .sender = {encoded.sender_address(), static_cast<uint16_t>(encoded.sender_l4_port())},

@@ -20,7 +20,7 @@ class alignas(64) Shard {
  public:
   Shard(SharedState& shared, size_t index, uint32_t max_entries)
       : adopted_epoch(shared.store.applied_epoch()),
-        core(shared, index, max_entries),
+        core(shared, index, max_entries, backlog),
         sweeper(core),
         index_(index),
         shared_(shared) {}

@@ -41,6 +41,11 @@ void ShardBacklog::AddInbox(const Inbox& inbox, Time time, absl::FunctionRef<voi
     }
   }
   if (chunk->buffers.empty()) return;
+  chunk->has_unjudged_input =
+      !chunk->inbox.frames.empty() || std::ranges::any_of(chunk->datagrams, [](const packet::TunnelDatagram& datagram) {
+        return datagram.header.Has(packet::PacketHeader::kExternal);
+      });
+  unjudged_chunk_count_ += chunk->has_unjudged_input ? 1 : 0;
   Chunk* const added = chunk.release();
   while (!newest_.compare_exchange_weak(added->previous, added)) {
   }

@@ -22,6 +22,7 @@ class alignas(64) ShardBacklog {
     std::vector<packet::Bytes> buffers;
     Time time;
     Chunk* previous = nullptr;
+    bool has_unjudged_input = false;
   };
 
   ~ShardBacklog() { CollectChunks(); }
@@ -30,15 +31,19 @@ class alignas(64) ShardBacklog {
   void AddInbox(const Inbox& inbox, Time time,
                 absl::FunctionRef<void(PortId source_port, PortId destination_port)> on_overflow);
   bool IsEmpty() const { return newest_.load() == nullptr && !has_collected_chunk_.load(); }
-  // These two are for the owner of the shard's lock. The second returns the oldest collected chunk, or null.
+  // Whether an unfinished chunk has a packet that no switch has judged: a frame, or one from a gateway.
+  bool HasUnjudgedInput() const { return unjudged_chunk_count_ > 0; }
+  // These three are for the owner of the shard's lock. The second returns the oldest collected chunk, or null.
   void CollectChunks();
   std::unique_ptr<Chunk> TakeChunk();
+  void FinishChunk(const Chunk& chunk) { unjudged_chunk_count_ -= chunk.has_unjudged_input ? 1 : 0; }
 
  private:
   bool TryChargeBytes(PortId port, size_t byte_count);
 
   std::atomic<Chunk*> newest_ = nullptr;
   std::atomic<bool> has_collected_chunk_ = false;
+  std::atomic<size_t> unjudged_chunk_count_ = 0;
   std::atomic<size_t> byte_count_ = 0;
   std::array<std::atomic<uint32_t>, 64> port_byte_counts_{};
   std::vector<std::unique_ptr<Chunk>> collected_chunks_;  // Newest first.

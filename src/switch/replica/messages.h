@@ -53,6 +53,9 @@ enum class MessageType : uint8_t {
   kRetentionAnswer,
   // Between gateways.
   kFirstFragment = 96,
+  // From a host to a gateway, and back. See pipeline/hairpin.h.
+  kHairpinQuery = 97,
+  kHairpinAnswer = 98,
 };
 
 // In the flags of a kGatewayPong: the gateway has a relay's lease, and all of its tenants.

@@ -77,10 +77,11 @@ bool EdgeOracle::IsIntact(const EdgeFlow& flow, RealTime end) const {
   return generations.size() == 1 && generations.begin()->has_value();
 }
 
-void EdgeOracle::CheckPolicy(size_t packet, size_t tenant, size_t slot, const IpAddress& public_address,
-                             Openers openers) {
+std::function<bool(const EdgePolicy&)> EdgeOracle::MakePolicyCheck(size_t packet, size_t tenant, size_t slot,
+                                                                   const IpAddress& public_address,
+                                                                   Openers openers) const {
   const size_t peer = flows[packets[packet].flow].peer;
-  const auto allows = [&](const EdgePolicy& policy) {
+  return [=, this](const EdgePolicy& policy) {
     const bool has_whole_address =
         public_address.family == IpFamily::kV6
             ? policy.is_router_up && public_address == editor_.GetVm(tenant, slot).routed_address
@@ -91,6 +92,28 @@ void EdgeOracle::CheckPolicy(size_t packet, size_t tenant, size_t slot, const Ip
     return ((openers & kVmOpened) != 0 && (has_whole_address || has_block) && policy.AllowsRules(slot, peer, true)) ||
            ((openers & kPeerOpened) != 0 && has_whole_address && policy.AllowsRules(slot, peer, false));
   };
+}
+
+void EdgeOracle::CheckHairpin(size_t packet, size_t tenant, size_t slot, const IpAddress& source, Openers openers) {
+  const EdgeFlow& flow = flows[packets[packet].flow];
+  const auto allows_sender = MakePolicyCheck(packet, flow.tenant, flow.slot, source, kVmOpened);
+  const auto allows_receiver = MakePolicyCheck(packet, tenant, slot, packets[packet].destination.address, openers);
+  const auto sender_epochs =
+      editor_.GetTimeline(flow.tenant).ListEnforceableEpochs(world_.now(), [&](const EdgePolicy& policy) {
+        return allows_sender(policy) && (tenant != flow.tenant || allows_receiver(policy));
+      });
+  for (const auto& [start, end] : editor_.GetTimeline(tenant).ListEnforceableEpochs(world_.now(), allows_receiver)) {
+    for (const auto& [sender_start, sender_end] : sender_epochs) {
+      if (std::max(start, sender_start) < std::min(end, sender_end)) return;
+    }
+  }
+  ReportViolation("P3", packet,
+                  fmt::format("reached tenant {} slot {}, but no epoch allows both halves", tenant, slot));
+}
+
+void EdgeOracle::CheckPolicy(size_t packet, size_t tenant, size_t slot, const IpAddress& public_address,
+                             Openers openers) {
+  const auto allows = MakePolicyCheck(packet, tenant, slot, public_address, openers);
   if (!editor_.GetTimeline(tenant).HasEnforceableVersion(world_.now(), world_.now(), allows))
     ReportViolation("P3", packet,
                     fmt::format("passed for tenant {} slot {} as {}", tenant, slot, public_address.ToString()));
@@ -148,7 +171,8 @@ bool EdgeOracle::CheckPassToVm(size_t packet, size_t tenant, size_t slot, const 
   } else {
     CheckPolicy(packet, tenant, slot, sent.destination.address, has_snat_port ? kVmOpened : kPeerOpened);
   }
-  if (flow.peer == kHairpinPeer) CheckPolicy(packet, flow.tenant, flow.slot, tuple.source, kVmOpened);
+  if (flow.peer == kHairpinPeer)
+    CheckHairpin(packet, tenant, slot, tuple.source, has_snat_port ? kVmOpened : kPeerOpened);
   return is_own_flow;
 }
 

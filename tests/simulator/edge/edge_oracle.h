@@ -69,6 +69,11 @@ class EdgeOracle {
   bool IsPathWorking(const EdgePacket& packet, RealTime& sync_time) const;
   bool IsCalm(Interval interval) const;
   bool IsOpenRequired(const EdgePacket& packet) const;
+  // Whether a version of `tenant` allows the packet.
+  std::function<bool(const EdgePolicy&)> MakePolicyCheck(size_t packet, size_t tenant, size_t slot,
+                                                         const IpAddress& public_address, Openers openers) const;
+  // One epoch must allow both halves.
+  void CheckHairpin(size_t packet, size_t tenant, size_t slot, const IpAddress& source, Openers openers);
   void CheckPolicy(size_t packet, size_t tenant, size_t slot, const IpAddress& public_address, Openers openers);
   void CheckTranslation(size_t packet, const PublicEndpoint& endpoint);
   // Whether the assignment of the flow's translation has lasted from its open until `end`.

@@ -1,0 +1,135 @@
+// Connections between two public addresses need one epoch that allows both halves.
+#include "tests/fixtures/pipeline/external_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+using packet::PacketBuilder;
+
+// `vm` is the receiver. Both ports are of one tenant, so that one epoch can edit both.
+class HairpinTest : public ExternalTest {
+ protected:
+  HairpinTest() {
+    AddFloatingIp();
+    fleet.Commit(1, {sender.PutPort(), sender.PutRule(kEgress), AssignSenderAddress(sender, kFloatingIp + 2)});
+    fleet.Run(10ms);
+  }
+
+  static proto::Change AssignSenderAddress(const Vm& owner, uint64_t number) {
+    return policy::testing::PutAssignment(number, owner.network, owner.address, "203.0.113.11");
+  }
+  void SendDatagram(uint16_t src_port = 1) {
+    const Bytes datagram = PacketBuilder(sender.GetAddress(), floating_address).BuildUdp(src_port, 2);
+    fleet.SendFrame(sender.host_index, packet::BuildVmFrame(PortId{sender.port}, datagram));
+  }
+  size_t CountDeliveries(Duration timeout = 50ms) { return TakePackets(PortId{vm.port}, timeout).size(); }
+  // Returns the gateway's packet to the receiver, which does not get it.
+  Bytes CaptureDatagram(uint16_t src_port = 1) {
+    Bytes captured;
+    fleet.filter = [&](const TunnelSend& send) {
+      if (send.destination != vm.host_index || !packet::HasInnerPacket(send.bytes)) return true;
+      captured = send.bytes;
+      return false;
+    };
+    SendDatagram(src_port);
+    fleet.Run(20ms);
+    fleet.filter = nullptr;
+    EXPECT_FALSE(captured.empty());
+    return captured;
+  }
+  // Makes the receiver a TUN port, and returns the record of a frame for it.
+  DeliveryRecord QueueFrame() {
+    proto::Change change = vm.PutPort();
+    change.mutable_put_port()->clear_udp_address();
+    fleet.Commit(1, {change});
+    SendDatagram();
+    EXPECT_EQ(CountDeliveries(), 1);
+    return fleet.GetHost(vm.host_index).last_record;
+  }
+  // As a writer that retries once.
+  DeliveryVerdict RevalidateDelivery(const DeliveryRecord& record) {
+    EXPECT_TRUE(fleet.GetDatapath(vm.host_index).RevalidateDelivery(fleet.now(), record).needs_tick);
+    fleet.Run(5ms);
+    return fleet.GetDatapath(vm.host_index).RevalidateDelivery(fleet.now(), record);
+  }
+  void SetGatewayRelays(bool is_reachable) {
+    for (const size_t index : {kGateway, kOtherGateway}) fleet.SetRelay(index, is_reachable);
+  }
+
+  Vm sender{21, 1, "10.0.0.2"};
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(HairpinTest, !scenario.is_tcp && !scenario.is_ipv6 && !scenario.is_same_host);
+
+TEST_P(HairpinTest, OlderSenderAndNewerReceiverDoNotCombine) {
+  fleet.Commit(1, {vm.DeleteRule(kIngress)});
+  const Bytes delayed = CaptureDatagram();
+  fleet.Commit(1, {vm.PutRule(kIngress), sender.DeleteRule(kEgress)});
+  fleet.SendTunnel(vm.host_index, delayed);
+  EXPECT_EQ(CountDeliveries(), 0);
+  EXPECT_EQ(CountDrops(DropReason::kPolicyDenied), 1);
+}
+
+TEST_P(HairpinTest, NewerSenderAndOlderReceiverDoNotCombine) {
+  uint16_t src_port = 0;
+  for (const bool have_gateways_relay : {true, false}) {
+    fleet.Commit(1, {vm.PutRule(kIngress), sender.DeleteRule(kEgress)});
+    fleet.SetRelay(vm.host_index, false);
+    SetGatewayRelays(have_gateways_relay);
+    fleet.Commit(1, {vm.DeleteRule(kIngress), sender.PutRule(kEgress)});
+    SendDatagram(++src_port);
+    EXPECT_EQ(CountDeliveries(), 0);
+    fleet.SetRelay(vm.host_index, true);
+    SetGatewayRelays(true);
+    EXPECT_EQ(CountDeliveries(3s), 0);
+  }
+}
+
+TEST_P(HairpinTest, AllowedFlowLosesNothingWhicheverNodeLags) {
+  SendDatagram();
+  ASSERT_EQ(CountDeliveries(), 1);
+  for (unsigned lagging_nodes = 0; lagging_nodes < 8; ++lagging_nodes) {
+    SCOPED_TRACE(lagging_nodes);
+    fleet.SetRelay(sender.host_index, (lagging_nodes & 1) == 0);
+    fleet.SetRelay(vm.host_index, (lagging_nodes & 2) == 0);
+    SetGatewayRelays((lagging_nodes & 4) == 0);
+    fleet.Commit(1, {lagging_nodes % 2 == 0 ? vm.DeleteRule(kEgress) : vm.PutRule(kEgress)});
+    SendDatagram();
+    size_t delivery_count = CountDeliveries();
+    for (size_t index = 0; index <= kOtherGateway; ++index) fleet.SetRelay(index, true);
+    delivery_count += CountDeliveries();
+    EXPECT_EQ(delivery_count, 1);
+  }
+}
+
+TEST_P(HairpinTest, BacklogOfAKilledSwitchSurvivesAnEdit) {
+  const std::array backlog{CaptureDatagram(1), CaptureDatagram(1), CaptureDatagram(2)};
+  fleet.Kill(vm.host_index);
+  fleet.Commit(1, {sender.PutRule(kIngress)});
+  fleet.Run(300ms);
+  fleet.Start(vm.host_index);
+  for (const Bytes& datagram : backlog) fleet.SendTunnel(vm.host_index, datagram);
+  EXPECT_EQ(CountDeliveries(300ms), backlog.size());
+}
+
+TEST_P(HairpinTest, QueuedFrameOutlastsAnEditUntilItsSenderIsDenied) {
+  const DeliveryRecord record = QueueFrame();
+  fleet.Commit(1, {sender.PutRule(kIngress)});
+  fleet.Run(2s);
+  EXPECT_TRUE(RevalidateDelivery(record).expiry);
+  fleet.Commit(1, {sender.DeleteRule(kEgress)});
+  fleet.Run(2s);
+  EXPECT_EQ(RevalidateDelivery(record).drop_reason, DropReason::kConnectionBlocked);
+}
+
+TEST_P(HairpinTest, QueuedFrameIsNotJudgedAsTheNextOwnerOfItsSourceAddress) {
+  const DeliveryRecord record = QueueFrame();
+  const Vm next_owner{22, 1, "10.0.0.3"};
+  fleet.Commit(1,
+               {next_owner.PutPort(), next_owner.PutRule(kEgress), policy::testing::DeleteAssignment(kFloatingIp + 2),
+                AssignSenderAddress(next_owner, kFloatingIp + 4)});
+  fleet.Run(2s);
+  EXPECT_EQ(RevalidateDelivery(record).drop_reason, DropReason::kConnectionBlocked);
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

@@ -1,0 +1,84 @@
+"""A denied datagram that waited for a switch does not pass as the reply of a flow that opened later."""
+
+import sys
+import time
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
+
+import pytest
+
+from support.cluster import Cluster
+from support.namespace_vm import AttachVm
+from support.packets import build_udp
+from support.vm import Tenant
+
+CLIENT_PORTS = range(20000, 20050)
+SERVER_PORT = 53
+GAP_SECONDS = 0.3  # From the denied datagrams to the requests.
+
+
+@pytest.fixture
+def cluster(start_cluster: Callable[..., Cluster]) -> Cluster:
+    return start_cluster(4, "--workers", 2)
+
+
+@contextmanager
+def keep_stopped(cluster: Cluster, fault: str, name: str) -> Iterator[None]:
+    (cluster.pause_nodes if fault == "pause" else cluster.kill_nodes)(name)
+    yield
+    (cluster.resume_nodes if fault == "pause" else cluster.start_nodes)(name)
+
+
+def create_groups(tenant: Tenant) -> tuple[str, str]:
+    """Return the security groups of a client, which accepts nothing, and of a server."""
+    client_group, server_group = tenant.create_security_group("client"), tenant.create_security_group("server")
+    tenant.create_rule(server_group, protocol="udp", dst_port=SERVER_PORT)
+    return client_group, server_group
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+@pytest.mark.parametrize("client_host_index, stopped_host_index", [(0, 0), (0, 1), (1, 1)])
+def test_only_real_replies_pass(cluster: Cluster, tenant: Tenant, fault: str, client_host_index: int,
+                                stopped_host_index: int) -> None:
+    client_group, server_group = create_groups(tenant)
+    client, server = tenant.create_vm(client_host_index, [client_group]), tenant.create_vm(1, [server_group])
+    cluster.wait_until_switches_recovered()
+    with keep_stopped(cluster, fault, f"switch-{stopped_host_index}"):
+        for port in CLIENT_PORTS:
+            server.send(build_udp(server.address, client.address, SERVER_PORT, port, b"denied"))
+        time.sleep(GAP_SECONDS)
+        for port in CLIENT_PORTS:
+            client.send(build_udp(client.address, server.address, port, SERVER_PORT))
+    assert all(server.receive() for _ in CLIENT_PORTS)
+    for port in CLIENT_PORTS:
+        server.send(build_udp(server.address, client.address, SERVER_PORT, port, b"reply"))
+    for _ in CLIENT_PORTS:
+        packet = client.receive()
+        assert packet and packet.payload == b"reply"
+    assert not client.receive_all()
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_datagrams_that_waited_in_a_device_do_not_pass(
+        cluster: Cluster, tenant: Tenant, attach_vm: AttachVm, fault: str) -> None:
+    client_group, server_group = create_groups(tenant)
+    client, server = tenant.create_vm(0, [client_group]), attach_vm(1, [server_group])
+    cluster.wait_until_switches_recovered()
+    with keep_stopped(cluster, fault, "switch-1"):
+        process = server.start(sys.executable, "-uc", f"""
+import socket
+server = socket.socket(type=socket.SOCK_DGRAM)
+server.bind(("", {SERVER_PORT}))
+for port in {CLIENT_PORTS}:
+    server.sendto(b"denied", ("{client.address}", port))
+print("sent")
+while True:
+    server.sendto(b"reply", server.recvfrom(100)[1])""")
+        assert process.stdout and process.stdout.readline() == "sent\n"
+        time.sleep(GAP_SECONDS)
+        for port in CLIENT_PORTS:
+            client.send(build_udp(client.address, server.address, port, SERVER_PORT))
+    for _ in CLIENT_PORTS:
+        packet = client.receive()
+        assert packet and packet.payload == b"reply"
+    assert not client.receive_all()

@@ -23,7 +23,7 @@ def cluster(start_cluster: Callable[..., Cluster], request: pytest.FixtureReques
 
 
 from_both_releases = pytest.mark.parametrize("cluster", ["previous_build_directory", "release_0_4_0_directory"],
-                                             ids=["0.3.0", "0.4.0"], indirect=True)
+                                             ids=["0.3.0", "0.4.0"], indirect=True, scope="function")
 
 
 def open_revoked_pair(tenant: Tenant, client_host_index: int, server_host_index: int) -> VmPair:

@@ -16,12 +16,6 @@
 namespace epochwall::api {
 namespace {
 
-bool HaveSameInterfaces(const proto::PortResource& left, const proto::PortResource& right) {
-  const auto get_address = [](const proto::PortResource::FixedIp& fixed_ip) { return fixed_ip.address(); };
-  return left.router().number() == right.router().number() &&
-         (!left.has_router() || std::ranges::equal(left.fixed_ips(), right.fixed_ips(), {}, get_address, get_address));
-}
-
 class RouterReverter {
  public:
   RouterReverter(Edit& edit, const NetChanges& changes) : edit_(edit), store_(edit.GetStore()), changes_(changes) {}
@@ -34,12 +28,15 @@ class RouterReverter {
       const proto::ResourceChange& change = net.change;
       if (change.before().has_router() && change.after().has_router()) router_numbers_.insert(change.after().number());
       if (!IsRevertedPortChange(change)) continue;
-      if (change.has_before()) restored_ports.push_back(MakeRestoredPort(net));
+      Resource port = MakeRestoredPort(net);
+      const bool is_kept = !port.port().fixed_ips().empty();
+      if (is_kept) restored_ports.push_back(std::move(port));
       if (change.has_after()) {
         ReleaseSnatBlocks(edit_, store_.GetResource(change.after().number()));
         edit_.Delete(change.after().number());
       }
-      reverted_.push_back(&change);
+      // The response would otherwise claim a deletion that has not happened, or hide one. It lists the router anyway.
+      if (is_kept == change.has_before()) reverted_.push_back(&change);
     }
     for (Resource& port : restored_ports) {
       CheckAddresses(port);
@@ -108,19 +105,40 @@ class RouterReverter {
     edit_.Put(floating_ip);
   }
 
-  bool IsRevertedPortChange(const proto::ResourceChange& change) const {
-    const auto joins_lasting_resources = [&](const proto::PortResource& port) {
-      const auto is_lasting = [&](const auto& fixed_ip) { return ExistsThenAndNow(fixed_ip.subnet().number()); };
-      return !port.has_router() ||
-             (ExistsThenAndNow(port.router().number()) && std::ranges::all_of(port.fixed_ips(), is_lasting));
-    };
-    const proto::PortResource& before = change.before().port();
-    const proto::PortResource& after = change.after().port();
-    return !HaveSameInterfaces(before, after) && joins_lasting_resources(before) && joins_lasting_resources(after);
+  bool IsInLastingSubnet(const proto::PortResource::FixedIp& fixed_ip) const {
+    return ExistsThenAndNow(fixed_ip.subnet().number());
   }
 
+  // By router and address, those that join a router and a subnet that existed then and still do.
+  std::set<std::pair<uint64_t, std::string>> ListLastingInterfaces(const proto::PortResource& port) const {
+    std::set<std::pair<uint64_t, std::string>> interfaces;
+    if (!port.has_router() || !ExistsThenAndNow(port.router().number())) return interfaces;
+    for (const auto& fixed_ip : port.fixed_ips()) {
+      if (IsInLastingSubnet(fixed_ip)) interfaces.emplace(port.router().number(), fixed_ip.address());
+    }
+    return interfaces;
+  }
+
+  bool IsRevertedPortChange(const proto::ResourceChange& change) const {
+    return ListLastingInterfaces(change.before().port()) != ListLastingInterfaces(change.after().port());
+  }
+
+  // It keeps its interfaces on newer subnets. Without a fixed IP, it is to be deleted.
   Resource MakeRestoredPort(const NetChange& net) const {
+    const proto::PortResource& after = net.change.after().port();
+    google::protobuf::RepeatedPtrField<proto::PortResource::FixedIp> newer_fixed_ips;
+    for (const auto& fixed_ip : after.fixed_ips()) {
+      if (after.has_router() && !(ExistsThenAndNow(after.router().number()) && IsInLastingSubnet(fixed_ip)))
+        *newer_fixed_ips.Add() = fixed_ip;
+    }
+    if (!net.change.has_before()) {
+      Resource restored = store_.GetResource(net.change.after().number());
+      *restored.mutable_port()->mutable_fixed_ips() = std::move(newer_fixed_ips);
+      return restored;
+    }
     const Resource& before = net.change.before();
+    if (!newer_fixed_ips.empty() && after.router().number() != before.port().router().number())
+      ThrowRollbackConflict(before, "is an interface of a newer router or subnet now; remove that first");
     const std::optional<Resource> current = store_.FindResource(before.number());
     if (current && current->id() != before.id())
       ThrowRollbackConflict(before, "cannot be restored, because a restore gave its number to another resource");
@@ -133,11 +151,20 @@ class RouterReverter {
     port.set_device_owner(before.port().device_owner());
     port.clear_router();
     port.clear_snat_blocks();
-    if (before.port().has_router()) {
+    if (before.port().has_router() && !ExistsThenAndNow(before.port().router().number())) {
+      port.clear_device_id();
+      port.clear_device_owner();
+    } else if (before.port().has_router()) {
       *port.mutable_router() = before.port().router();
-      *port.mutable_fixed_ips() = before.port().fixed_ips();
+      port.clear_fixed_ips();
+      for (const auto& fixed_ip : before.port().fixed_ips()) {
+        if (IsInLastingSubnet(fixed_ip)) *port.add_fixed_ips() = fixed_ip;
+      }
+      port.mutable_fixed_ips()->MergeFrom(newer_fixed_ips);
     }
     const proto::NetworkResource network = store_.GetResource(port.network().number()).network();
+    if (network.is_external() && !port.fixed_ips().empty())
+      ThrowRollbackConflict(before, "cannot be restored, because its network is external now");
     port.set_network_mtu(network.mtu());
     port.set_network_admin_state_down(network.admin_state_down());
     return restored;

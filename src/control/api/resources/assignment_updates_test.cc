@@ -250,6 +250,38 @@ TEST_F(AssignmentUpdatesTest, RollbackGivesAFormerInterfacePortABlock) {
   EXPECT_EQ(GetPublicAddress("$21"), kRouterAddress);
 }
 
+TEST_F(AssignmentUpdatesTest, RollbackRestoresAnInterfaceWhosePortHasMovedToANewerSubnet) {
+  const std::string interface_id = ListField(tenant_, "/v2.0/ports?device_id=$9", "id");
+  const Epoch epoch = GetHead();
+  Create("subnet", R"("id": "$42", "network_id": "$1", "cidr": "10.0.1.0/24")");
+  Call(FormatUpdate("port", interface_id, R"("fixed_ips": [{"subnet_id": "$42"}])"));
+  Call(FormatRollback(epoch));
+  EXPECT_EQ(
+      GetResource("port", interface_id).at("fixed_ips"),
+      ParseJson(R"([{"subnet_id": "$2", "ip_address": "10.0.0.1"}, {"subnet_id": "$42", "ip_address": "10.0.1.2"}])"));
+  EXPECT_EQ(GetPublicAddress("$21"), kRouterAddress);
+}
+
+TEST_F(AssignmentUpdatesTest, RollbackDetachesOnlyTheOlderSubnetsOfANewerInterfacePort) {
+  const Epoch epoch = GetHead();
+  Create("subnet", R"("id": "$42", "network_id": "$1", "cidr": "10.0.1.0/24")");
+  Create("port", R"("id": "$29", "network_id": "$1", "fixed_ips": [{"subnet_id": "$2"}, {"subnet_id": "$42"}])");
+  Call(R"(PUT /v2.0/routers/$8/add_router_interface {"port_id": "$29"})");
+  Call(FormatRollback(epoch));
+  EXPECT_EQ(GetResource("port", "$29").at("fixed_ips"),
+            ParseJson(R"([{"subnet_id": "$42", "ip_address": "10.0.1.2"}])"));
+}
+
+TEST_F(AssignmentUpdatesTest, RollbackPutsNoPortOnAnExternalNetwork) {
+  Create("network", R"("id": "$41")");
+  Create("subnet", R"("id": "$42", "network_id": "$41", "cidr": "192.0.2.0/24")");
+  Call(FormatInterfaceAction("add", "$9", "$42"));
+  const Epoch epoch = GetHead();
+  Call(FormatInterfaceAction("remove", "$9", "$42"));
+  Call(admin_, FormatUpdate("network", "$41", R"("router:external": true)"));
+  EXPECT_THAT(Send(FormatRollback(epoch)), IsError(409, "is external now"));
+}
+
 TEST_F(AssignmentUpdatesTest, RollbackMovesAFloatingIpBackOnlyIfItsFormerPortExists) {
   Create("port", R"("id": "$22", "network_id": "$1")");
   Create("floatingip", R"("id": "$31", "floating_network_id": "$11", "port_id": "$22")");

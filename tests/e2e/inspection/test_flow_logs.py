@@ -278,3 +278,19 @@ def test_search_for_an_edit_names_a_host_whose_cuts_are_deferred(start_cluster: 
     answer = search_flows(tenant.api, epoch=tenant.api.last_epoch)
     assert 0 < len(answer["flows"]) < 100
     assert [host["host_id"] for host in answer["unanswered_hosts"]] == ["host-0"]
+
+
+def test_rule_that_is_created_after_a_restore_is_named_as_admitting(
+        start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(2)
+    tenant = Tenant(cluster)
+    pair = WebPair(tenant)
+    create_log(tenant.api)
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("restore", tmp_path / "backup")
+    cluster.wait_until_switches_recovered()
+    for dst_port, rule_id in ((80, pair.rule_id), (81, tenant.create_rule(pair.group_id, protocol="tcp", dst_port=81))):
+        Connection(pair.client, pair.server, dst_port=dst_port).open()
+        [listed] = tenant.api.call("GET", f"/v1/connections?l4_port={dst_port}")["connections"]
+        [opened] = wait_for_flows(tenant.api, 1, l4_port=dst_port)
+        assert listed["admission"]["ingress_rule_id"] == opened["admission"]["ingress_rule_id"] == rule_id

@@ -40,7 +40,18 @@ TEST_F(CatalogTest, ADryRunReturnsTheDeltasAndIsNeverCommitted) {
   EXPECT_THAT(Send(text), IsError(400, "dry_run"));
   Call(fmt::format("POST /v1/transactions {}", kReplaceRule));
   ASSERT_EQ(result.deltas.size(), 1);
-  EXPECT_EQ(result.deltas[0].DebugString(), catalog_.GetLastRecord().deltas(0).DebugString());
+  // The dry run has used up the numbers of its address group and its rule.
+  constexpr uint64_t kCreatedCount = 2;
+  proto::ScopeDelta expected = result.deltas[0];
+  for (proto::Change& change : *expected.mutable_changes()) {
+    if (change.has_update_address_group())
+      change.mutable_update_address_group()->set_number(change.update_address_group().number() + kCreatedCount);
+    if (!change.has_put_rule()) continue;
+    proto::Rule& rule = *change.mutable_put_rule();
+    rule.set_number(rule.number() + kCreatedCount);
+    rule.set_remote_address_group(rule.remote_address_group() + kCreatedCount);
+  }
+  EXPECT_EQ(expected.DebugString(), catalog_.GetLastRecord().deltas(0).DebugString());
 }
 
 TEST_F(CatalogTest, ADryRunFailsIfTheRecordWouldBeTooLarge) {

@@ -189,6 +189,9 @@ void Job::PrepareWrite(const Call& call, const IdempotencyKey* key) {
   // A retry of an interrupted deletion must continue it, so only the last step stores the key.
   prepared_.emplace(router, *edit_, placeholder_, call, edit_->NeedsAnotherStep() ? nullptr : key, std::move(result));
   if (is_dry_run_) {
+    // Switches apply the deltas to their newest policy, where they must not replace a later resource. A background
+    // write reserves its numbers anyway.
+    if (!is_background_) state_->database.ReserveNumbersBelow(edit_->AllocateNumber());
     result_ = {.response = {.status = 200}, .deltas = prepared_->TakeDeltas()};
   } else if (is_background_) {
     record_parts_ = prepared_->ExtractParts(state_->record_part_bytes);

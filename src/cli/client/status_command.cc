@@ -14,6 +14,7 @@
 #include "cli/cluster/controller_lists.h"
 #include "cli/cluster/key_survey.h"
 #include "cli/cluster/node_monitor.h"
+#include "protocol/policy/cluster_version.h"
 
 namespace epochwall::client {
 namespace {
@@ -131,6 +132,33 @@ class StatusReport {
       if (cluster::IsControlPlaneNode(*node) && !node->zone().empty()) control_plane.zones[node->name()] = node->zone();
     }
     zones_ = AssessZones(hosts_.as_array(), control_plane);
+  }
+
+  // After a disaster recovery or an upgrade from 0.3.0. Until `up`, the holders are chosen without those labels.
+  void CheckHostLabels(ApiClient& client, const std::optional<cluster::ClusterDirectory>& directory) {
+    if (hosts_.is_null() || !directory) return;
+    std::map<std::string, const cluster::Node*> nodes;  // By host_id.
+    for (const cluster::Node* node : directory->GetNodes(kSwitchRole)) nodes[node->host_id()] = node;
+    std::vector<std::string> host_ids;
+    for (const json::value& host : hosts_.as_array()) {
+      const auto node = nodes.find(GetText(host, "host_id"));
+      const json::value* const configured = host.as_object().if_contains("configured_labels");
+      if (node == nodes.end() || configured == nullptr) continue;
+      const auto is_outdated = [&](std::string_view field, const std::string& label) {
+        return GetText(host, field) != label &&
+               (configured->is_null() ? GetText(host, field).empty() : GetText(*configured, field) != label);
+      };
+      if (is_outdated("zone", node->second->zone()) || is_outdated("rack", node->second->rack()))
+        host_ids.push_back(node->first);
+    }
+    if (host_ids.empty()) return;
+    try {
+      const json::value upgrade = client.GetOnce(active_endpoint_index_, "/v1/upgrade");
+      if (upgrade.at("cluster_version").to_number<uint32_t>() < policy::kClusterVersion4) return;
+    } catch (const CommandError&) {  // The labels are outdated at any version.
+    }
+    for (const std::string& host_id : host_ids)
+      AddProblem(host_id, "labels", "lacks the zone or rack of cluster.json; run `epochwall up`");
   }
 
   // Silent nodes are reported by the other checks.
@@ -305,6 +333,7 @@ void ShowStatus(ApiClient& client, const CommandOptions& options) {
   auto key_problems = std::async(std::launch::async, FindKeyProblems, std::cref(options.connection));
   report.QuerySwitches(client);
   report.CheckZones(FindClusterDirectory(options.connection));
+  report.CheckHostLabels(client, FindOperatorDirectory(options.connection));
   report.AddHealthProblems(health_problems.get());
   report.AddKeyProblems(key_problems.get());
   options.prints_json ? PrintJson(report.Render()) : report.PrintText();

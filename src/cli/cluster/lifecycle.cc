@@ -78,7 +78,7 @@ void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, Node
   RegistrationClient registration(directory, deadline);
   const auto register_nodes = [&] {
     registration.RegisterRelays(directory.GetNodes(kRelayRole));
-    registration.RegisterHosts(directory.GetSwitchesAndGateways());
+    return registration.RegisterHosts(directory.GetSwitchesAndGateways());
   };
   // A deployment's new nodes must join even if the wait for a stopped one fails below.
   if (const NodeList controllers = directory.GetNodes(kControllerRole); local_nodes.empty()) {
@@ -90,8 +90,12 @@ void StartWholeCluster(const ClusterDirectory& directory, Instant deadline, Node
   WaitForNodes(storage_nodes, NodeCondition::kHealthy, deadline);
   RemoveRemoteBootstrapMarkers(directory);
   WaitForNodes(SelectNodes(directory.GetNodes(), IsControlPlaneNode), NodeCondition::kListening, deadline);
-  register_nodes();
+  const bool has_registered_all = register_nodes();
   SpawnNodes(SelectNodes(local_nodes, IsControlPlaneNode, false), spawned_nodes);
+  if (!has_registered_all) {
+    WaitForNodes(directory.GetNodes(kSwitchRole), NodeCondition::kHealthy, deadline);
+    registration.RegisterHostsAfterUpgrade(directory.GetSwitchesAndGateways());
+  }
   WaitForNodes(directory.GetNodes(), NodeCondition::kHealthy, deadline);
   registration.WaitForHostReports(directory.GetSwitchesAndGateways());
   registration.WaitForEtcdVotes();

@@ -151,14 +151,16 @@ size_t LabelNodes(const ClusterDirectory& operator_directory, const std::vector<
   const std::set<std::string> selected_names = SelectColocatedNodes(operator_directory, names);
   RegistrationClient registration(operator_directory, BootClock::now() + timeout);
   proto::ClusterManifest manifest = operator_directory.manifest();
+  NodeList switches;
   for (Node& node : *manifest.mutable_nodes()) {
     if (!selected_names.contains(node.name())) continue;
     if (!zone.empty()) node.set_zone(labels.at("zone").as_string().c_str());
     // A leaf without a rack serves only its machine, and goes on doing so.
     if (!rack.empty() && (node.role() != kLeafRole || !node.rack().empty()))
       node.set_rack(labels.at("rack").as_string().c_str());
-    if (RunsSwitch(node)) registration.UpdateHost(node.host_id(), labels);
+    if (RunsSwitch(node)) switches.push_back(&node);
   }
+  registration.LabelHosts(switches, labels);
   const ClusterDirectory directory(operator_directory.path(), std::move(manifest));
   ProvisionMachines(directory);
   WriteNodeConfigs(directory, directory.GetLocalNodes());

@@ -26,6 +26,8 @@ namespace json = boost::json;
 constexpr Duration kRequestTimeout = 5s;
 constexpr Duration kRetryInterval = 50ms;
 constexpr Duration kRemovalPollInterval = 200ms;
+// The active controller raises the cluster version once every switch has reported.
+constexpr Duration kVersionRaiseTimeout = 5s;
 constexpr size_t kHostsPerRequest = 2500;
 constexpr size_t kKeyBytes = 16;
 
@@ -34,6 +36,8 @@ void CheckSuccess(const HttpResponse& response, const std::string& operation) {
   throw CommandError(ExitCode::kFailure,
                      fmt::format("the API refused to {} (status {}): {}", operation, response.status, response.body));
 }
+
+json::object RenderLabels(const Node& node) { return {{"zone", node.zone()}, {"rack", node.rack()}}; }
 
 json::array::iterator FindRelay(json::array& relays, const Node& node) {
   return std::ranges::find_if(relays,
@@ -63,23 +67,25 @@ RegistrationClient::RegistrationClient(const ClusterDirectory& operator_director
 // A disaster recovery can bring back a removed host, which the switches would count as a holder. One with ports is
 // left to CheckForStrandedPorts, unless `node add` has since reused its address: those ports had all left it before its
 // removal, perhaps for the very host that it blocks.
-void RegistrationClient::UnregisterRemovedHosts() {
-  std::set<std::string> removed_ids;
-  std::set<std::string> addresses;
-  const NodeList switches = directory_.GetNodes(kSwitchRole);
-  if (switches.empty()) return;
-  for (uint32_t number = 0; number < directory_.manifest().next_node_numbers().at(kSwitchRole); ++number) {
-    removed_ids.insert(fmt::format("{}-{}", kHostRole, number));
+void RegistrationClient::UnregisterRemovedHosts(const json::array& hosts) {
+  std::set<std::string> removed_ids = RemovedNodes(directory_).ListNames();
+  for (const auto& [role, node_count] : directory_.manifest().next_node_numbers()) {
+    if (role != kSwitchRole && role != kGatewayRole) continue;
+    for (uint32_t number = 0; number < node_count; ++number)
+      removed_ids.insert(fmt::format("{}-{}", role == kSwitchRole ? kHostRole : kGatewayRole, number));
   }
-  for (const Node* node : switches) {
-    removed_ids.erase(node->host_id());
+  std::set<std::string> listed_ids;
+  std::set<std::string> addresses;
+  for (const Node* node : directory_.GetSwitchesAndGateways()) {
+    listed_ids.insert(node->host_id());
     addresses.insert(node->tunnel_address());
   }
-  for (const json::value& host : FetchList("/v1/hosts", "hosts")) {
+  for (const json::value& host : hosts) {
     const std::string host_id(host.at("host_id").as_string());
-    const std::string address(host.at("tunnel_address").as_string());
-    if (!removed_ids.contains(host_id) || host.at("reachable").as_bool()) continue;
-    if (addresses.contains(address)) UnbindPorts(host_id);
+    const bool is_replaced = addresses.contains(std::string(host.at("tunnel_address").as_string()));
+    if (listed_ids.contains(host_id) || host.at("reachable").as_bool()) continue;
+    if (!is_replaced && !removed_ids.contains(host_id)) continue;
+    if (is_replaced) UnbindPorts(host_id);
     if (HasBoundPorts(host_id)) continue;
     const HttpResponse response = Send("DELETE", "/v1/hosts/" + host_id);
     if (response.status != 404) CheckSuccess(response, "remove " + host_id);
@@ -109,26 +115,90 @@ void RegistrationClient::UnbindPorts(const std::string& host_id) {
   }
 }
 
-void RegistrationClient::RegisterHosts(const NodeList& switches) {
+bool RegistrationClient::RegisterHosts(const NodeList& switches) {
   RegisterRemovedNodes();  // First, or a removed switch would get the tenants of its replacement.
-  UnregisterRemovedHosts();
-  std::set<std::string> registered_ids;
-  for (const json::value& host : FetchHostsAndGateways()) registered_ids.emplace(host.at("host_id").as_string());
+  const json::array registered_hosts = FetchHostsAndGateways();
+  UnregisterRemovedHosts(registered_hosts);
+  std::map<std::string, std::string> addresses;  // By host_id.
+  for (const json::value& host : registered_hosts)
+    addresses.emplace(host.at("host_id").as_string(), host.at("tunnel_address").as_string());
+  const ApiVersions versions = FetchVersions();
+  const bool accepts_labels = versions.cluster_version >= policy::kClusterVersion4;
+  bool is_complete = true;
   json::array hosts;
   for (const Node* node : switches) {
+    is_complete &= accepts_labels || (node->role() != kGatewayRole && node->zone().empty() && node->rack().empty());
+    if (node->role() == kGatewayRole && !accepts_labels) continue;
     json::object host{{"host_id", node->host_id()}, {"tunnel_address", node->tunnel_address()}};
     if (node->role() == kGatewayRole) host["gateway"] = true;
+    if (accepts_labels && versions.has_configured_labels()) host["configured_labels"] = RenderLabels(*node);
     // The operator may have given a registered host another failure domain.
-    if (!registered_ids.contains(node->host_id())) {
+    if (const auto address = addresses.find(node->host_id()); address == addresses.end()) {
       host["machine"] = node->machine();
-      if (!node->zone().empty()) host["zone"] = node->zone();
-      if (!node->rack().empty()) host["rack"] = node->rack();
+      if (accepts_labels && !node->zone().empty()) host["zone"] = node->zone();
+      if (accepts_labels && !node->rack().empty()) host["rack"] = node->rack();
+    } else if (address->second != node->tunnel_address() &&
+               !RemovedNodes(directory_).GetInstanceId(node->name()).empty()) {
+      // A disaster recovery has brought back an earlier holder of the name.
+      UpdateHost(node->host_id(), {{"tunnel_address", node->tunnel_address()}, {"machine", node->machine()}});
     }
     hosts.push_back(std::move(host));
-    if (hosts.size() < kHostsPerRequest && node != switches.back()) continue;
-    CheckSuccess(Send("POST", "/v1/hosts", json::object{{"hosts", hosts}}), "register the hosts");
-    hosts.clear();
   }
+  PostHosts(hosts);
+  return is_complete;
+}
+
+void RegistrationClient::RegisterHostsAfterUpgrade(const NodeList& switches) {
+  const Instant deadline = std::min(deadline_, BootClock::now() + kVersionRaiseTimeout);
+  while (FetchVersions().cluster_version < policy::kClusterVersion4 && BootClock::now() < deadline)
+    std::this_thread::sleep_for(kRemovalPollInterval);
+  if (RegisterHosts(switches)) return;
+  fmt::print(stderr, "Gateways, zones and racks need a finished upgrade; run `epochwall up` again after it.\n");
+}
+
+// In one epoch, or the first labelled host would be every other's best holder for a while.
+void RegistrationClient::LabelHosts(const NodeList& switches, const json::object& labels) {
+  if (switches.empty()) return;
+  if (FetchVersions().has_configured_labels()) {
+    std::map<std::string, json::value> addresses;  // By host_id.
+    for (const json::value& host : FetchHostsAndGateways())
+      addresses.emplace(host.at("host_id").as_string(), host.at("tunnel_address"));
+    json::array hosts;
+    for (const Node* node : switches) {
+      if (!addresses.contains(node->host_id())) continue;
+      hosts.push_back({{"host_id", node->host_id()},
+                       {"tunnel_address", addresses.at(node->host_id())},
+                       {"gateway", node->role() == kGatewayRole},
+                       {"configured_labels", RenderLabels(*node)}});
+    }
+    PostHosts(hosts);
+  }
+  // The others have labels of their own.
+  std::set<std::string> host_ids;
+  for (const Node* node : switches) host_ids.insert(node->host_id());
+  for (const json::value& host : FetchHostsAndGateways()) {
+    const std::string host_id(host.at("host_id").as_string());
+    const auto is_applied = [&](const json::key_value_pair& label) {
+      return host.as_object().contains(label.key()) && host.at(label.key()) == label.value();
+    };
+    if (host_ids.contains(host_id) && !std::ranges::all_of(labels, is_applied)) UpdateHost(host_id, labels);
+  }
+}
+
+void RegistrationClient::PostHosts(const json::array& hosts) {
+  for (size_t start = 0; start < hosts.size(); start += kHostsPerRequest) {
+    const json::array part(hosts.begin() + start, hosts.begin() + std::min(hosts.size(), start + kHostsPerRequest));
+    CheckSuccess(Send("POST", "/v1/hosts", json::object{{"hosts", part}}), "register the hosts");
+  }
+}
+
+RegistrationClient::ApiVersions RegistrationClient::FetchVersions() {
+  const HttpResponse response = Send("GET", "/v1/upgrade");
+  // As from a controller of release 0.3.0.
+  if (response.status == 404) return {policy::kPreviousClusterVersion, policy::kPreviousClusterVersion};
+  CheckSuccess(response, "show the upgrade");
+  const json::value upgrade = json::parse(response.body);
+  return {upgrade.at("cluster_version").to_number<uint32_t>(), upgrade.at("max_cluster_version").to_number<uint32_t>()};
 }
 
 bool RegistrationClient::RegisterRemovedNodes() {
@@ -232,12 +302,7 @@ void RegistrationClient::RequireCurrentControllers(const std::string& ignored_na
 }
 
 void RegistrationClient::RequireFinishedUpgrade(const std::string& subject) {
-  const HttpResponse response = Send("GET", "/v1/upgrade");
-  if (response.status != 404) {  // As from a controller of release 0.3.0.
-    CheckSuccess(response, "show the upgrade");
-    const json::value upgrade = json::parse(response.body);
-    if (upgrade.at("cluster_version").to_number<uint32_t>() >= policy::kClusterVersion4) return;
-  }
+  if (FetchVersions().cluster_version >= policy::kClusterVersion4) return;
   throw CommandError(ExitCode::kFailure, subject + " needs a finished upgrade; see `epochwall upgrade status`");
 }
 
@@ -271,10 +336,11 @@ json::array RegistrationClient::FetchList(const std::string& target, const std::
   return json::parse(response.body).at(field).as_array();
 }
 
-// A controller of release 0.3.0 has no such list.
 json::array RegistrationClient::FetchHostsAndGateways() {
   json::array hosts = FetchList("/v1/hosts", "hosts");
-  if (!directory_.GetNodes(kGatewayRole).empty())
+  const auto& node_counts = directory_.manifest().next_node_numbers();
+  // A controller of release 0.3.0 has no such list.
+  if (node_counts.contains(kGatewayRole) && node_counts.at(kGatewayRole) != 0)
     std::ranges::move(FetchList("/v1/gateways", "gateways"), std::back_inserter(hosts));
   return hosts;
 }

@@ -10,6 +10,7 @@
 #include "common/event_loop.h"
 #include "common/http_message.h"
 #include "common/tls_context.h"
+#include "protocol/policy/cluster_version.h"
 
 namespace epochwall::cluster {
 
@@ -17,15 +18,18 @@ class RegistrationClient {
  public:
   RegistrationClient(const ClusterDirectory& operator_directory, Instant deadline);
 
-  // These add those of the given nodes that the API lacks. A silent relay is left out: it would only enlarge the
-  // majority.
-  void RegisterHosts(const NodeList& switches);
+  // Adds those of `switches` that the API lacks, and gives the others the labels that have changed in the directory.
+  // Returns false if the cluster version is too low for a gateway or a label, which is then left out.
+  bool RegisterHosts(const NodeList& switches);
+  // The same, once the switches run, which may raise the version.
+  void RegisterHostsAfterUpgrade(const NodeList& switches);
+  // Adds those of `nodes` that the API lacks. A silent relay is left out: it would only enlarge the majority.
   void RegisterRelays(const NodeList& nodes);
   // Makes the relays and controllers refuse the certificates of removed nodes. Returns false, and does nothing,
   // during an upgrade.
   bool RegisterRemovedNodes();
-  // Does nothing for a host that is not registered yet.
-  void UpdateHost(const std::string& host_id, const boost::json::object& fields);
+  // `switches` already have the new `labels`. Does nothing for a host that is not registered yet.
+  void LabelHosts(const NodeList& switches, const boost::json::object& labels);
   // Waits until the controller has heard from each of `switches`, which takes a moment after they are healthy.
   void WaitForHostReports(const NodeList& switches);
   // Waits until a controller finds that every etcd member votes. Only a member's own machine can ask it directly.
@@ -41,7 +45,17 @@ class RegistrationClient {
   void UnregisterNode(const Node& node);
 
  private:
-  void UnregisterRemovedHosts();
+  struct ApiVersions {
+    bool has_configured_labels() const { return max_cluster_version > policy::kClusterVersion4; }
+
+    uint32_t cluster_version = 0;
+    uint32_t max_cluster_version = 0;  // The active controller's.
+  };
+
+  ApiVersions FetchVersions();
+  void PostHosts(const boost::json::array& hosts);
+  void UpdateHost(const std::string& host_id, const boost::json::object& fields);
+  void UnregisterRemovedHosts(const boost::json::array& hosts);
   bool HasBoundPorts(const std::string& host_id);
   void UnbindPorts(const std::string& host_id);
   // Returns the first response whose status is below 500.

@@ -35,6 +35,12 @@ std::string RemovedNodes::GetInstanceId(const std::string& name) const {
   return FormatInstanceId(found == removal_counts_.end() ? 0 : found->second);
 }
 
+std::set<std::string> RemovedNodes::ListNames() const {
+  std::set<std::string> names;
+  for (const auto& [name, removal_count] : removal_counts_) names.insert(name);
+  return names;
+}
+
 std::set<std::string> RemovedNodes::ListInstanceNames() const {
   std::set<std::string> names;
   // Release 0.4.0 wrote no file, but the names of these roles are consecutive.

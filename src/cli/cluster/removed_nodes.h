@@ -20,6 +20,7 @@ class RemovedNodes {
   void AddNode(const std::string& name);
   // Of the current or next holder of `name`.
   std::string GetInstanceId(const std::string& name) const;
+  std::set<std::string> ListNames() const;
   // As FormatInstanceName gives them.
   std::set<std::string> ListInstanceNames() const;
 

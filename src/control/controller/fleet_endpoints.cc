@@ -8,6 +8,7 @@
 #include "absl/strings/numbers.h"
 #include "control/api/history/record_projects.h"
 #include "control/api/request/api_error.h"
+#include "control/api/resources/cluster.h"
 
 namespace epochwall::controller {
 namespace {
@@ -16,6 +17,11 @@ namespace json = boost::json;
 using Responder = sequencer::Sequencer::Responder;
 
 constexpr std::string_view kEpochsPrefix = "/v1/epochs/";
+
+json::value RenderConfiguredLabels(const api::Catalog& catalog, const proto::Host& host) {
+  const auto labels = api::FindConfiguredLabels(catalog.FindResource({api::kOperatorTenant}, host.number()).value());
+  return labels ? json::object{{"zone", labels->zone}, {"rack", labels->rack}} : json::value();
+}
 
 HttpResponse ListHosts(sequencer::ReplicatedLog& log, const api::Caller& caller, Instant now, bool lists_gateways) {
   const std::string name = lists_gateways ? "gateways" : "hosts";
@@ -41,6 +47,7 @@ HttpResponse ListHosts(sequencer::ReplicatedLog& log, const api::Caller& caller,
                                  {"machine", host.machine()},
                                  {"zone", host.zone()},
                                  {"rack", host.rack()},
+                                 {"configured_labels", RenderConfiguredLabels(log.replica().catalog(), host)},
                                  {"draining", host.draining()},
                                  {"holders", std::move(holders)},
                                  {"listing_count", placements.ListRowsOfHolder(HostNumber{host.number()}).size()}});

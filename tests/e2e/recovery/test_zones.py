@@ -80,6 +80,39 @@ def test_labels_survive_up_and_a_restore(start_cluster: Callable[..., Cluster], 
         "host-0": ("zone-0", ""), "host-1": ("east", "r7"), "host-2": ("", "")}
 
 
+def test_up_restores_the_labels_that_a_disaster_recovery_has_lost(start_cluster: Callable[..., Cluster],
+                                                                  tmp_path: Path) -> None:
+    cluster = start_cluster(3)
+    cluster.run_command("node", "label", "host-0", "--zone", "old")
+    cluster.run_command("host", "set", "host-2", "--zone", "own")
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.run_command("node", "label", "host-0", "host-1", "--zone", "new", "--rack", "r1")
+    replace_every_etcd_disk(cluster)
+    cluster.restart_nodes(*cluster.get_node_names("relay"))
+    cluster.run_command("restore", tmp_path / "backup")
+
+    def list_reported_hosts() -> list[str]:
+        problems = json.loads(cluster.run_command("status", "--json", check=False).stdout)["problems"]
+        return [problem["node"] for problem in problems if problem["kind"] == "labels"]
+
+    cluster.start_nodes(*cluster.get_node_names("controller"))
+    wait_until(lambda: list_reported_hosts() == ["host-0", "host-1"], "status names the hosts that lack their labels")
+    for _ in range(2):
+        cluster.start()
+        assert {host_id: (host["zone"], host["rack"]) for host_id, host in list_hosts(cluster).items()} == {
+            "host-0": ("new", "r1"), "host-1": ("new", "r1"), "host-2": ("own", "")}
+        assert list_reported_hosts() == []
+
+
+def test_up_labels_a_host_that_was_registered_without_labels(start_cluster: Callable[..., Cluster]) -> None:
+    """Release 0.3.0 registered every host like this."""
+    cluster = start_cluster(2, "--zones", 2)
+    cluster.run_command("host", "remove", "host-1")
+    cluster.run_command("host", "add", "host-1", "--tunnel-address", cluster.get_node("switch-1")["tunnel_address"])
+    cluster.start()
+    assert list_hosts(cluster)["host-1"]["zone"] == "zone-1"
+
+
 def evacuate_from_dead_holders(cluster: Cluster, *options: str) -> Connection:
     """Kill host-0 and its holders, and move both ends of its connection to a survivor."""
     connection = open_replicated_connection(Tenant(cluster), server_host_index=0)

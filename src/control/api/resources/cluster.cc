@@ -39,6 +39,23 @@ void ReadFailureDomain(const View& view, FieldReader& fields, const char* field,
   if (!label.empty()) RequireFinishedUpgrade(view, fmt::format("A host's {}", field));
 }
 
+// A label follows each change of the cluster directory's, and otherwise stays as the operator has set it. The host's
+// description has the directory's last labels, so that it returns to the same time as the labels in a recovery.
+void ReadConfiguredLabels(const View& view, FieldReader& fields, Resource& resource) {
+  const json::value* const value = fields.Take("configured_labels");
+  if (!value) return;
+  FieldReader label_fields("configured_labels", *value);
+  ConfiguredLabels labels;
+  ReadFailureDomain(view, label_fields, "zone", labels.zone);
+  ReadFailureDomain(view, label_fields, "rack", labels.rack);
+  label_fields.Finish();
+  const std::optional<ConfiguredLabels> previous = FindConfiguredLabels(resource);
+  proto::Host& host = *resource.mutable_host();
+  if (previous ? previous->zone != labels.zone : host.zone().empty()) host.set_zone(labels.zone);
+  if (previous ? previous->rack != labels.rack : host.rack().empty()) host.set_rack(labels.rack);
+  resource.set_description(labels.zone + "/" + labels.rack);
+}
+
 void ReadHostFields(const View& view, FieldReader& fields, proto::Host& host) {
   if (const json::value* value = fields.Take("tunnel_address")) {
     host.set_tunnel_address(ReadEndpoint("tunnel_address", *value).ToString());
@@ -65,15 +82,21 @@ Resource RegisterHost(Edit& edit, FieldReader& fields) {
     proto::Host requested = existing->host();
     requested.set_is_gateway(is_gateway);
     ReadHostFields(edit, fields, requested);
-    if (requested.SerializeAsString() == existing->host().SerializeAsString()) return std::move(*existing);
-    throw ApiError(409, "HostExists",
-                   fmt::format("host_id {} is registered with other values; change them with PUT.", Quote(host_id)));
+    if (requested.SerializeAsString() != existing->host().SerializeAsString()) {
+      throw ApiError(409, "HostExists",
+                     fmt::format("host_id {} is registered with other values; change them with PUT.", Quote(host_id)));
+    }
+    const std::string previous_labels = existing->description();
+    ReadConfiguredLabels(edit, fields, *existing);
+    if (existing->description() != previous_labels) edit.Put(*existing);
+    return std::move(*existing);
   }
   Resource resource = edit.MakeResource(edit.SelectProject(std::string(kOperatorProjectId)), host_id);
   resource.mutable_host()->set_number(resource.number());
   resource.mutable_host()->set_host_id(host_id);
   resource.mutable_host()->set_is_gateway(is_gateway);
   ReadHostFields(edit, fields, *resource.mutable_host());
+  ReadConfiguredLabels(edit, fields, resource);
   edit.Put(resource);
   return resource;
 }
@@ -134,6 +157,12 @@ void StoreRelays(Edit& edit, const proto::RelaySet& relays) {
 }
 
 }  // namespace
+
+std::optional<ConfiguredLabels> FindConfiguredLabels(const Resource& host) {
+  const size_t separator = host.description().find('/');
+  if (separator == std::string::npos) return std::nullopt;
+  return ConfiguredLabels{host.description().substr(0, separator), host.description().substr(separator + 1)};
+}
 
 proto::OperationResult WriteHosts(Edit& edit, const Call& call) {
   edit.RequireOperator("manage hosts");

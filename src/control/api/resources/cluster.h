@@ -12,6 +12,14 @@ namespace epochwall::api {
 
 extern const ResourceType kHostType;
 
+struct ConfiguredLabels {
+  std::string zone;
+  std::string rack;
+};
+
+// The labels that a cluster directory last gave `host`. Releases before 0.5.0 stored none.
+std::optional<ConfiguredLabels> FindConfiguredLabels(const Resource& host);
+
 proto::OperationResult WriteHosts(Edit& edit, const Call& call);
 
 // Returns nothing until the first PUT /v1/relays.

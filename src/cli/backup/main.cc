@@ -5,6 +5,7 @@
 #include <csignal>
 
 #include "cli/backup/backup.h"
+#include "cli/backup/publication_wait.h"
 #include "cli/cluster/cluster_directory.h"
 #include "common/atomic_file.h"
 #include "common/command_error.h"
@@ -93,6 +94,9 @@ void RunAction(const Arguments& arguments) {
   fmt::print("{} epoch {} as epoch {} (generation {})\n",
              arguments.restore.is_dry_run ? "Dry run: nothing changed. This would restore" : "Restored", backup.epoch(),
              epoch, GetGeneration(epoch));
+  if (arguments.restore.is_dry_run) return;
+  fflush(stdout);
+  for (const std::string& note : WaitForPublication(config, restored.catalog)) fmt::print("{}\n", note);
 }
 
 int RunProgram(int argc, char** argv) {

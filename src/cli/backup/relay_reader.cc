@@ -117,8 +117,10 @@ RelayAnswer AskRelay(const proto::NodeConfig& config, const proto::Relay& relay)
     message = std::move(next_message);
   }
   const proto::HeadAnswer& vote = message->head_answer();
-  RelayAnswer answer{
-      {.relay = relay, .is_voting = vote.is_voting(), .head = replication::DecodePosition(message->head())}};
+  RelayAnswer answer{{.relay = relay,
+                      .has_answered = true,
+                      .is_voting = vote.is_voting(),
+                      .head = replication::DecodePosition(message->head())}};
   for (int index = 0; index < std::min(vote.relay_names_size(), vote.relay_addresses_size()); ++index) {
     proto::Relay& named_relay = answer.named_relays.emplace_back();
     named_relay.set_name(vote.relay_names(index));
@@ -162,10 +164,11 @@ bool RelaySurvey::HasDivergedRelay(const replication::Position& head) const {
       statuses_, [&](const auto& entry) { return entry.second.head.epoch == head.epoch && entry.second.head != head; });
 }
 
-bool RelaySurvey::HasMajority(const proto::RelaySet& relays, bool RelayStatus::* property) const {
+bool RelaySurvey::HasMajority(const proto::RelaySet& relays,
+                              const std::function<bool(const RelayStatus&)>& property) const {
   const auto has_property = [&](const proto::Relay& relay) {
     const auto entry = statuses_.find({relay.name(), relay.address()});
-    return entry != statuses_.end() && entry->second.*property;
+    return entry != statuses_.end() && property(entry->second);
   };
   return 2 * std::ranges::count_if(relays.relays(), has_property) > relays.relays_size();
 }

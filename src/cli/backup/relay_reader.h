@@ -1,6 +1,8 @@
 // Asks the relays what they hold, which shows whether etcd has lost records and can replace the fleet's state.
 #pragma once
 
+#include <functional>
+
 #include "cli/backup/fleet_state.h"
 #include "proto/config.pb.h"
 #include "protocol/replication/record.h"
@@ -10,6 +12,7 @@ namespace epochwall::backup {
 struct RelayStatus {
   proto::Relay relay;
   bool is_silent = false;  // Unlike a relay that refuses the connection, it may hold anything.
+  bool has_answered = false;
   bool is_voting = false;
   replication::Position head;
 };
@@ -32,10 +35,16 @@ class RelaySurvey {
   // because it may have copied a lagging one.
   bool HasVotingMajority(const proto::RelaySet& relays) const { return HasMajority(relays, &RelayStatus::is_voting); }
   bool HasSilentMajority(const proto::RelaySet& relays) const { return HasMajority(relays, &RelayStatus::is_silent); }
+  bool HasAnsweringMajority(const proto::RelaySet& relays) const {
+    return HasMajority(relays, &RelayStatus::has_answered);
+  }
+  bool HasMajorityAtEpoch(const proto::RelaySet& relays, Epoch min_epoch) const {
+    return HasMajority(relays, [&](const RelayStatus& status) { return status.head.epoch >= min_epoch; });
+  }
   bool HasDivergedRelay(const replication::Position& head) const;
 
  private:
-  bool HasMajority(const proto::RelaySet& relays, bool RelayStatus::* property) const;
+  bool HasMajority(const proto::RelaySet& relays, const std::function<bool(const RelayStatus&)>& property) const;
 
   std::map<std::pair<std::string, std::string>, RelayStatus> statuses_;  // By name and address.
   Witness newest_witness_;

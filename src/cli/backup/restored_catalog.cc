@@ -5,6 +5,8 @@
 #include "cli/backup/restored_fleet.h"
 #include "cli/backup/restored_history.h"
 #include "cli/backup/restored_keys.h"
+#include "cli/backup/restored_records.h"
+#include "cli/backup/restored_snat_blocks.h"
 #include "cli/backup/restored_tokens.h"
 #include "common/command_error.h"
 #include "common/crypto.h"
@@ -39,6 +41,8 @@ class CatalogBuilder {
       fleet_.RenumberPort(log);
       result_.catalog.LoadRow(MakeKey(RowType::kResource, log.number()), log.SerializeAsString());
     }
+    records_.LoadRows(IsCatalogCurrent(), result_.catalog);
+    if (IsFleetCurrent() && !IsForeign()) KeepAddedSnatBlocks(live_.fleet, epoch_, result_.catalog, result_.notes);
     QuarantineAssignments(live_, IsFleetCurrent() && !IsForeign(), epoch_, result_.catalog, result_.notes);
     UpdateTimestamps();
     PublishLinkSettings();  // Afterwards, because it changes no field that the API shows.
@@ -59,6 +63,9 @@ class CatalogBuilder {
   bool IsForeign() const { return backup_.cluster_id() != live_.cluster_id; }
   bool IsAsNewAsBackup(Epoch epoch) const { return live_.IsAsNewAs(epoch, backup_); }
   bool IsFleetCurrent() const { return live_.IsFleetCurrent(backup_); }
+  bool IsCatalogCurrent() const {
+    return IsFleetCurrent() && live_.catalog != nullptr && live_.catalog->GetHeadEpoch() == live_.fleet.epoch;
+  }
 
   // A recovery raises the epoch, but knows nothing of what happened between its source and itself.
   bool IsBackupNewerThan(const Recovery& recovery) const {
@@ -99,6 +106,7 @@ class CatalogBuilder {
   void ReadSavedRow(const proto::RowChange& row) {
     if (api::GetRowType(row.key()) == RowType::kHistory)
       fleet_.AddSavedHistory(api::ParseRow<proto::HistoryEntry>(row.value()));
+    if (api::GetRowType(row.key()) == RowType::kClusterVersion) result_.catalog.LoadRow(row.key(), row.value());
     if (api::GetRowType(row.key()) != RowType::kResource) return;
     auto resource = api::ParseRow<Resource>(row.value());
     fleet_.AddSavedResource(resource);
@@ -113,12 +121,22 @@ class CatalogBuilder {
     }
   }
 
+  // Without a default, so that a new type of row needs a decision here.
   void LoadSavedRow(const proto::RowChange& row) {
+#pragma GCC diagnostic push
+#pragma GCC diagnostic error "-Wswitch"
     switch (api::GetRowType(row.key())) {
+      // The earlier steps have merged these with the live state.
       case RowType::kResource:
       case RowType::kRelays:
       case RowType::kRemovedProject:
+      case RowType::kClusterVersion:
         return;
+      case RowType::kDeletedInstancePort:
+      case RowType::kEventDigest:
+      case RowType::kFormerHosts:
+      case RowType::kRemovedHostShare:
+        return records_.AddSavedRow(row);
       case RowType::kRestoreRecord:
         *record_.mutable_restores() = api::ParseRow<proto::RestoreRecord>(row.value()).restores();
         return;
@@ -130,9 +148,27 @@ class CatalogBuilder {
       case RowType::kPortPlacement:
         if (!fleet_.IsRenumbered(api::ReadNumber(row.key(), 1))) result_.catalog.LoadRow(row.key(), row.value());
         return;
-      default:
+      // AddRestoreHistory and AddKeyTombstones add to these.
+      case RowType::kHistory:
+      case RowType::kIdempotency:
         return result_.catalog.LoadRow(row.key(), fleet_.HasRenumberedPorts() ? RenumberPorts(row) : row.value());
+      // RestorePlacements and QuarantineAssignments correct these.
+      case RowType::kHostPlacement:
+      case RowType::kPendingDelisting:
+      case RowType::kQuarantine:
+      // These belong to the backup's policy or history.
+      case RowType::kHistoryFloor:
+      case RowType::kIdempotencyTags:
+      case RowType::kLogClock:
+      case RowType::kMemberPage:
+      case RowType::kNetworkTransition:
+      case RowType::kReservedIds:
+        return result_.catalog.LoadRow(row.key(), row.value());
     }
+#pragma GCC diagnostic pop
+    throw CommandError(ExitCode::kFailure,
+                       fmt::format("the backup has a row of the unknown type {}, so nothing was restored",
+                                   static_cast<int>(api::GetRowType(row.key()))));
   }
 
   std::string RenumberPorts(const proto::RowChange& row) const {
@@ -144,7 +180,6 @@ class CatalogBuilder {
       }
       return entry.SerializeAsString();
     }
-    if (api::GetRowType(row.key()) != RowType::kIdempotency) return row.value();
     auto entry = api::ParseRow<proto::IdempotencyEntry>(row.value());
     for (proto::OperationResult& operation : *entry.mutable_result()->mutable_operations()) {
       for (Resource& resource : *operation.mutable_resources()) fleet_.RenumberPort(resource);
@@ -220,13 +255,18 @@ class CatalogBuilder {
   // The version describes the installed programs, which a restore does not change.
   void ChooseClusterVersion() {
     const uint32_t saved_version = result_.catalog.GetClusterVersion();
-    if (saved_version < live_.fleet.cluster_version) {
-      result_.catalog.LoadRow(MakeKey(RowType::kClusterVersion),
-                              api::EncodeClusterVersion(live_.fleet.cluster_version));
-    } else if (saved_version > live_.fleet.cluster_version && IsForeign() && live_.fleet.epoch != 0) {
+    // If etcd and the relays are lost, a gateway still proves a raise: `node add` refuses one before it.
+    const bool proves_raise = !IsFleetCurrent() && live_.configured_hosts &&
+                              std::ranges::any_of(*live_.configured_hosts, &proto::Host::is_gateway);
+    const uint32_t live_version = std::max(live_.fleet.cluster_version, proves_raise ? policy::kClusterVersion4 : 0);
+    // An etcd that is older than the backup has only missed the raise. A newer one has returned to an earlier release.
+    const bool may_lack_raise = !IsAsNewAsBackup(live_.fleet.epoch);
+    if (saved_version < live_version) {
+      result_.catalog.LoadRow(MakeKey(RowType::kClusterVersion), api::EncodeClusterVersion(live_version));
+    } else if (saved_version > live_version && !may_lack_raise) {
       throw CommandError(ExitCode::kFailure, fmt::format("the backup has cluster version {} and this cluster {}, so "
                                                          "nothing was restored. Finish the upgrade first",
-                                                         saved_version, live_.fleet.cluster_version));
+                                                         saved_version, live_version));
     }
   }
 
@@ -272,8 +312,7 @@ class CatalogBuilder {
 
   // A poll with `changed_since` must find what the restore changes. Without a current catalog, that may be anything.
   void UpdateTimestamps() {
-    const bool is_catalog_current =
-        IsFleetCurrent() && live_.catalog != nullptr && live_.catalog->GetHeadEpoch() == live_.fleet.epoch;
+    const bool is_catalog_current = IsCatalogCurrent();
     const int64_t now = WallClock::to_time_t(WallClock::now());
     UpdateResources([&](Resource& resource) {
       if (resource.has_project_settings() || resource.has_host()) return;
@@ -303,6 +342,7 @@ class CatalogBuilder {
   Epoch epoch_;
   RestoredCatalog result_{api::Catalog(MakeCatalogOptions())};
   RestoredFleet fleet_{epoch_, result_.notes};
+  RestoredRecords records_{backup_, live_};
   std::vector<Resource> projects_;
   std::vector<Resource> saved_hosts_and_ports_;
   std::vector<Resource> logs_;

@@ -2,8 +2,14 @@
 
 #include <gmock/gmock.h>
 
+#include <random>
+
+#include "cli/backup/catalog_rows.h"
+#include "common/command_error.h"
 #include "control/api/resources/assignment_updates.h"
 #include "control/api/resources/quarantine.h"
+#include "control/api/store/cluster_version_row.h"
+#include "control/api/store/row_keys.h"
 #include "control/sequencer/store_format.h"
 #include "tests/fixtures/api/catalog_client.h"
 
@@ -746,6 +752,182 @@ TEST(RestoredCatalogTest, LocalEditsSurviveImportsFromALaterGeneration) {
     EXPECT_FALSE(cluster.IsValidToken(other.token));
   }
 }
+
+using Rows = std::map<std::string, std::string>;
+
+Rows ListRows(const TestCluster& cluster, api::RowType type) {
+  Rows rows;
+  VisitRows(cluster.catalog, type, [&](std::string_view key, std::string_view value) { rows.emplace(key, value); });
+  return rows;
+}
+
+// The hosts that a query for the project's flow records asks.
+std::set<std::string> ListQueriedHosts(const TestCluster& cluster) {
+  const api::Caller caller{api::kOperatorTenant};
+  const uint64_t project =
+      cluster.catalog.FindResource(caller, proto::Resource::kProjectSettings, cluster.project_id).value().number();
+  std::vector<uint64_t> numbers = cluster.catalog.ListFormerHosts(TenantId{project});
+  for (const auto& [number, port] : FleetState::FromCatalog(cluster.catalog).ports) numbers.push_back(port.host);
+  std::set<std::string> host_ids;
+  for (const proto::Host& host : cluster.catalog.ListHosts()) {
+    if (std::ranges::count(numbers, host.number()) != 0) host_ids.insert(host.host_id());
+  }
+  return host_ids;
+}
+
+TEST(RestoredCatalogTest, KeepsTheHostsThatAProjectHasUsedSinceTheBackup) {
+  TestCluster cluster("own");
+  cluster.AddHost(3);
+  cluster.AddHost(4);
+  const proto::Backup backup = cluster.CreateBackup();
+  cluster.MigratePort(1);
+  cluster.MigratePort(2);
+  cluster.Call(R"(POST /v2.0/ports {"port": {"network_id": "$1", "binding:host_id": "host-3"}})");
+  for (int count = 0; count < 2; ++count) {
+    cluster.Restore(backup);
+    EXPECT_THAT(ListQueriedHosts(cluster), testing::ElementsAre("host-0", "host-1", "host-2", "host-3"));
+  }
+}
+
+TEST(RestoredCatalogTest, AProjectMayHaveUsedEveryHostIfEditsAreLost) {
+  TestCluster cluster("own");
+  const proto::Backup backup = cluster.CreateBackup();
+  cluster.LoseStore();
+  cluster.Restore(backup);
+  cluster.AddHost(3);
+  for (int index = 1; index < 3; ++index) cluster.MigratePort(index);
+  EXPECT_EQ(ListQueriedHosts(cluster).size(), 4);
+  cluster.Restore(backup);
+  EXPECT_EQ(ListQueriedHosts(cluster).size(), 4);
+}
+
+TEST(RestoredCatalogTest, KeepsWhatNovaIsOwedAndWhatRemovedHostsHadCounted) {
+  using enum api::RowType;
+  TestCluster cluster("own");
+  const proto::Backup backup = cluster.CreateBackup();
+  proto::Resource returning_port = cluster.GetPort();
+  proto::Resource other_port;
+  other_port.set_id(api::MakeTestId(77));
+  const Rows rows = {{api::MakeKey(kDeletedInstancePort, uint64_t{77}), other_port.SerializeAsString()},
+                     {api::MakeKey(kEventDigest) + "host-0", "12345678"},
+                     {api::MakeKey(kRemovedHostShare, returning_port.project().number(), uint64_t{0}), "share"}};
+  for (const auto& [key, value] : rows) cluster.catalog.LoadRow(key, value);
+  cluster.catalog.LoadRow(api::MakeKey(kDeletedInstancePort, returning_port.number()),
+                          returning_port.SerializeAsString());
+  cluster.Restore(backup);
+  Rows restored_rows;
+  for (const api::RowType type : {kDeletedInstancePort, kEventDigest, kRemovedHostShare})
+    restored_rows.merge(ListRows(cluster, type));
+  EXPECT_EQ(restored_rows, rows);
+}
+
+TEST(RestoredCatalogTest, RefusesAHigherClusterVersionUnlessEtcdIsOlderThanTheBackup) {
+  TestCluster cluster("own");
+  cluster.catalog.RaiseClusterVersion();
+  const proto::Backup backup = cluster.CreateBackup();
+  cluster.MigratePort(1);
+  LiveCluster live = cluster.Inspect();
+  live.fleet.cluster_version = policy::kPreviousClusterVersion;
+  EXPECT_THROW(cluster.Restore(backup, live), CommandError);
+  live.fleet.epoch = backup.epoch() - 1;
+  cluster.Restore(backup, live);
+  EXPECT_EQ(cluster.catalog.GetClusterVersion(), policy::kClusterVersion);
+}
+
+TEST(RestoredCatalogTest, AConfiguredGatewayKeepsTheClusterVersionInARecovery) {
+  TestCluster cluster("own");
+  cluster.catalog.LoadRow(api::MakeKey(api::RowType::kClusterVersion),
+                          api::EncodeClusterVersion(policy::kPreviousClusterVersion));
+  const proto::Backup backup = cluster.CreateBackup();
+  cluster.LoseStore();
+  LiveCluster live = cluster.Inspect();
+  live.fleet = {};
+  live.configured_hosts.emplace().emplace_back().set_is_gateway(true);
+  cluster.Restore(backup, live);
+  EXPECT_EQ(cluster.catalog.GetClusterVersion(), policy::kClusterVersion4);
+}
+
+TEST_F(RestoredAssignmentsTest, KeepsTheSnatBlocksThatAPortHasGainedSinceTheBackup) {
+  const proto::Backup backup = cluster.CreateBackup();
+  const auto get_blocks = [&] {
+    return cluster.Call("GET /v2.0/ports/$21?fields=snat_blocks&fields=snat_port_count").body;
+  };
+  cluster.Call(R"(PUT /v2.0/ports/$21 {"port": {"snat_port_count": 4096}})");
+  const std::string blocks = get_blocks();
+  const size_t assignment_count = CountAssignments();
+  for (int count = 0; count < 2; ++count) {
+    cluster.Restore(backup);
+    EXPECT_EQ(get_blocks(), blocks);
+    EXPECT_EQ(CountAssignments(), assignment_count);
+  }
+}
+
+class RepeatedRestoreTest : public RestoredAssignmentsTest, public ::testing::WithParamInterface<int> {
+ protected:
+  // Many are refused.
+  void MakeRandomEdits() {
+    const std::vector<std::string> requests = {
+        R"(POST /v2.0/ports {{"port": {{"id": "$4{0}", "network_id": "$1", "binding:host_id": "host-{1}"}}}})",
+        R"(PUT /v2.0/ports/$4{0} {{"port": {{"binding:host_id": "host-{1}"}}}})",
+        R"(PUT /v2.0/ports/$4{0} {{"port": {{"snat_port_count": 2048}}}})",
+        R"(DELETE /v2.0/ports/$4{0})",
+        R"(PUT /v2.0/floatingips/$31 {{"floatingip": {{"port_id": "$4{0}"}}}})",
+        R"(POST /v2.0/security-groups {{"security_group": {{"id": "$5{0}"}}}})",
+        R"(POST /v2.0/security-group-rules {{"security_group_rule": {{"security_group_id": "$5{0}", "direction": "ingress"}}}})",
+        R"(DELETE /v2.0/security-groups/$5{0})",
+        R"(POST /v2.0/address-groups {{"address_group": {{"id": "$6{0}", "addresses": ["10.{1}.0.0/16"]}}}})",
+        R"(POST /v2.0/log/logs {{"log": {{"resource_type": "security_group", "target_id": "$4{0}"}}}})",
+        R"(POST /v1/hosts {{"host": {{"host_id": "host-{1}", "tunnel_address": "127.0.{1}.1:6081", "configured_labels": {{"zone": "z{0}"}}}}}})",
+        R"(PUT /v1/hosts/host-{1} {{"host": {{"zone": "own{0}"}}}})",
+        R"(DELETE /v1/hosts/host-{1})"};
+    for (int count = 0; count < 60; ++count) {
+      const std::string& request = requests[random_() % requests.size()];
+      const auto resource_index = random_() % 4;
+      cluster.Send(api::kTestAdminToken, fmt::format(fmt::runtime(request), resource_index, random_() % 6));
+    }
+  }
+
+  // Without the fields that tell when a resource was last written.
+  std::vector<std::string> ReadVisibleState() {
+    std::vector<std::string> state;
+    for (const char* collection :
+         {"ports", "routers", "floatingips", "security-groups", "address-groups", "log/logs", "subnets"}) {
+      boost::json::value body = boost::json::parse(cluster.Call(fmt::format("GET /v2.0/{}", collection)).body);
+      for (boost::json::value& resource : body.as_object().begin()->value().as_array()) {
+        for (const char* field : {"updated_at", "revision_number"}) resource.as_object().erase(field);
+        state.push_back(boost::json::serialize(resource));
+      }
+    }
+    for (const proto::Host& host : cluster.catalog.ListHosts()) {
+      const std::string labels =
+          cluster.catalog.FindResource({api::kOperatorTenant}, host.number()).value().description();
+      state.push_back(host.SerializeAsString() + labels);
+    }
+    for (const std::string& host_id : ListQueriedHosts(cluster)) state.push_back(host_id);
+    return state;
+  }
+
+ private:
+  std::mt19937 random_{static_cast<uint32_t>(GetParam())};
+};
+
+TEST_P(RepeatedRestoreTest, NeitherAFreshBackupNorARepetitionChangesAnything) {
+  MakeRandomEdits();
+  const proto::Backup backup = cluster.CreateBackup();
+  std::vector<std::string> state = ReadVisibleState();
+  cluster.Restore(backup);
+  EXPECT_EQ(ReadVisibleState(), state);
+
+  MakeRandomEdits();
+  const std::set<std::string> queried_hosts = ListQueriedHosts(cluster);
+  cluster.Restore(backup);
+  EXPECT_THAT(ListQueriedHosts(cluster), testing::IsSupersetOf(queried_hosts));
+  state = ReadVisibleState();
+  cluster.Restore(backup);
+  EXPECT_EQ(ReadVisibleState(), state);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seeds, RepeatedRestoreTest, ::testing::Range(0, 30));
 
 }  // namespace
 }  // namespace epochwall::backup

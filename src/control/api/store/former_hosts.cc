@@ -36,6 +36,10 @@ std::vector<uint64_t> ReadFormerHosts(const RowStore& store, uint64_t project) {
   VisitRowsOfProject(store, project, [&](std::string_view, std::string_view value) {
     for (const uint64_t host : ReadNumbers(value)) hosts.insert(host);
   });
+  if (hosts.erase(kEveryHost) != 0) {
+    for (const uint64_t host : store.GetIndex().List(Index::kProject, Resource::kHost, std::nullopt))
+      hosts.insert(host);
+  }
   return {hosts.begin(), hosts.end()};
 }
 
@@ -49,7 +53,8 @@ std::vector<uint64_t> ListFormerProjects(const RowStore& store, uint64_t host) {
     return project;
   };
   const auto has_host = [&](const std::string& key) {
-    return std::ranges::binary_search(ReadNumbers(store.Find(key).value_or("")), host);
+    const std::vector<uint64_t> hosts = ReadNumbers(store.Find(key).value_or(""));
+    return std::ranges::binary_search(hosts, host) || std::ranges::binary_search(hosts, kEveryHost);
   };
   std::vector<uint64_t> projects;
   for (auto project = find_project_from(0); project; project = find_project_from(*project + 1)) {
@@ -77,7 +82,7 @@ void UpdateFormerHosts(Edit& edit, std::span<const proto::ResourceChange> change
     hosts.insert(stored_hosts.begin(), stored_hosts.end());
     std::string value;
     for (const uint64_t host : hosts) {
-      if (exists(host)) AppendNumber(value, host);
+      if (host == kEveryHost || exists(host)) AppendNumber(value, host);
     }
     edit.SetRow(key, std::move(value));
   }

@@ -8,6 +8,10 @@
 
 namespace epochwall::api {
 
+// In a project's row without an index, this stands for every host. A restore writes it if it cannot tell where the
+// project's ports have run.
+inline constexpr uint64_t kEveryHost = 0;
+
 // Ascending. A deleted host stays until its row gets a new one.
 std::vector<uint64_t> ReadFormerHosts(const RowStore& store, uint64_t project);
 // The projects for which that has `host`.

@@ -1,0 +1,15 @@
+# A disaster recovery lowered the cluster version, and `up` then started no switch
+
+**Found by.** An independent tester (a model).
+
+**Symptom.** With the backup from before the upgrade, `up` got 409 for the gateway before it had started the switches, for which the raise waits.
+
+**Cause.** Without etcd and the relays, nothing told the restore of the raise. `up` registered everything or nothing.
+
+**Fix.** A gateway in the directory proves version 4. `up` registers what the version allows, starts the switches, and registers the rest after the raise.
+
+**Rejected.** Taking a zone as proof: a deployment's `node add` accepts one before the raise, and a wrong raise stops every switch of 0.3.0.
+
+**Cost.** Not fixed: such a recovery still resumes at the backup's version, or at 4, until every switch has reported.
+
+**Test.** `AConfiguredGatewayKeepsTheClusterVersionInARecovery`.

@@ -4,6 +4,8 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/strings/str_replace.h"
+#include "cli/client/neutron_comparison.h"
+#include "cli/client/neutron_quotas.h"
 
 namespace epochwall::client {
 namespace {
@@ -15,6 +17,7 @@ struct Kind {
   Fields copied_fields;
   Fields references;
   Fields dropped_fields;  // The resource is imported without these.
+  std::string path;       // Unless it follows from `singular`.
 };
 
 struct QosBinding {
@@ -51,6 +54,7 @@ std::vector<Kind> ListKinds() {
        {"floating_network_id", "floating_ip_address"},
        {},
        {"qos_policy_id", "dns_name", "port_forwardings"}},
+      {"log", {"name", "resource_type", "event", "enabled"}, {"resource_id", "target_id"}, {}, "log/logs"},
   };
 }
 
@@ -76,121 +80,255 @@ std::string FindObstacle(const json::value& resource) {
   return "";
 }
 
+// One of those with which a group `default` is created.
+bool IsInitialRule(const json::value& rule, const std::string& group_id) {
+  const Fields empty_fields{"protocol", "remote_ip_prefix", "remote_address_group_id", "description", "tags"};
+  return GetText(rule, "security_group_id") == group_id && GetText(rule, "action") == "allow" &&
+         GetText(rule, "remote_group_id") == (GetText(rule, "direction") == "ingress" ? group_id : "") &&
+         std::ranges::none_of(empty_fields, [&](std::string_view field) { return IsSet(rule, field); });
+}
+
+json::object MakeUpdate(const std::string& path, const std::string& singular, json::object fields) {
+  return {{"method", "PUT"},
+          {"path", fmt::format("/v2.0/{}?fields=id", path)},
+          {"body", json::object{{singular, std::move(fields)}}}};
+}
+
 class Converter {
  public:
-  Converter(const CollectionReader& read_source, const CollectionReader& read_destination,
-            const std::set<std::string>& host_ids)
-      : read_source_(read_source), read_destination_(read_destination), host_ids_(host_ids) {}
+  Converter(const CollectionReader& read_source, const NeutronDestination& destination)
+      : read_source_(read_source), destination_(destination) {}
 
   NeutronConversion Convert() && {
+    FindEditedDefaultGroups();
     for (const Kind& kind : ListKinds()) ConvertCollection(kind);
     ConvertRoutes();
     ConvertQosPolicies();
     ConvertQosBindings();
     ConvertQuotas();
     for (const auto& [path, plural] :
-         std::map<std::string, std::string>{{"trunks", "trunks"}, {"rbac-policies", "rbac_policies"}}) {
+         std::map<std::string, std::string>{{"fwaas/firewall_groups", "firewall_groups"},
+                                            {"metering/metering-labels", "metering_labels"},
+                                            {"rbac-policies", "rbac_policies"},
+                                            {"subnetpools", "subnetpools"},
+                                            {"trunks", "trunks"},
+                                            {"vpn/vpnservices", "vpnservices"}}) {
       for (const json::value& resource : read_source_(path, plural))
         result_.omissions.push_back(
             fmt::format("{}/{} is skipped: no {} are imported", path, GetText(resource, "id"), path));
     }
+    for (auto& [project, operations] : result_.operations)
+      std::ranges::stable_sort(operations, {}, &NeutronOperation::phase);
     return std::move(result_);
   }
 
  private:
+  // Neutron's group `default` replaces the destination's, whose deletion would delete these rules and logs.
+  void FindEditedDefaultGroups() {
+    for (const json::value& rule : destination_.read("security-group-rules", "security_group_rules")) {
+      for (const char* const field : {"security_group_id", "remote_group_id"}) {
+        if (const std::string group_id = GetText(rule, field); !group_id.empty() && !IsInitialRule(rule, group_id))
+          group_edits_.emplace(group_id, "rule " + GetText(rule, "id"));
+      }
+    }
+    for (const json::value& log : destination_.read("log/logs", "logs"))
+      group_edits_.emplace(GetText(log, "resource_id"), "log " + GetText(log, "id"));
+  }
+
   void ConvertCollection(const Kind& kind) {
     const std::string plural = kind.singular + "s";
-    const std::string path = absl::StrReplaceAll(plural, {{"_", "-"}});
+    const std::string path = kind.path.empty() ? absl::StrReplaceAll(plural, {{"_", "-"}}) : kind.path;
     const auto is_default_group = [&](const json::value& resource) {
       return kind.singular == "security_group" && GetText(resource, "name") == "default";
     };
-    std::map<std::string, std::string> default_groups;  // By project.
-    for (const json::value& resource : read_destination_(path, plural)) {
-      projects_[GetText(resource, "id")] = GetText(resource, "project_id");
-      if (IsSet(resource, "router:external")) external_networks_.insert(GetText(resource, "id"));
-      if (IsSet(resource, "external_gateway_info"))
-        gateways_[GetText(resource, "id")] = resource.at("external_gateway_info");
-      if (IsSet(resource, "qos_policy_id")) limited_ids_.insert(GetText(resource, "id"));
-      if (is_default_group(resource)) default_groups[GetText(resource, "project_id")] = GetText(resource, "id");
+    std::map<std::string, const json::value*> default_groups;    // By project.
+    std::map<std::string, const json::value*> unmatched_copies;  // By ID.
+    for (const json::value& resource : destination_.read(path, plural)) {
+      const std::string id = GetText(resource, "id");
+      projects_[id] = GetText(resource, "project_id");
+      copies_[id] = unmatched_copies[id] = &resource;
+      if (IsSet(resource, "router:external")) external_networks_.insert(id);
+      if (is_default_group(resource)) default_groups[GetText(resource, "project_id")] = &resource;
     }
     for (const json::value& resource : read_source_(path, plural)) {
       const std::string id = GetText(resource, "id");
-      // The ports of Neutron's gateways and DHCP servers have no counterpart.
+      const std::string subject = fmt::format("{} {}", kind.singular, id);
       const bool is_interface = IsRouterInterface(resource);
-      if (IsSet(resource, "external_gateway_info")) source_gateways_[id] = resource.at("external_gateway_info");
+      unmatched_copies.erase(id);
       if (IsSet(resource, "qos_policy_id") && (kind.singular == "network" || kind.singular == "port")) {
         qos_bindings_.push_back({kind.singular, id, GetText(resource, "qos_policy_id"), is_interface});
       }
-      if (projects_.contains(id) || external_networks_.contains(GetText(resource, "network_id")) ||
+      // The operator creates external networks. The ports of Neutron's gateways and DHCP servers have no counterpart.
+      if (external_networks_.contains(kind.singular == "subnet" ? GetText(resource, "network_id") : id) ||
           (!is_interface && GetText(resource, "device_owner").starts_with("network:")))
         continue;
-      const std::string subject = fmt::format("{} {}", kind.singular, id);
-      std::string obstacle = FindObstacle(resource);
-      if (obstacle.empty()) obstacle = FindBrokenReference(kind, resource);
-      if (obstacle.empty() && is_interface) obstacle = FindBrokenReference({.references = {"device_id"}}, resource);
-      if (!obstacle.empty()) {
-        result_.omissions.push_back(fmt::format("{} is skipped: {}", subject, obstacle));
-        continue;
+      if (kind.singular == "security_group") source_groups_.insert(id);
+      if (copies_.contains(id)) {
+        CompareCopy(kind, resource, subject);
+      } else {
+        const auto replaced = default_groups.find(GetText(resource, "project_id"));
+        const bool replaces_group = is_default_group(resource) && replaced != default_groups.end();
+        if (!TryAddCreate(kind, path, resource, replaces_group ? replaced->second : nullptr)) continue;
       }
-      const std::string project = projects_[id] = GetText(resource, "project_id");
-      std::vector<NeutronOperation>& operations = result_.operations[project];
-      if (const auto replaced = default_groups.find(project);
-          replaced != default_groups.end() && is_default_group(resource)) {
-        operations.push_back({"the removal of the default group " + replaced->second,
-                              {{"method", "DELETE"}, {"path", "/v2.0/security-groups/" + replaced->second}}});
-      }
-      operations.push_back({subject,
-                            {{"method", "POST"},
-                             {"path", fmt::format("/v2.0/{}?fields=id", path)},
-                             {"body", json::object{{kind.singular, ConvertFields(kind, resource, subject)}}}}});
-      if (is_interface)
-        AddRouterAction(GetText(resource, "device_id"), "add_router_interface", {{"port_id", id}},
-                        subject + " as an interface");
-      if (kind.singular == "router" && IsSet(resource, "routes")) routes_[id] = resource.at("routes").as_array();
-      if (kind.singular == "floatingip" && IsSet(resource, "port_id")) AddAssociation(resource);
+      usage_.AddResource(kind.singular, resource);
+      if (is_interface) AddInterface(resource, subject);
+      if (kind.singular == "router") AddGateway(resource);
+      if (kind.singular == "router") routes_[id] = ListMissingItems(resource, "routes", subject);
+      if (kind.singular == "floatingip") AddAssociation(resource, subject);
+      if (kind.singular == "address_group" && copies_.contains(id)) AddMissingAddresses(resource, subject);
     }
-    if (kind.singular == "router") ConvertGateways();
+    for (const auto& [id, copy] : unmatched_copies) {
+      usage_.AddResource(kind.singular, *copy);
+      if (const std::string group_id = GetText(*copy, "security_group_id"); source_groups_.contains(group_id))
+        result_.omissions.push_back(fmt::format("security_group {} keeps rule {}: Neutron lacks it", group_id, id));
+    }
+  }
+
+  bool TryAddCreate(const Kind& kind, const std::string& path, const json::value& resource,
+                    const json::value* replaced_group) {
+    const std::string id = GetText(resource, "id");
+    const std::string subject = fmt::format("{} {}", kind.singular, id);
+    std::string obstacle = FindObstacle(resource);
+    if (obstacle.empty()) obstacle = FindBrokenReference(kind, resource);
+    if (obstacle.empty() && IsRouterInterface(resource))
+      obstacle = FindBrokenReference({.references = {"device_id"}}, resource);
+    const std::string replaced_id = replaced_group == nullptr ? "" : GetText(*replaced_group, "id");
+    if (obstacle.empty() && replaced_group != nullptr && group_edits_.contains(replaced_id)) {
+      obstacle = fmt::format("it would replace the project's group `default` here, which {} refers to",
+                             group_edits_.at(replaced_id));
+    }
+    if (!obstacle.empty()) {
+      result_.omissions.push_back(fmt::format("{} is skipped: {}", subject, obstacle));
+      return false;
+    }
+    const std::string project = projects_[id] = GetText(resource, "project_id");
+    std::vector<NeutronOperation>& operations = result_.operations[project];
+    if (replaced_group != nullptr) {
+      operations.push_back({"the removal of the default group " + replaced_id,
+                            {{"method", "DELETE"},
+                             {"path", "/v2.0/security-groups/" + replaced_id},
+                             {"if_match", "revision_number=" + GetText(*replaced_group, "revision_number")}}});
+    }
+    const bool takes_address = kind.singular == "router" || kind.singular == "floatingip";
+    operations.push_back({subject,
+                          {{"method", "POST"},
+                           {"path", fmt::format("/v2.0/{}?fields=id", path)},
+                           {"body", json::object{{kind.singular, ConvertFields(kind, resource, subject)}}}},
+                          takes_address ? ImportPhase::kPublicAddresses : ImportPhase::kResources});
+    // A create takes an empty list for the default pool.
+    if (GetField(resource, "allocation_pools") == json::array()) {
+      operations.push_back({"the empty allocation_pools of " + subject,
+                            MakeUpdate("subnets/" + id, "subnet", {{"allocation_pools", json::array()}})});
+    }
+    return true;
+  }
+
+  // Null if the destination lacks the resource.
+  const json::value& GetCopiedField(const std::string& id, std::string_view field) const {
+    static const json::value kNull;
+    const auto copy = copies_.find(id);
+    return copy == copies_.end() ? kNull : GetField(*copy->second, field);
+  }
+
+  void NoteDifference(const std::string& subject, std::string_view field, const json::value& source,
+                      const json::value& copy) {
+    result_.omissions.push_back(fmt::format("{} loses {} ({}): its copy has {}", subject, field,
+                                            json::serialize(source), json::serialize(copy)));
+  }
+
+  void CompareCopy(const Kind& kind, const json::value& resource, const std::string& subject) {
+    for (const auto& [field, value] : ConvertFields(kind, resource, subject)) {
+      // A rule is immutable, and the API normalizes its match. Missing addresses are added.
+      const bool is_compared = kind.singular == "security_group_rule"
+                                   ? field == "project_id" || field == "security_group_id"
+                                   : field != "default_rules" && field != "addresses";
+      const json::value& copy = GetCopiedField(GetText(resource, "id"), field);
+      if (is_compared && !IsEquivalent(value, copy)) NoteDifference(subject, field, value, copy);
+    }
+  }
+
+  // The import deletes nothing, so an item that only the copy has is an omission.
+  json::array ListMissingItems(const json::value& resource, std::string_view field, const std::string& subject) {
+    ListDifference difference = CompareLists(GetField(resource, field), GetCopiedField(GetText(resource, "id"), field));
+    if (!difference.extra_items.empty()) {
+      result_.omissions.push_back(
+          fmt::format("{} keeps {} ({}): Neutron lacks them", subject, field, json::serialize(difference.extra_items)));
+    }
+    return std::move(difference.missing_items);
+  }
+
+  void AddMissingAddresses(const json::value& group, const std::string& subject) {
+    json::array addresses = ListMissingItems(group, "addresses", subject);
+    if (addresses.empty()) return;
+    const std::string id = GetText(group, "id");
+    result_.operations[projects_.at(id)].push_back(
+        {"the addition of addresses to " + subject,
+         {{"method", "PUT"},
+          {"path", fmt::format("/v2.0/address-groups/{}/add_addresses?fields=id", id)},
+          {"body", json::object{{"addresses", std::move(addresses)}}}}});
+  }
+
+  void AddInterface(const json::value& port, const std::string& subject) {
+    const std::string id = GetText(port, "id");
+    const std::string router_id = GetText(port, "device_id");
+    const json::value& copied_router_id = GetCopiedField(id, "device_id");
+    if (copied_router_id == port.at("device_id")) return;
+    if (!IsEquivalent(nullptr, copied_router_id) || !projects_.contains(router_id))
+      return NoteDifference(subject, "device_id", port.at("device_id"), copied_router_id);
+    AddRouterAction(router_id, "add_router_interface", {{"port_id", id}}, subject + " as an interface");
   }
 
   // An operation of its own, so that the project keeps the address if the port is skipped.
-  void AddAssociation(const json::value& floating_ip) {
+  void AddAssociation(const json::value& floating_ip, const std::string& subject) {
     const std::string id = GetText(floating_ip, "id");
-    const json::object fields{{"port_id", floating_ip.at("port_id")},
-                              {"fixed_ip_address", floating_ip.at("fixed_ip_address")}};
-    result_.operations[projects_.at(id)].push_back({"the association of floatingip " + id,
-                                                    {{"method", "PUT"},
-                                                     {"path", fmt::format("/v2.0/floatingips/{}?fields=id", id)},
-                                                     {"body", json::object{{"floatingip", fields}}}}});
+    json::object fields;
+    for (const char* const field : {"port_id", "fixed_ip_address"}) fields[field] = GetField(floating_ip, field);
+    if (!GetCopiedField(id, "port_id").is_null()) {
+      for (const auto& [field, value] : fields) {
+        if (!IsEquivalent(value, GetCopiedField(id, field)))
+          NoteDifference(subject, field, value, GetCopiedField(id, field));
+      }
+    } else if (IsSet(floating_ip, "port_id")) {
+      result_.operations[projects_.at(id)].push_back(
+          {"the association of " + subject, MakeUpdate("floatingips/" + id, "floatingip", std::move(fields))});
+    }
   }
 
-  void ConvertGateways() {
-    for (const auto& [router_id, gateway] : source_gateways_) {
-      if (!projects_.contains(router_id)) continue;
-      json::object fields{{"network_id", gateway.at("network_id")}, {"enable_snat", false}};
-      const auto add_operation = [&, &id = router_id](std::string_view name, bool is_deferred) {
-        result_.operations[projects_.at(id)].push_back(
-            {fmt::format("the {} of router {}", name, id),
-             {{"method", "PUT"},
-              {"path", fmt::format("/v2.0/routers/{}?fields=id", id)},
-              {"body", json::object{{"router", json::object{{"external_gateway_info", fields}}}}}},
-             is_deferred});
-      };
-      const auto existing = gateways_.find(router_id);
-      if (existing == gateways_.end()) {
-        add_operation("gateway", /*is_deferred=*/false);
-      } else if (IsSet(existing->second, "enable_snat") || existing->second.at("network_id") != fields["network_id"]) {
-        continue;
-      }
-      if (GetText(gateway, "enable_snat") == "false") continue;
-      json::array addresses;
-      for (const json::value& fixed_ip : gateway.at("external_fixed_ips").as_array()) {
-        if (const std::string address = GetText(fixed_ip, "ip_address"); address.find(':') == std::string::npos)
-          addresses.push_back(json::object{{"ip_address", address}});
-      }
-      fields["enable_snat"] = true;
-      fields["external_fixed_ips"] = std::move(addresses);
-      add_operation("SNAT", /*is_deferred=*/true);
+  void AddGateway(const json::value& router) {
+    const std::string id = GetText(router, "id");
+    const json::value& gateway = GetField(router, "external_gateway_info");
+    const json::value& copy = GetCopiedField(id, "external_gateway_info");
+    if (IsSet(router, "external_gateway_info") && IsSet(gateway, "qos_policy_id")) {
+      result_.omissions.push_back(fmt::format("the gateway of router {} loses qos_policy_id ({}): it is not supported",
+                                              id, GetText(gateway, "qos_policy_id")));
     }
+    const bool has_snat = gateway.is_object() && GetText(gateway, "enable_snat") != "false";
+    json::array addresses;
+    for (const json::value& fixed_ip : has_snat ? gateway.at("external_fixed_ips").as_array() : json::array()) {
+      if (const std::string address = GetText(fixed_ip, "ip_address"); address.find(':') == std::string::npos)
+        addresses.push_back(json::object{{"ip_address", address}});
+    }
+    const bool has_copied_snat = GetText(copy, "enable_snat") == "true";
+    if (copy.is_object() && (GetText(copy, "network_id") != GetText(gateway, "network_id") || has_copied_snat)) {
+      if (GetText(copy, "network_id") != GetText(gateway, "network_id") || !has_snat ||
+          !CompareLists(addresses, copy.at("external_fixed_ips")).missing_items.empty())
+        NoteDifference("router " + id, "external_gateway_info", gateway, copy);
+      return;
+    }
+    if (!gateway.is_object()) return;
+    json::object fields{{"network_id", gateway.at("network_id")}, {"enable_snat", false}};
+    const auto add_operation = [&](std::string_view name, ImportPhase phase) {
+      result_.operations[projects_.at(id)].push_back(
+          {fmt::format("the {} of router {}", name, id),
+           MakeUpdate("routers/" + id, "router", {{"external_gateway_info", fields}}), phase});
+    };
+    if (!copy.is_object()) add_operation("gateway", ImportPhase::kPublicAddresses);
+    if (!has_snat) return;
+    // A router that exists may have ports, for which it would take further addresses.
+    const bool takes_only_own_addresses = !addresses.empty() && !copies_.contains(id);
+    fields["enable_snat"] = true;
+    fields["external_fixed_ips"] = std::move(addresses);
+    add_operation("SNAT", takes_only_own_addresses ? ImportPhase::kPublicAddresses : ImportPhase::kResources);
   }
 
   void AddRouterAction(const std::string& router_id, std::string_view action, json::object body, std::string subject) {
@@ -214,15 +352,20 @@ class Converter {
   // After the networks, which would otherwise all get their project's default policy.
   void ConvertQosPolicies() {
     const std::string path = "qos/policies";
-    for (const json::value& policy : read_destination_(path, "policies"))
+    for (const json::value& policy : destination_.read(path, "policies")) {
       projects_[GetText(policy, "id")] = GetText(policy, "project_id");
+      copies_[GetText(policy, "id")] = &policy;
+      usage_.AddResource("policy", policy);
+      for (const json::value& rule : policy.at("rules").as_array()) copies_[GetText(rule, "id")] = &rule;
+    }
     for (const json::value& policy : read_source_(path, "policies")) {
       const std::string id = GetText(policy, "id");
-      if (!projects_.try_emplace(id, GetText(policy, "project_id")).second) continue;
+      if (projects_.try_emplace(id, GetText(policy, "project_id")).second) usage_.AddResource("policy", policy);
       const std::string subject = "QoS policy " + id;
       std::vector<NeutronOperation>& operations = result_.operations[projects_.at(id)];
       const auto add_create = [&](std::string name, const std::string& target, const Kind& kind,
                                   const json::value& resource) {
+        if (copies_.contains(GetText(resource, "id"))) return CompareCopy(kind, resource, name);
         operations.push_back({std::move(name),
                               {{"method", "POST"},
                                {"path", fmt::format("/v2.0/{}?fields=id", target)},
@@ -241,7 +384,12 @@ class Converter {
 
   void ConvertQosBindings() {
     for (const auto& [kind, id, policy_id, is_interface] : qos_bindings_) {
-      if (!projects_.contains(id) || limited_ids_.contains(id)) continue;
+      if (!projects_.contains(id)) continue;
+      if (const json::value& copy = GetCopiedField(id, "qos_policy_id"); !copy.is_null()) {
+        if (copy.as_string() != policy_id)
+          NoteDifference(kind + " " + id, "qos_policy_id", json::string(policy_id), copy);
+        continue;
+      }
       const auto policy = projects_.find(policy_id);
       if (policy == projects_.end() || is_interface || external_networks_.contains(id)) {
         result_.omissions.push_back(
@@ -251,10 +399,8 @@ class Converter {
       }
       result_.operations[projects_.at(id)].push_back(
           {.subject = fmt::format("the QoS policy of {} {}", kind, id),
-           .request = {{"method", "PUT"},
-                       {"path", fmt::format("/v2.0/{}s/{}?fields=id", kind, id)},
-                       {"body", json::object{{kind, json::object{{"qos_policy_id", policy_id}}}}}},
-           .is_deferred = true,
+           .request = MakeUpdate(fmt::format("{}s/{}", kind, id), kind, {{"qos_policy_id", policy_id}}),
+           .phase = ImportPhase::kLinks,
            .needs_other_project = policy->second != projects_.at(id)});
     }
   }
@@ -294,7 +440,8 @@ class Converter {
     if (IsRouterInterface(resource)) {
       fields.erase("device_id");
       fields["device_owner"] = "network:router_interface";
-    } else if (const std::string host_id = GetText(resource, "binding:host_id"); host_ids_.contains(host_id)) {
+    } else if (const std::string host_id = GetText(resource, "binding:host_id");
+               destination_.host_ids.contains(host_id)) {
       fields["binding:host_id"] = host_id;
     } else if (!host_id.empty()) {
       note_dropped_field("binding:host_id", "that host is not registered");
@@ -302,8 +449,24 @@ class Converter {
     return fields;
   }
 
-  // These come last, because a project may exceed a quota that was lowered.
+  static json::object MakeQuotaUpdate(const std::string& project, json::object limits) {
+    return {
+        {"method", "PUT"}, {"path", "/v2.0/quotas/" + project}, {"body", json::object{{"quota", std::move(limits)}}}};
+  }
+
+  // Neutron's come last, because a project may exceed a quota that was lowered.
   void ConvertQuotas() {
+    std::map<std::string, const json::value*> quotas;  // By project.
+    for (const json::value& quota : destination_.read("quotas", "quotas"))
+      quotas[GetText(quota, "project_id")] = &quota;
+    for (auto& [project, operations] : result_.operations) {
+      json::object limits =
+          usage_.RaiseLimits(project, quotas.contains(project) ? *quotas.at(project) : destination_.default_quota);
+      if (limits.empty() || operations.empty()) continue;
+      operations.insert(operations.begin(),
+                        {"the raise of the quota of project " + project, MakeQuotaUpdate(project, std::move(limits)),
+                         ImportPhase::kPublicAddresses});
+    }
     for (const json::value& quota : read_source_("quotas", "quotas")) {
       json::object limits;
       for (const char* name :
@@ -311,31 +474,28 @@ class Converter {
         if (const json::value* limit = quota.as_object().if_contains(name)) limits[name] = *limit;
       }
       const std::string project = GetText(quota, "project_id");
-      result_.operations[project].push_back({"the quota of project " + project,
-                                             {{"method", "PUT"},
-                                              {"path", "/v2.0/quotas/" + project},
-                                              {"body", json::object{{"quota", std::move(limits)}}}}});
+      result_.operations[project].push_back(
+          {"the quota of project " + project, MakeQuotaUpdate(project, std::move(limits)), ImportPhase::kQuotas});
     }
   }
 
   const CollectionReader& read_source_;
-  const CollectionReader& read_destination_;
-  const std::set<std::string>& host_ids_;
+  const NeutronDestination& destination_;
   absl::flat_hash_map<std::string, std::string> projects_;  // Of each resource that the destination has or gets, by ID.
-  std::map<std::string, json::array> routes_;               // Of the new routers, by ID.
-  std::set<std::string> external_networks_;                 // The destination's.
-  std::map<std::string, json::value> source_gateways_;      // These two by router ID.
-  std::map<std::string, json::value> gateways_;
-  std::vector<QosBinding> qos_bindings_;  // The source's.
-  std::set<std::string> limited_ids_;     // The destination's networks and ports that have a QoS policy.
+  absl::flat_hash_map<std::string, const json::value*> copies_;  // The destination's resources, by ID.
+  std::map<std::string, json::array> routes_;                    // The missing ones, by router ID.
+  std::set<std::string> external_networks_;                      // The destination's.
+  std::set<std::string> source_groups_;
+  std::map<std::string, std::string> group_edits_;  // The first rule or log that a project has added, by group ID.
+  std::vector<QosBinding> qos_bindings_;            // The source's.
+  ImportedUsage usage_;
   NeutronConversion result_;
 };
 
 }  // namespace
 
-NeutronConversion ConvertNeutronResources(const CollectionReader& read_source, const CollectionReader& read_destination,
-                                          const std::set<std::string>& host_ids) {
-  return Converter(read_source, read_destination, host_ids).Convert();
+NeutronConversion ConvertNeutronResources(const CollectionReader& read_source, const NeutronDestination& destination) {
+  return Converter(read_source, destination).Convert();
 }
 
 }  // namespace epochwall::client

@@ -10,11 +10,19 @@
 
 namespace epochwall::client {
 
+// Every project finishes one phase before any starts the next.
+enum class ImportPhase {
+  kPublicAddresses,  // Takes those that the project has in Neutron. Later a router may take any free one.
+  kResources,
+  kLinks,  // Refers to other projects' resources.
+  kQuotas,
+};
+
 struct NeutronOperation {
-  std::string subject;               // Such as "port ID".
-  json::object request;              // An operation of a transaction.
-  bool is_deferred = false;          // It may allocate public addresses, so every project's floating IPs go first.
-  bool needs_other_project = false;  // It is deferred, and would fail in the dry run of its project alone.
+  std::string subject;   // Such as "port ID".
+  json::object request;  // An operation of a transaction.
+  ImportPhase phase = ImportPhase::kResources;
+  bool needs_other_project = false;  // It would fail in the dry run of its project alone.
 };
 
 struct NeutronConversion {
@@ -22,11 +30,18 @@ struct NeutronConversion {
   std::vector<std::string> omissions;
 };
 
-// Returns every resource of a collection under /v2.0/, whose JSON has them in `plural`.
-using CollectionReader = std::function<json::array(const std::string& path, const std::string& plural)>;
+// Returns every resource of a collection under /v2.0/, whose JSON has them in `plural`. The result stays valid, and
+// the same, during a conversion.
+using CollectionReader = std::function<const json::array&(const std::string& path, const std::string& plural)>;
 
-// Leaves out the resources that the destination has. `host_ids` are its hosts.
-NeutronConversion ConvertNeutronResources(const CollectionReader& read_source, const CollectionReader& read_destination,
-                                          const std::set<std::string>& host_ids);
+struct NeutronDestination {
+  CollectionReader read;
+  std::set<std::string> host_ids;
+  json::value default_quota;
+};
+
+// Compares the two clouds. The result has an operation for what the destination lacks, and an omission for each other
+// difference.
+NeutronConversion ConvertNeutronResources(const CollectionReader& read_source, const NeutronDestination& destination);
 
 }  // namespace epochwall::client

@@ -7,6 +7,7 @@
 #include "cli/client/neutron_conversion.h"
 #include "cli/client/output.h"
 #include "cli/cluster/keystone_credentials.h"
+#include "control/api/store/resource_ids.h"
 #include "control/openstack/session.h"
 
 namespace epochwall::client {
@@ -22,15 +23,21 @@ struct ImportOptions : CommandOptions {
 };
 
 // Uses only the marker of a `next` link, whose host may be one behind a proxy.
-json::array ReadSourceCollection(openstack::Session& session, const std::string& path, const std::string& plural) {
+json::array ReadSourceCollection(openstack::Session& session, const std::string& project_id, const std::string& path,
+                                 const std::string& plural) {
   json::array resources;
   for (bool has_next_page = true; has_next_page;) {
     Parameters parameters;
     if (plural != "quotas") parameters.emplace_back("limit", "500");
+    if (plural != "quotas" && !project_id.empty()) parameters.emplace_back("project_id", project_id);
     if (!resources.empty()) parameters.emplace_back("marker", GetText(resources.back(), "id"));
     const HttpResponse response =
         session.Call("network", {"GET", MakeTarget("/v2.0/" + path, parameters)}, kPageTimeout);
     if (response.status == 404 && resources.empty() && plural != "networks") break;  // The extension is not enabled.
+    if (response.status == 403) {
+      throw openstack::ServiceError(fmt::format(
+          "Neutron's list of {} got status 403; FILE needs an admin's credentials, also with --project", path));
+    }
     if (response.status != 200)
       throw openstack::ServiceError(fmt::format("Neutron's list of {} got status {}", path, response.status));
     json::object body = json::parse(response.body).as_object();
@@ -41,27 +48,62 @@ json::array ReadSourceCollection(openstack::Session& session, const std::string&
         std::ranges::any_of(links->as_array(), [](const json::value& link) { return GetText(link, "rel") == "next"; });
     std::ranges::move(page, std::back_inserter(resources));
   }
+  // The list of quotas has no filter.
+  const auto is_of_other_project = [&](const json::value& resource) {
+    return !project_id.empty() && GetText(resource, "project_id") != project_id;
+  };
+  resources.erase(std::remove_if(resources.begin(), resources.end(), is_of_other_project), resources.end());
   return resources;
 }
 
-NeutronConversion ReadClouds(ApiClient& client, const ImportOptions& options) {
-  std::set<std::string> host_ids;
+// Reads each collection once.
+CollectionReader CacheCollections(std::function<json::array(const std::string&, const std::string&)> read) {
+  const auto collections = std::make_shared<std::map<std::string, json::array>>();
+  return
+      [collections, read = std::move(read)](const std::string& path, const std::string& plural) -> const json::array& {
+        if (!collections->contains(path)) collections->emplace(path, read(path, plural));
+        return collections->at(path);
+      };
+}
+
+CollectionReader OpenSource(ApiClient& client, const ImportOptions& options) {
+  // A project that has made no request here has no name here yet.
+  const std::string& project = options.connection.project;
+  const std::string project_id = project.empty() || api::IsProjectId(project) ? project : client.GetProjectId();
+  const auto session =
+      std::make_shared<openstack::Session>(cluster::ReadCloudsFile(options.clouds_file, options.cloud_name));
+  return CacheCollections([=](const std::string& path, const std::string& plural) {
+    return ReadSourceCollection(*session, project_id, path, plural);
+  });
+}
+
+NeutronConversion CompareClouds(const CollectionReader& read_source, ApiClient& client) {
+  NeutronDestination destination;
+  destination.read = CacheCollections([&](const std::string& path, const std::string& plural) {
+    return client.ListUnfiltered({"/v2.0/" + path, "", plural}, {});
+  });
   const json::value hosts = client.Get("/v1/hosts");
-  for (const json::value& host : hosts.at("hosts").as_array()) host_ids.insert(GetText(host, "host_id"));
-  const auto read_destination = [&](const std::string& path, const std::string& plural) {
-    return client.ListUnfiltered({"/v2.0/" + path, "", plural}, {{"fields", "id"},
-                                                                 {"fields", "project_id"},
-                                                                 {"fields", "name"},
-                                                                 {"fields", "router:external"},
-                                                                 {"fields", "qos_policy_id"},
-                                                                 {"fields", "external_gateway_info"}});
+  for (const json::value& host : hosts.at("hosts").as_array()) destination.host_ids.insert(GetText(host, "host_id"));
+  destination.default_quota = client.Get("/v2.0/quotas/operator/default").at("quota");
+  return ConvertNeutronResources(read_source, destination);
+}
+
+// Adds the differences that remain after an import, unless `omissions` has them already.
+void AddRemainingDifferences(NeutronConversion remainder, std::vector<std::string>& omissions) {
+  for (const auto& [project, operations] : remainder.operations) {
+    for (const NeutronOperation& operation : operations) {
+      if (operation.request.at("path").as_string().starts_with("/v2.0/quotas/")) continue;
+      remainder.omissions.push_back(operation.subject + " is skipped: it is missing after the import");
+    }
+  }
+  // Without the value and the reason.
+  const auto get_summary = [](const std::string& text) {
+    return text.substr(0, std::min(text.find(" ("), text.find(": ")));
   };
-  try {
-    openstack::Session session(cluster::ReadCloudsFile(options.clouds_file, options.cloud_name));
-    return ConvertNeutronResources(std::bind_front(ReadSourceCollection, std::ref(session)), read_destination,
-                                   host_ids);
-  } catch (const openstack::ServiceError& error) {
-    throw CommandError(ExitCode::kFailure, error.what());
+  std::set<std::string> summaries;
+  for (const std::string& omission : omissions) summaries.insert(get_summary(omission));
+  for (std::string& omission : remainder.omissions) {
+    if (summaries.insert(get_summary(omission)).second) omissions.push_back(std::move(omission));
   }
 }
 
@@ -144,11 +186,9 @@ void PrintResult(const ImportOptions& options, bool is_committed, size_t resourc
              FormatCount(omissions.size(), "omission"));
 }
 
-void ImportNeutron(ApiClient& client, const ImportOptions& options) {
-  if (!options.connection.project.empty())
-    throw CommandError(ExitCode::kUsage,
-                       "--project does not apply; to import one project, give its credentials in FILE");
-  NeutronConversion conversion = ReadClouds(client, options);
+void ImportNeutron(ApiClient& client, const ImportOptions& options) try {
+  const CollectionReader read_source = OpenSource(client, options);
+  NeutronConversion conversion = CompareClouds(read_source, client);
   Importer importer(client, conversion.omissions);
   size_t resource_count = 0;
   for (auto& [project, operations] : conversion.operations) {
@@ -169,19 +209,24 @@ void ImportNeutron(ApiClient& client, const ImportOptions& options) {
     throw CommandError(ExitCode::kFailure, "nothing was imported; pass --allow-omissions to import the rest");
   }
   try {
-    for (const bool is_deferred : {false, true}) {
+    using enum ImportPhase;
+    for (const ImportPhase phase : {kPublicAddresses, kResources, kLinks, kQuotas}) {
       for (const auto& [project, operations] : conversion.operations) {
         std::vector<NeutronOperation> selected = operations;
-        std::erase_if(selected, [&](const NeutronOperation& each) { return each.is_deferred != is_deferred; });
+        std::erase_if(selected, [&](const NeutronOperation& each) { return each.phase != phase; });
         importer.Commit(std::move(selected));
       }
     }
+    AddRemainingDifferences(CompareClouds(read_source, client), conversion.omissions);
   } catch (const CommandError& error) {
     throw CommandError(ExitCode::kUnavailable,
                        fmt::format("{}; a part may be imported, and a repeat continues", error.what()));
   }
   PrintResult(options, /*is_committed=*/true, importer.created_count(), conversion.omissions);
-  if (has_refused_omissions()) throw CommandError(ExitCode::kUnavailable, "the API refused a part of the resources");
+  if (has_refused_omissions())
+    throw CommandError(ExitCode::kUnavailable, "the copy differs from Neutron in the listed omissions");
+} catch (const openstack::ServiceError& error) {
+  throw CommandError(ExitCode::kFailure, error.what());
 }
 
 }  // namespace

@@ -86,7 +86,7 @@ void ExportPolicy(const ConnectionOptions& options) {
 struct ImportOptions {
   std::string path;
   std::string vpc_id;
-  bool is_strict = false;
+  bool allows_omissions = false;
   std::string name;
   bool is_shared = false;
 };
@@ -94,9 +94,11 @@ struct ImportOptions {
 void ImportAws(const ImportOptions& options) {
   const AwsImport result = ImportAwsSecurityGroups(options.path, options.vpc_id);
   for (const std::string& omission : result.omissions) PrintWarning(omission);
-  if (options.is_strict && !result.omissions.empty()) {
-    throw CommandError(ExitCode::kFailure, "--strict refuses " + FormatCount(result.omissions.size(), "omission"));
+  if (!options.allows_omissions && !result.omissions.empty()) {
+    throw CommandError(ExitCode::kFailure, fmt::format("the file has {}; pass --allow-omissions to convert the rest",
+                                                       FormatCount(result.omissions.size(), "omission")));
   }
+  for (const std::string& omission : result.omissions) fmt::print("# Omitted: {}\n", EscapeText(omission));
   fmt::print("{}", FormatPolicyFile(result.document));
 }
 
@@ -115,7 +117,10 @@ void RegisterImport(CLI::App& app) {
   CLI::App& aws = *group.add_subcommand("aws", "Convert the output of `aws ec2 describe-security-groups`");
   aws.add_option("FILE", options->path, "JSON or YAML; - reads standard input")->required();
   aws.add_option("--vpc", options->vpc_id, "Take only the groups of this VPC")->type_name("ID");
-  aws.add_flag("--strict", options->is_strict, "Fail if any rule cannot be expressed, instead of warning");
+  aws.add_flag("--allow-omissions", options->allows_omissions, "Convert the rest if a rule cannot be expressed");
+  aws.add_flag("--strict")
+      ->description("The default: fail if a rule cannot be expressed")
+      ->excludes("--allow-omissions");
   aws.callback([options] { ImportAws(*options); });
 
   CLI::App& prefixes = *group.add_subcommand("prefixes", "Convert a list of prefixes to an address group");

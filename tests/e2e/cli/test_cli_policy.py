@@ -147,7 +147,12 @@ def test_export_applies_to_another_project(cluster: Cluster, cli: Cli, tmp_path:
     (("prefixes", SHARED_DATA / "cidr/amazon-ipv6.txt", "--name", "amazon"), 0),
 ])
 def test_imported_files_apply(cli: Cli, tmp_path: Path, arguments: tuple[object, ...], omission_count: int) -> None:
+    if omission_count:
+        refusal = cli.cluster.run_command("import", *arguments, check=False)
+        assert (refusal.returncode, refusal.stdout) == (1, "")
+        arguments = (*arguments, "--allow-omissions")
     result = cli.cluster.run_command("import", *arguments)
+    assert result.stdout.count("# Omitted: ") == omission_count
     assert result.stderr.count("is omitted") == omission_count
     path = write_policy(tmp_path, result.stdout)
     assert cli.run_json("apply", "-f", path)["changes"]

@@ -20,7 +20,7 @@ from support.connection import Connection
 from support.deployment import Deployment
 from support.ethernet import get_tap_name, run_adopter, run_ip
 from support.known_issues import check_promise, intermittent_known_issue
-from support.neutron import Neutron
+from support.neutron import Neutron, NeutronImport
 from support.nova import Nova
 from support.openstack_cloud import UNPACKED_ROOT, PASSWORD, Cloud, User
 from support.programs import BUILD_DIRECTORY, run_epochwall
@@ -55,6 +55,13 @@ def nova(cloud: Cloud, cluster: Cluster) -> Nova:
     if not UNPACKED_ROOT.exists():
         pytest.skip("tools/fetch_openstack.sh has not run")
     return Nova(cloud, cluster.admin.ca_file, HOST_IDS)
+
+
+@pytest.fixture(scope="module")
+def neutron(cloud: Cloud) -> Neutron:
+    if not UNPACKED_ROOT.exists():
+        pytest.skip("tools/fetch_openstack.sh has not run")
+    return Neutron(cloud)
 
 
 @pytest.fixture
@@ -296,10 +303,7 @@ def test_nova_boots_migrates_and_deletes_an_instance(cloud: Cloud, cluster: Clus
     assert "neutronclient.common.exceptions" not in cloud.read_log("nova")
 
 
-def test_import_copies_from_neutron(cloud: Cloud, cluster: Cluster, member: User, tmp_path: Path) -> None:
-    if not UNPACKED_ROOT.exists():
-        pytest.skip("tools/fetch_openstack.sh has not run")
-    neutron = Neutron(cloud)
+def test_import_copies_from_neutron(cluster: Cluster, neutron: Neutron, member: User, tmp_path: Path) -> None:
     neutron.write_clouds_file(tmp_path / "clouds.yaml")
 
     def create(kind: str, **fields: Any) -> str:
@@ -375,6 +379,115 @@ def test_import_copies_from_neutron(cloud: Cloud, cluster: Cluster, member: User
     gateways = [call("GET", router_path)["router"]["external_gateway_info"] for call in (neutron.call, api.call)]
     assert len({(each["enable_snat"], each["external_fixed_ips"][0]["ip_address"]) for each in gateways}) == 1
     assert api.call("GET", f"/v2.0/quotas/{member.project_id}")["quota"]["port"] == 1
+
+
+@pytest.fixture(scope="module")
+def public_network_id(cluster: Cluster, neutron: Neutron) -> str:
+    network_id = neutron.create_resource("network", **{"router:external": True})["id"]
+    cluster.admin.create_resource("network", id=network_id, **{"router:external": True})
+    for create_resource in (neutron.create_resource, cluster.admin.create_resource):
+        create_resource("subnet", network_id=network_id, cidr="198.51.100.0/24", ip_version=4)
+    return network_id
+
+
+@pytest.fixture
+def project_import(cluster: Cluster, neutron: Neutron, member: User, tmp_path: Path) -> NeutronImport:
+    return NeutronImport(neutron, cluster, member.project_id, tmp_path / "clouds.yaml")
+
+
+def test_import_leaves_each_router_its_snat_address(cloud: Cloud, cluster: Cluster, neutron: Neutron,
+                                                    public_network_id: str, tmp_path: Path) -> None:
+    """The first project needs a second address, and the other has the lowest."""
+    large, small = (NeutronImport(neutron, cluster, project_id, tmp_path / "clouds.yaml")
+                    for project_id in sorted(cloud.create_project() for _ in range(2)))
+    network_id, _ = large.create_routed_network(public_network_id, "198.51.100.3")
+    neutron.call("POST", "/v2.0/ports", {"ports": [
+        {"project_id": large.project_id, "network_id": network_id, "security_groups": []}] * 64})
+    _, router_id = small.create_routed_network(public_network_id, "198.51.100.2")
+    cluster.run_command("import", "neutron", tmp_path / "clouds.yaml", "--allow-omissions")
+    gateway = cluster.admin.get_resource("router", router_id)["external_gateway_info"]
+    assert [fixed_ip["ip_address"] for fixed_ip in gateway["external_fixed_ips"]] == ["198.51.100.2"]
+
+
+def test_import_copies_logs_and_empty_pools(project_import: NeutronImport, public_network_id: str) -> None:
+    neutron, admin = project_import.neutron, project_import.cluster.admin
+    policy_id = neutron.call("POST", "/v2.0/qos/policies", {
+        "policy": {"project_id": project_import.project_id}})["policy"]["id"]
+    network_id, router_id = project_import.create_routed_network(public_network_id, "198.51.100.240",
+                                                                 qos_policy_id=policy_id)
+    subnet_id = project_import.create_resource("subnet", network_id=network_id, ip_version=4, cidr="10.1.0.0/24")
+    neutron.call("PUT", get_path("subnet", subnet_id), {"subnet": {"allocation_pools": []}})
+    log = neutron.call("POST", "/v2.0/log/logs", {"log": {
+        "project_id": project_import.project_id, "resource_type": "security_group", "event": "DROP",
+        "resource_id": project_import.create_resource("security_group")}})["log"]
+
+    [omission] = project_import.run_import("--allow-omissions")
+    assert f"router {router_id} loses qos_policy_id" in omission
+    assert admin.get_resource("subnet", subnet_id)["allocation_pools"] == []
+    copy = admin.call("GET", f"/v2.0/log/logs/{log['id']}")["log"]
+    assert (copy["resource_id"], copy["event"]) == (log["resource_id"], "DROP")
+
+
+def test_repeated_import_adds_what_is_missing_and_lists_other_differences(project_import: NeutronImport,
+                                                                          public_network_id: str) -> None:
+    neutron, admin = project_import.neutron, project_import.cluster.admin
+    network_id, router_id = project_import.create_routed_network(public_network_id, "198.51.100.241")
+    port_id = project_import.create_resource("port", network_id=network_id)
+    floating_ip_id = project_import.create_resource("floatingip", floating_network_id=public_network_id,
+                                                    floating_ip_address="198.51.100.242")
+    group_id = project_import.create_resource("address_group", addresses=["10.8.0.0/16"])
+    policy_path = "/v2.0/qos/policies/" + neutron.call("POST", "/v2.0/qos/policies", {
+        "policy": {"project_id": project_import.project_id}})["policy"]["id"]
+    assert project_import.run_import() == []
+
+    routes = [{"destination": "172.16.0.0/16", "nexthop": "10.0.0.9"}]
+    neutron.call("PUT", get_path("router", router_id), {"router": {"routes": routes}})
+    neutron.call("PUT", get_path("floatingip", floating_ip_id), {"floatingip": {"port_id": port_id}})
+    neutron.call("PUT", get_path("address_group", group_id) + "/add_addresses", {"addresses": ["10.9.0.0/16"]})
+    neutron.call("POST", policy_path + "/bandwidth_limit_rules", {"bandwidth_limit_rule": {"max_kbps": 5}})
+    assert project_import.run_import() == []
+    assert admin.get_resource("router", router_id)["routes"] == routes
+    assert admin.get_resource("floatingip", floating_ip_id)["port_id"] == port_id
+    assert admin.get_resource("address_group", group_id)["address_count"] == 2
+    assert len(admin.call("GET", policy_path)["policy"]["rules"]) == 1
+
+    history_path = f"/v1/history?project_id={project_import.project_id}"
+    history = admin.call("GET", history_path)["history"]
+    assert project_import.run_import() == []
+    assert admin.call("GET", history_path)["history"] == history
+
+    rule = neutron.call("GET", f"/v2.0/security-group-rules?project_id={project_import.project_id}")[
+        "security_group_rules"][0]
+    neutron.call("DELETE", get_path("security_group_rule", rule["id"]))
+    neutron.call("PUT", get_path("port", port_id), {"port": {"security_groups": []}})
+    kept_rule, lost_groups = project_import.run_import(exit_code=1)
+    assert f"keeps rule {rule['id']}" in kept_rule and f"port {port_id} loses security_groups" in lost_groups
+
+
+@pytest.mark.parametrize("field", ["security_group_id", "remote_group_id", None])
+def test_import_replaces_only_an_unedited_default_group(project_import: NeutronImport, member: User,
+                                                        field: str | None) -> None:
+    project_import.create_resource("network", mtu=1400)  # Also creates the group `default`.
+    api = connect(project_import.cluster, member.token)
+    [default_group] = api.call("GET", "/v2.0/security-groups?name=default")["security_groups"]
+    fields = {"security_group_id": api.create_resource("security_group")["id"], "protocol": "tcp"}
+    rule = api.create_resource("security_group_rule", direction="ingress",
+                               **(fields | {field: default_group["id"]} if field else fields))
+    omissions = project_import.run_import("--allow-omissions")
+    assert (rule["id"] in omissions[0]) if field else omissions == []
+    api.get_resource("security_group_rule", rule["id"])
+    assert api.request("GET", get_path("security_group", default_group["id"])).status == (200 if field else 404)
+
+
+def test_import_raises_a_quota_that_is_too_low(project_import: NeutronImport) -> None:
+    quota_path = f"/v2.0/quotas/{project_import.project_id}"
+    project_import.cluster.admin.call("PUT", quota_path, {"quota": {"network": 1, "rules_per_security_group": 1}})
+    project_import.neutron.call("PUT", quota_path, {"quota": {"network": 5}})
+    for _ in range(2):
+        project_import.create_resource("network", mtu=1400)
+    assert project_import.run_import() == []
+    assert project_import.cluster.admin.call("GET", quota_path + "/details")["quota"]["network"] == {
+        "limit": 5, "used": 2, "reserved": 0}
 
 
 @intermittent_known_issue

@@ -5,6 +5,7 @@ from pathlib import Path
 from typing import Any
 
 from .api import Json, get_path
+from .cluster import Cluster
 from .openstack_cloud import UNPACKED_ROOT, Cloud
 
 # Neutron's migrations do not support SQLite.
@@ -21,7 +22,7 @@ class Neutron:
         self.cloud = cloud
         self.url = f"http://{cloud.address}:9696"
         cloud.write_config("neutron", {
-            "DEFAULT": {"bind_host": cloud.address, "core_plugin": "ml2", "service_plugins": "router,qos",
+            "DEFAULT": {"bind_host": cloud.address, "core_plugin": "ml2", "service_plugins": "router,qos,log",
                         "transport_url": "fake:/", "api_workers": 0, "rpc_workers": 0, "state_path": cloud.directory,
                         "notify_nova_on_port_status_changes": False, "notify_nova_on_port_data_changes": False,
                         "api_paste_config": next(UNPACKED_ROOT.glob("**/neutron*/api-paste.ini"))},
@@ -42,3 +43,33 @@ class Neutron:
 
     def create_resource(self, kind: str, **fields: Any) -> Json:
         return self.call("POST", get_path(kind), {kind: fields})[kind]
+
+
+class NeutronImport:
+    """Creates the resources of one project in Neutron, and imports them."""
+
+    def __init__(self, neutron: Neutron, cluster: Cluster, project_id: str, clouds_file: Path) -> None:
+        self.neutron = neutron
+        self.cluster = cluster
+        self.project_id = project_id
+        self.clouds_file = clouds_file
+        neutron.write_clouds_file(clouds_file)
+
+    def create_resource(self, kind: str, **fields: Any) -> str:
+        return self.neutron.create_resource(kind, project_id=self.project_id, **fields)["id"]
+
+    def create_routed_network(self, public_network_id: str, snat_address: str, **gateway: Any) -> tuple[str, str]:
+        """Return the IDs of the network and its router."""
+        network_id = self.create_resource("network", mtu=1400)
+        subnet_id = self.create_resource("subnet", network_id=network_id, ip_version=4, cidr="10.0.0.0/24")
+        router_id = self.create_resource("router", external_gateway_info={
+            "network_id": public_network_id, "external_fixed_ips": [{"ip_address": snat_address}], **gateway})
+        self.neutron.call("PUT", get_path("router", router_id) + "/add_router_interface", {"subnet_id": subnet_id})
+        return network_id, router_id
+
+    def run_import(self, *options: str, exit_code: int = 0) -> list[str]:
+        """Return the omissions."""
+        result = self.cluster.run_command("import", "neutron", self.clouds_file, "--project", self.project_id, "--json",
+                                          *options, check=False)
+        assert result.returncode == exit_code, result.stdout + result.stderr
+        return json.loads(result.stdout)["omissions"]

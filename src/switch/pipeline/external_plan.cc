@@ -41,6 +41,12 @@ Slot FindAdmittingEntry(const Core& core, const OutboundPacket& packet, const co
   return answers_challenge ? sent_syn : kNoSlot;
 }
 
+// A port with address pairs has a `link`, once it has been written at cluster version 4, as every claim does.
+bool HasFixedIp(const policy::Port& port, const IpAddress& address) {
+  return !port.link || std::ranges::count(std::span(port.addresses).first(port.link->fixed_ip_count), address,
+                                          &IpPrefix::address) != 0;
+}
+
 PacketDisposition PlanOpen(const Core& core, const OutboundPacket& packet, VerdictUse use, ExternalPlan& plan) {
   const LocalPort& port = *packet.port;
   const packet::Tuple& tuple = packet.ip.tuple;
@@ -48,9 +54,10 @@ PacketDisposition PlanOpen(const Core& core, const OutboundPacket& packet, Verdi
   if (!port.policy->OwnsAddress(tuple.source)) return HoldUntilFirstLease(core, {DropReason::kSpoofedSource});
   plan.verdict = Classify(core.context, port, tuple, plan.assignment, /*is_initiator=*/true, use);
   if (!plan.verdict.IsAllowed()) return HoldUntilFirstLease(core, plan.verdict.GetDenial());
-  // Replies go to the address's active owner, and two hosts must not choose from one block.
+  // Replies go to the address's active owner, and only one port's table can show which of a block's ports are in use.
   const policy::Port* const owner = port.scope->FindPortByAddress(port.network, tuple.source);
-  const bool can_use_block = packet::HasTranslatablePort(tuple) && owner != nullptr && owner->id == port.id;
+  const bool can_use_block = packet::HasTranslatablePort(tuple) && owner != nullptr && owner->id == port.id &&
+                             HasFixedIp(*port.policy, tuple.source);
   return can_use_block || !FindAssignment(port, plan.assignment)->IsBlock()
              ? kForward
              : HoldUntilFirstLease(core, {DropReason::kNoAssignment});

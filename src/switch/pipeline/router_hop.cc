@@ -30,6 +30,32 @@ packet::PacketBuilder MakeErrorBuilder(const LocalPort& port, const packet::Tupl
   return {route ? route->source_interface->address : tuple.destination, tuple.source};
 }
 
+// A new connection would otherwise inherit the translation of a closed one, or of an abandoned SYN, on its tuple.
+// Returns whether it has deleted an entry.
+bool DeleteSupersededTranslation(Core& core, const OutboundPacket& packet, const conntrack::SlotList& slots) {
+  const IpPacket& ip = packet.ip;
+  if (!ip.IsSyn() || ip.fragment == FragmentKind::kLater) return false;
+  const conntrack::Table& table = core.context.table;
+  const Slot first_slot = FindExternalEntry(table, slots);
+  if (first_slot == kNoSlot) return false;
+  const PortId used_number = table.GetEntry(first_slot).remote_port;
+  const policy::Assignment* const used = FindAssignment(*packet.port, used_number);
+  if (used == nullptr || !used->IsBlock()) return false;
+  const policy::Assignment* const preferred = FindOutboundAssignment(MakeReceiverQuery(*packet.port, ip.tuple));
+  if (preferred == nullptr || (preferred->IsBlock() && !used->is_draining)) return false;
+  const FlowSlots flow = table.SelectFlow(slots, used_number);
+  const Slot connection = flow[EntryType::kConnection];
+  const Slot sent_syn = flow[EntryType::kSentSyn];
+  if (flow[EntryType::kReceivedSyn] != kNoSlot || (connection != kNoSlot && !IsClosed(table.GetEntry(connection))) ||
+      (sent_syn != kNoSlot && table.GetEntry(sent_syn).syn.sequence == ip.tcp_sequence)) {
+    return false;
+  }
+  for (const Slot slot : {sent_syn, connection}) {
+    if (slot != kNoSlot) core.tracker.DeleteEntry(*packet.port, slot, CloseReason::kReplaced);
+  }
+  return true;
+}
+
 }  // namespace
 
 bool IsRouted(const Context& context, const LocalPort& port, PortId remote_port, const FlowSlots& flow) {
@@ -55,6 +81,10 @@ bool IsEchoToRouter(const LocalPort& port, const packet::Tuple& tuple) {
 }
 
 bool Outbound::TryProcessAtGateway(const OutboundPacket& packet, const conntrack::SlotList& slots) {
+  if (DeleteSupersededTranslation(core_, packet, slots)) {
+    ProcessSlowPath(packet);
+    return true;
+  }
   const PortId assignment = SelectAssignment(core_.context, packet, slots);
   if (assignment == PortId{}) return false;
   LocalPort& port = *packet.port;

@@ -85,6 +85,43 @@ TEST_P(SnatTest, FloatingIpTakesOnlyNewConnections) {
   ExpectUnchanged(before);
 }
 
+TEST_P(SnatTcpTest, NewConnectionOnAFinishedTupleUsesTheFloatingIp) {
+  AddBlock();
+  ExternalFlow closed = MakeFlow(1), unanswered = MakeFlow(2), open = MakeFlow(3);
+  ASSERT_TRUE(ConnectOutbound(closed) && PassesOutbound(closed, packet::kTcpRst));
+  ASSERT_TRUE(PassesOutbound(unanswered, kTcpSyn) && ConnectOutbound(open));
+  AddFloatingIp();
+  const auto get_syn_source = [&](const ExternalFlow& flow, uint32_t sequence) {
+    SendFromVm(PacketBuilder(flow.vm.address, flow.peer.address)
+                   .BuildTcp({flow.vm.l4_port, flow.peer.l4_port, kTcpSyn, sequence}));
+    return packet::ParseIpPacket(TakePackets(kExternalPort).at(0)).value().tuple.source;
+  };
+  EXPECT_EQ(get_syn_source(closed, 500), floating_address);
+  EXPECT_NE(get_syn_source(unanswered, 0), floating_address) << "a retransmission keeps its translation";
+  EXPECT_EQ(get_syn_source(unanswered, 500), floating_address);
+  EXPECT_NE(get_syn_source(open, 500), floating_address) << "a stray SYN ends no connection";
+  ExpectUnchanged(open);
+}
+
+TEST_P(SnatTest, AddressPairDoesNotUseAnotherPortsBlock) {
+  AddBlock();
+  const std::string block_address = std::exchange(vm.address, "10.0.0.7");
+  proto::Change change = vm.PutPort();
+  change.mutable_put_port()->add_addresses(policy::testing::ParsePrefix(block_address).Encode());
+  change.mutable_put_port()->set_mac_address(std::string(6, '\x02'));
+  proto::PortLink& link = *change.mutable_put_port()->mutable_link();
+  link.set_device_name("tap1");
+  link.set_fixed_ip_count(1);
+  fleet.Commit(1, {change});
+  vm.address = block_address;
+  ExternalFlow flow = MakeFlow();
+  EXPECT_FALSE(PassesOutbound(flow, kTcpSyn, 2500ms));
+  EXPECT_EQ(CountDrops(DropReason::kNoAssignment), 1);
+  link.set_fixed_ip_count(2);
+  fleet.Commit(1, {change});
+  EXPECT_TRUE(ConnectOutbound(flow));
+}
+
 TEST_P(SnatTest, PortIsReusedOnlyOnceEveryHolderHasDeletedItsConnection) {
   AddBlock(1);
   ExternalFlow first = MakeFlow(1), second = MakeFlow(2);

@@ -32,7 +32,7 @@ std::vector<Line> SplitLines(const std::string& contents, uint64_t first_sequenc
       if (damaged != nullptr) damaged->max_sequence = *sequence - 1;
       lines.push_back({text, *sequence, /*is_damaged=*/false, *sequence});
     } else if (damaged != nullptr) {
-      damaged->text = {damaged->text.data(), text.data() + text.size()};
+      damaged->text = std::string_view(damaged->text.data(), damaged->text.size() + 1 + text.size());
     } else {
       lines.push_back(
           {text, lines.empty() ? first_sequence : lines.back().sequence + 1, /*is_damaged=*/true, UINT64_MAX});

@@ -107,7 +107,7 @@ def test_dry_run_does_not_undo_a_concurrent_edit(tenant: Tenant, edited_kind: st
     old_group_id, new_group_id = tenant.create_security_group("old"), tenant.create_security_group("new")
     old_rule_id = tenant.create_rule(old_group_id, protocol="tcp", dst_port=80)
     tenant.create_rule(new_group_id, protocol="tcp", dst_port=80)
-    connection = Connection(*(tenant.create_vm(index, [old_group_id]) for index in (0, 1))).open()
+    connection = Connection(tenant.create_vm(0, [old_group_id]), tenant.create_vm(1, [old_group_id])).open()
 
     def build_rule_creation(dst_port: int) -> tuple[str, str, Json]:
         return "POST", "/v2.0/security-group-rules", {"security_group_rule": {

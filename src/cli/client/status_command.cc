@@ -6,6 +6,7 @@
 #include <set>
 #include <thread>
 
+#include "absl/strings/match.h"
 #include "cli/client/command.h"
 #include "cli/client/commands.h"
 #include "cli/client/output.h"
@@ -41,7 +42,10 @@ class StatusReport {
     const std::string name = GetText(health, "controller");
     controllers_[name] = true;
     // A controller that is cut off from etcd cannot learn that it has been replaced.
-    const bool is_replaced = health.at("active").as_bool() && !head_writer.empty() && name != head_writer;
+    // While etcd is out of space, each is active in order to serve reads.
+    const bool is_replaced = health.at("active").as_bool() &&
+                             !absl::StrContains(GetText(health, "problem"), "out of disk space") &&
+                             !head_writer.empty() && name != head_writer;
     const std::string problem =
         is_replaced ? "has not learned from etcd that " + head_writer + " has replaced it" : GetText(health, "problem");
     if (!problem.empty()) AddProblem(name, "control_plane", problem);
@@ -84,6 +88,23 @@ class StatusReport {
     active_controller_ = head_writer;
     active_endpoint_index_ = standby - responses.begin();
     can_query_switches_ = true;
+  }
+
+  // The endpoints may name only some controllers, which then report on their links to the others.
+  void AddUnlistedControllers(const std::vector<HttpResponse>& responses) {
+    // An endpoint that has not answered is a problem already, and has no name.
+    if (std::ranges::count(responses, 200, &HttpResponse::status) != std::ssize(responses)) return;
+    std::map<std::string, bool> peers;
+    for (const HttpResponse& response : responses) {
+      const json::value health = json::parse(response.body);
+      const json::value* const controllers = health.as_object().if_contains("controllers");
+      if (controllers == nullptr) continue;
+      for (const json::value& peer : controllers->as_array()) {
+        if (const json::value* const is_reachable = peer.as_object().if_contains("reachable"))
+          peers[GetText(peer, "name")] |= is_reachable->as_bool();
+      }
+    }
+    controllers_.merge(peers);
   }
 
   // Links reopen at different times, so each query may miss another relay.
@@ -317,6 +338,7 @@ StatusReport QueryControllers(ApiClient& client, const ConnectionOptions& option
   for (size_t index = 0; index < responses.size(); ++index)
     report.AddController(index, client.endpoints()[index], responses[index], head_writer, directory);
   report.AddUnlistedActiveController(responses, head_writer);
+  report.AddUnlistedControllers(responses);
   return report;
 }
 

@@ -151,7 +151,7 @@ void Controller::HandleClientRequest(SharedRequest request, HttpServer::Responde
     return respond(api::MakeUnauthorizedResponse());
   if (IsRemovalRequest(*request)) return node_removal_.Serve(*request, std::move(respond));
   store_.FetchMemberStatuses([this, respond = std::move(respond)](const EtcdStore::MemberStatuses& statuses) {
-    respond(DescribeHealth(daemon_, sequencer_.log(), statuses, certificate_monitor_, token_fingerprint_));
+    respond(DescribeHealth(daemon_, sequencer_.log(), statuses, certificate_monitor_, token_fingerprint_, router_));
   });
 }
 

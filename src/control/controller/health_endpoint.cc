@@ -67,7 +67,8 @@ void WriteHealthMetrics(sequencer::ReplicatedLog& log, MetricsWriter& writer) {
 bool IsHealthRequest(const HttpRequest& request) { return request.method == "GET" && request.target == "/v1/health"; }
 
 HttpResponse DescribeHealth(Daemon& daemon, sequencer::ReplicatedLog& log, const EtcdStore::MemberStatuses& statuses,
-                            const CertificateMonitor& certificates, uint64_t token_fingerprint) {
+                            const CertificateMonitor& certificates, uint64_t token_fingerprint,
+                            const RequestRouter& router) {
   const Instant now = BootClock::now();
   json::object body{{"controller", daemon.config().name()},
                     {"active", log.IsActive()},
@@ -79,8 +80,10 @@ HttpResponse DescribeHealth(Daemon& daemon, sequencer::ReplicatedLog& log, const
                     {"token_fingerprint", token_fingerprint},
                     {"etcd_members", ListEtcdMembers(daemon.config().controller(), statuses, certificates)}};
   json::array& controllers = body["controllers"].emplace_array();
-  for (const auto& peer : daemon.config().controller().controllers())
-    controllers.push_back(json::object{{"name", peer.name()}});
+  for (const auto& peer : daemon.config().controller().controllers()) {
+    const bool is_reachable = peer.name() == daemon.config().name() || !router.IsControllerSilent(peer.name());
+    controllers.push_back(json::object{{"name", peer.name()}, {"reachable", is_reachable}});
+  }
   if (log.IsActive()) {
     body["epoch"] = log.replicator().committed_epoch();
     body["relays"] = ListRelays(log.replicator(), certificates, now);

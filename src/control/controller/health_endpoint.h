@@ -4,6 +4,7 @@
 #include "common/daemon.h"
 #include "control/controller/certificate_monitor.h"
 #include "control/controller/etcd_store.h"
+#include "control/controller/request_router.h"
 #include "control/sequencer/replicated_log.h"
 
 namespace epochwall::controller {
@@ -15,6 +16,7 @@ void WriteHealthMetrics(sequencer::ReplicatedLog& log, MetricsWriter& writer);
 
 bool IsHealthRequest(const HttpRequest& request);
 HttpResponse DescribeHealth(Daemon& daemon, sequencer::ReplicatedLog& log, const EtcdStore::MemberStatuses& statuses,
-                            const CertificateMonitor& certificates, uint64_t token_fingerprint);
+                            const CertificateMonitor& certificates, uint64_t token_fingerprint,
+                            const RequestRouter& router);
 
 }  // namespace epochwall::controller

@@ -4,13 +4,16 @@ import json
 import ssl
 import subprocess
 import threading
+from collections.abc import Callable
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
+from typing import Any
 
 import pytest
 
 from support.cluster import Cluster
 from support.programs import run_epochwall
+from support.waiting import wait_until
 
 
 def test_status_finds_the_active_controller_through_any_one_endpoint(cluster: Cluster) -> None:
@@ -20,6 +23,19 @@ def test_status_finds_the_active_controller_through_any_one_endpoint(cluster: Cl
             "OS_ENDPOINT": url, "OS_CACERT": cluster.admin.ca_file, "OS_TOKEN": cluster.admin.token})
         report = json.loads(result.stdout)
         assert report["active_controller"] and report["switches"]["host_count"] == len(cluster.get_nodes("switch"))
+
+
+def test_status_through_one_endpoint_reports_the_other_controllers(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    cluster.kill_nodes("controller-2")
+
+    def fetch_controllers() -> Any:
+        return json.loads(run_epochwall("status", "--json", check=False, environment={
+            "OS_ENDPOINT": cluster.admin.urls[0], "OS_CACERT": cluster.admin.ca_file,
+            "OS_TOKEN": cluster.admin.token}).stdout)["controllers"]
+
+    expected = {"controller-0": True, "controller-1": True, "controller-2": False}
+    wait_until(lambda: fetch_controllers() == expected, "status names controller-2")
 
 
 @pytest.mark.parametrize("is_link_reopened", [True, False])

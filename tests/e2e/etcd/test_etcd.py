@@ -129,7 +129,10 @@ def test_a_member_without_disk_space_can_be_removed(small_disk: Path, start_clus
     with open(small_disk / "filler", "wb") as filler:
         os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(small_disk).free - (100 << 20))
     wait_until(lambda: try_create_network(cluster).status == 507, "etcd-0 has raised its alarm")
-    if not is_running:
+    if is_running:
+        wait_until(lambda: cluster.run_command("status", check=False).stdout.count("out of disk space") == 3,
+                   "status gives each controller's own problem")
+    else:
         cluster.kill_nodes("etcd-0")
 
     assert "out of space on etcd-0" in cluster.run_command("node", "remove", "controller-0", "--timeout", 3,

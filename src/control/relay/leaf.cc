@@ -422,6 +422,7 @@ void Leaf::SelectUpstream(Instant now) {
   upstream_ = best_link;
   ack_requested_at_.reset();
   if (upstream_ == LinkId::kNone) return;
+  transport_.SetPrimaryLink(upstream_);
   ++upstream_count_;
   spdlog::info("the upstream relay is {}", GetUpstreamName());
 }

@@ -41,6 +41,8 @@ class LinkTransport {
   virtual Duration GetRoundTripTime(LinkId /*link*/) { return {}; }
   // Whether the network is slow to deliver what was sent, as opposed to the peer being slow to read it.
   virtual bool IsNetworkSlow(LinkId /*link*/) { return false; }
+  // Of the links that this end has opened, the one that carries its leases. Only it is worth redundant packets.
+  virtual void SetPrimaryLink(LinkId /*link*/) {}
   // The peer has set ControlMessage.reads_compressed_messages.
   virtual void AllowCompression(LinkId /*link*/) {}
 };

@@ -132,6 +132,10 @@ Duration LinkDriver::GetMaxRoundTripTime() const {
 
 bool LinkDriver::IsNetworkSlow(LinkId link) { return repeater_ && repeater_->HasOverdueBytes(link); }
 
+void LinkDriver::SetPrimaryLink(LinkId link) {
+  if (repeater_) repeater_->set_primary_link(link);
+}
+
 void LinkDriver::WriteMetrics(MetricsWriter& writer) const {
   if (repeater_) repeater_->WriteMetrics(writer);
 }

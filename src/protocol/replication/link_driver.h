@@ -48,6 +48,7 @@ class LinkDriver final : public LinkTransport {
   void Close(LinkId link) override;
   Duration GetRoundTripTime(LinkId link) override;
   bool IsNetworkSlow(LinkId link) override;
+  void SetPrimaryLink(LinkId link) override;
   Duration GetMaxRoundTripTime() const;
   void WriteMetrics(MetricsWriter& writer) const;
 

@@ -172,7 +172,11 @@ void LinkRepeater::SendDatagrams() {
     Link* const state = FindLink(link);
     if (state == nullptr) continue;
     if (state->stream.HasOverdueBytes(now)) state->stream.AcknowledgeBytes(state->tcp->GetAcknowledgedByteCount());
-    if (state->peer.port != 0) SendToPeer(*state, state->stream.TakeDatagrams(now));
+    if (state->is_connecting_end && primary_link_ != LinkId::kNone && link != primary_link_) {
+      state->stream.DiscardAnswer();
+    } else if (state->peer.port != 0) {
+      SendToPeer(*state, state->stream.TakeDatagrams(now));
+    }
     state->is_queued = state->stream.HasWork();
     if (state->is_queued) queue_.push_back(link);
   }

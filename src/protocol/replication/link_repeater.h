@@ -36,6 +36,8 @@ class LinkRepeater {
   // Like AddMessage, this also serves links that have not been added.
   void HandleTcpMessage(LinkId link, std::string_view message);
   bool HasOverdueBytes(LinkId link);
+  // The other links that this end has opened send no datagrams. Without answers, their peers soon send only probes.
+  void set_primary_link(LinkId link) { primary_link_ = link; }
   void WriteMetrics(MetricsWriter& writer) const;
 
  private:
@@ -65,6 +67,7 @@ class LinkRepeater {
   absl::flat_hash_map<LinkId, std::unique_ptr<Link>> links_;
   absl::flat_hash_map<uint64_t, LinkId> links_by_tag_;
   std::deque<LinkId> queue_;  // The links that may have work. The timer runs unless it is empty.
+  LinkId primary_link_ = LinkId::kNone;
   Timer timer_;
   std::string first_message_;
   uint64_t sent_datagram_count_ = 0;

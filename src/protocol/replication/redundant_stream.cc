@@ -22,7 +22,15 @@ constexpr int kMaxRateHalvingCount = 8;
 constexpr uint64_t kDatagramsPerRateChange = 40;
 // A peer that has not answered for this long is cut off, behind a firewall, or of release 0.3.0. It gets only probes.
 constexpr Duration kAnswerTimeout = 2500ms;
-constexpr Duration kProbeInterval = 100ms;
+constexpr Duration kProbeInterval = 200ms;
+// Ten attempts then fit into the 500 ms that a lease has to spare at a round trip of 1 s.
+constexpr Duration kMinSpacing = 2 * kRepetitionInterval;
+// 20% loss causes one halving at times. From this many on, an end sends one datagram of any size in kProbeInterval.
+constexpr int kCongestedHalvingCount = 3;
+// So it does after several round trips of this length in a row. Leases last up to 1 s, and an answer waits for a tick.
+constexpr Duration kLongRoundTrip = 1300ms;
+constexpr int kMinLongRoundTripCount = 4;
+constexpr size_t kMaxSendTimeCount = 256;
 constexpr Duration kEarlyCopyPeriod = 2s;
 
 }  // namespace
@@ -52,7 +60,7 @@ void RedundantStream::AcknowledgeBytes(uint64_t end_offset) {
 std::vector<RedundantStream::Datagram> RedundantStream::TakeEarlyCopies(Instant now) {
   std::vector<Datagram> datagrams;
   if (now >= last_request_time_ + kEarlyCopyPeriod || !IsPeerAnswering(now) || rate_halving_count_ > 0 ||
-      pieces_.empty() || pieces_.front().offset < large_message_end_offset_) {
+      has_long_queue_ || pieces_.empty() || pieces_.front().offset < large_message_end_offset_) {
     return datagrams;
   }
   auto piece = pieces_.end();
@@ -67,22 +75,34 @@ std::vector<RedundantStream::Datagram> RedundantStream::TakeEarlyCopies(Instant 
 
 std::vector<RedundantStream::Datagram> RedundantStream::TakeDatagrams(Instant now) {
   std::vector<Datagram> datagrams;
+  MeasureRoundTrip(now);
   if (HasOverdueBytes(now)) {
     if (now > last_request_time_ + kFeedbackLifetime) {
       has_lost_datagram_ = false;
       lossless_count_ = 0;
       rate_halving_count_ = 0;
       unanswered_since_.reset();
+      send_times_.clear();
+      long_round_trip_count_ = 0;
+      has_long_queue_ = false;
     }
+    was_peer_silent_ |= !IsPeerAnswering(now);
     if (IsPeerAnswering(now)) AddCopies(now, datagrams);
-    if (datagrams.empty() && now >= last_request_time_ + kProbeInterval) AddDatagram(datagrams);
+    if (datagrams.empty() && now >= last_request_time_ + (IsPeerAnswering(now) ? 1 : 4) * kProbeInterval)
+      AddDatagram(datagrams);
     for (Datagram& datagram : datagrams) datagram.content.set_needs_answer(true);
     if (!datagrams.empty()) {
       last_request_time_ = now;
+      if (send_times_.size() < kMaxSendTimeCount) send_times_.emplace_back(datagrams.front().sequence_number, now);
       unanswered_since_ = unanswered_since_.value_or(now);
     }
   }
-  if (std::exchange(owes_answer_, false) && datagrams.empty()) AddDatagram(datagrams);
+  const Duration answer_spacing = IsLossless() ? kProbeInterval : GetMinSpacing();
+  if (owes_answer_ && datagrams.empty() && now >= std::max(last_request_time_, last_answer_time_) + answer_spacing) {
+    AddDatagram(datagrams);
+    last_answer_time_ = now;
+  }
+  if (!datagrams.empty()) owes_answer_ = false;
   return datagrams;
 }
 
@@ -98,24 +118,59 @@ bool RedundantStream::IsPeerAnswering(Instant now) const {
   return !unanswered_since_ || now < *unanswered_since_ + kAnswerTimeout;
 }
 
-void RedundantStream::AddCopies(Instant now, std::vector<Datagram>& datagrams) {
-  const ptrdiff_t bytes_per_tick = kMaxBytesPerTick >> rate_halving_count_;
-  byte_budget_ = std::min(byte_budget_ + bytes_per_tick, bytes_per_tick);
-  const bool is_lossless = lossless_count_ >= kMinLosslessCount;
-  const int max_copy_count = is_lossless ? kLosslessCopyCount : kCopyCount;
-  const uint64_t first_offset = pieces_.front().offset;
-  proto::LinkDatagram* content = nullptr;
+void RedundantStream::MeasureRoundTrip(Instant now) {
+  std::optional<Instant> send_time;
+  for (; !send_times_.empty() && send_times_.front().first <= feedback_.highest_sequence_number;
+       send_times_.pop_front())
+    send_time = send_times_.front().second;
+  if (!send_time) return;
+  long_round_trip_count_ = now >= *send_time + kLongRoundTrip ? long_round_trip_count_ + 1 : 0;
+  has_long_queue_ |= long_round_trip_count_ >= kMinLongRoundTripCount;
+}
+
+bool RedundantStream::IsCongested() const { return has_long_queue_ || rate_halving_count_ >= kCongestedHalvingCount; }
+
+bool RedundantStream::IsLossless() const { return lossless_count_ >= kMinLosslessCount; }
+
+Duration RedundantStream::GetMinSpacing() const {
+  if (IsCongested()) return kProbeInterval;
+  return rate_halving_count_ > 1 ? 2 * kMinSpacing : kMinSpacing;
+}
+
+std::vector<RedundantStream::Piece*> RedundantStream::ListDuePieces(Instant now, ptrdiff_t max_byte_count) {
+  std::vector<Piece*> pieces;
   for (Piece& piece : pieces_) {
     // No later message could be delivered before a large one.
-    if (piece.is_of_large_message && (is_lossless || !has_lost_datagram_)) return;
-    if (!IsOverdue(now, piece) || piece.offset >= first_offset + kWindowBytes) return;
-    if (piece.copy_count >= max_copy_count) {
+    if (piece.is_of_large_message && (IsLossless() || !has_lost_datagram_)) break;
+    if (max_byte_count <= 0 || !IsOverdue(now, piece) || piece.offset >= pieces_.front().offset + kWindowBytes) break;
+    if (piece.copy_count >= (IsLossless() ? kLosslessCopyCount : kCopyCount)) {
       if (piece.last_sequence_number > feedback_.highest_sequence_number) continue;
       piece.copy_count = 0;  // The peer has a later datagram, but lacks this piece or an earlier one.
     }
+    pieces.push_back(&piece);
+    max_byte_count -= static_cast<ptrdiff_t>(piece.size);
+  }
+  return pieces;
+}
+
+void RedundantStream::AddCopies(Instant now, std::vector<Datagram>& datagrams) {
+  const ptrdiff_t bytes_per_tick = kMaxBytesPerTick >> rate_halving_count_;
+  byte_budget_ = std::min(byte_budget_ + bytes_per_tick, bytes_per_tick);
+  const bool is_congested = IsCongested();
+  const std::vector<Piece*> pieces = ListDuePieces(now, std::max<ptrdiff_t>(byte_budget_, kMaxDataBytes));
+  size_t byte_count = 0;
+  for (const Piece* const piece : pieces) byte_count += piece->size;
+  if (is_congested || byte_count < kMaxDataBytes) {
+    if (now < last_request_time_ + GetMinSpacing()) return;
+    const bool has_new_piece = std::ranges::any_of(pieces, [](const Piece* piece) { return piece->copy_count == 0; });
+    if (IsLossless() && !has_new_piece && now < last_request_time_ + kProbeInterval) return;
+  }
+  proto::LinkDatagram* content = nullptr;
+  for (Piece* const due_piece : pieces) {
+    Piece& piece = *due_piece;
     if (content == nullptr || content->offset() + content->data().size() != piece.offset ||
         content->data().size() + piece.size > kMaxDataBytes) {
-      if (byte_budget_ <= 0) return;
+      if (byte_budget_ <= 0 || (is_congested && content != nullptr)) return;
       byte_budget_ -= kDatagramOverheadBytes;
       content = &AddDatagram(datagrams).content;
       content->set_offset(piece.offset);
@@ -155,14 +210,23 @@ void RedundantStream::HandleFeedback(Feedback feedback) {
   const Feedback previous = std::exchange(feedback_, feedback);
   if (feedback.GetLostCount() > previous.GetLostCount()) {
     has_lost_datagram_ = true;
+    if (long_round_trip_count_ == 0) has_long_queue_ = false;
     lossless_count_ = 0;
   } else {
     lossless_count_ += feedback.highest_sequence_number - previous.highest_sequence_number;
   }
+  if (std::exchange(was_peer_silent_, false)) rate_change_feedback_ = feedback;  // An outage is not congestion.
   const uint64_t sent_count = feedback.highest_sequence_number - rate_change_feedback_.highest_sequence_number;
   if (sent_count < kDatagramsPerRateChange) return;
-  const bool is_congested = 3 * (feedback.received_count - rate_change_feedback_.received_count) < 2 * sent_count;
-  rate_halving_count_ = std::clamp(rate_halving_count_ + (is_congested ? 1 : -1), 0, kMaxRateHalvingCount);
+  const uint64_t received_count = feedback.received_count - rate_change_feedback_.received_count;
+  if (2 * received_count < sent_count) {
+    rate_halving_count_ = std::max(rate_halving_count_ + 1, kCongestedHalvingCount);
+  } else if (3 * received_count < 2 * sent_count) {
+    ++rate_halving_count_;
+  } else {
+    rate_halving_count_ = std::min(rate_halving_count_, kCongestedHalvingCount) - 1;
+  }
+  rate_halving_count_ = std::clamp(rate_halving_count_, 0, kMaxRateHalvingCount);
   rate_change_feedback_ = feedback;
 }
 

@@ -7,6 +7,10 @@
 //
 // A narrow link delays acknowledgements too, and copies would only lengthen its queue. So large messages are repeated
 // only while datagrams are being lost, and the rate falls if more than a third are.
+//
+// A queue that many links share delays all their bytes, and may count packets. So an end sends at most one datagram
+// that is not full in 50 ms, fewer under such loss or at a round trip that no lease survives, and without loss one for
+// each message. The queue then drains.
 #pragma once
 
 #include <deque>
@@ -37,6 +41,7 @@ class RedundantStream {
   std::vector<Datagram> TakeEarlyCopies(Instant now);
   // Call every kRepetitionInterval while HasWork.
   std::vector<Datagram> TakeDatagrams(Instant now);
+  void DiscardAnswer() { owes_answer_ = false; }
   bool HasWork() const { return !pieces_.empty() || owes_answer_; }
   bool HasOverdueBytes(Instant now) const { return !pieces_.empty() && IsOverdue(now, pieces_.front()); }
 
@@ -66,6 +71,12 @@ class RedundantStream {
   static bool IsOverdue(Instant now, const Piece& piece) { return now >= piece.added_at + kRepetitionDelay; }
   Datagram& AddDatagram(std::vector<Datagram>& datagrams);
   bool IsPeerAnswering(Instant now) const;
+  void MeasureRoundTrip(Instant now);
+  bool IsCongested() const;
+  bool IsLossless() const;
+  // Between datagrams that are not full.
+  Duration GetMinSpacing() const;
+  std::vector<Piece*> ListDuePieces(Instant now, ptrdiff_t max_byte_count);
   void AddCopies(Instant now, std::vector<Datagram>& datagrams);
   void CopyPiece(Piece& piece, proto::LinkDatagram& content);
   void HandleFeedback(Feedback feedback);
@@ -79,11 +90,16 @@ class RedundantStream {
   uint64_t large_message_end_offset_ = 0;
   uint64_t sent_datagram_count_ = 0;
   Instant last_request_time_ = Instant::min();  // Of a datagram that needs an answer.
+  Instant last_answer_time_ = Instant::min();   // Of one that does not.
   std::optional<Instant> unanswered_since_;
+  std::deque<std::pair<uint64_t, Instant>> send_times_;  // Of the unanswered ticks' first sequence numbers.
+  int long_round_trip_count_ = 0;                        // Consecutive ones.
+  bool has_long_queue_ = false;  // Until a loss at a shorter round trip shows that copies are of use again.
   Feedback feedback_;
   Feedback rate_change_feedback_;
   bool has_lost_datagram_ = false;
-  uint64_t lossless_count_ = 0;  // Datagrams that have arrived since one was lost, or since a pause in them.
+  bool was_peer_silent_ = false;  // Since `rate_change_feedback_`.
+  uint64_t lossless_count_ = 0;   // Datagrams that have arrived since one was lost, or since a pause in them.
   int rate_halving_count_ = 0;
   ptrdiff_t byte_budget_ = 0;
 

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include <functional>
 #include <map>
 #include <random>
 
@@ -159,6 +160,37 @@ TEST_F(RedundantStreamTest, RateFallsWhileMostDatagramsAreLost) {
   const size_t byte_count = data_byte_count_;
   RunFor(10s, 4000);
   EXPECT_LT(data_byte_count_ - byte_count, 100'000);
+}
+
+// Both ends of many idle links, whose datagrams share one queue with their TCP segments.
+TEST(SharedQueueTest, QueueDrainsAfterCongestion) {
+  constexpr size_t kLinkCount = 16;
+  constexpr size_t kPacketsPerTick = kLinkCount * 2;        // 80 a second for each link, whose TCP segments take 10.
+  constexpr size_t kMaxQueueLength = 60 * kPacketsPerTick;  // 1.5 s.
+  constexpr size_t kTicksPerSecond = 1s / kRepetitionInterval;
+  std::vector<RedundantStream> ends(2 * kLinkCount);
+  std::vector<uint64_t> sent_offsets(ends.size());
+  std::deque<std::function<void()>> queue;
+  std::mt19937_64 random;
+  Instant now{1h};
+  const std::string message(60, 'x');
+  for (size_t tick = 0; tick < 15 * kTicksPerSecond; ++tick, now += kRepetitionInterval) {
+    std::vector<std::function<void()>> packets(tick < 5 * kTicksPerSecond ? 2 * kPacketsPerTick : 0, [] {});
+    for (size_t index = 0; index < ends.size(); ++index) {
+      if ((tick + index) % 8 == 0) {
+        ends[index].AddMessage(now, message);
+        packets.emplace_back(
+            [&, index, offset = sent_offsets[index] += 4 + message.size()] { ends[index].AcknowledgeBytes(offset); });
+      }
+      for (const RedundantStream::Datagram& datagram : ends[index].TakeDatagrams(now))
+        packets.emplace_back([&, index, datagram] { ends[index ^ 1].HandleDatagram(datagram); });
+    }
+    std::ranges::shuffle(packets, random);
+    packets.resize(std::min(packets.size(), kMaxQueueLength - queue.size()));
+    queue.insert(queue.end(), packets.begin(), packets.end());
+    for (size_t count = 0; count < kPacketsPerTick && !queue.empty(); ++count, queue.pop_front()) queue.front()();
+  }
+  EXPECT_EQ(queue.size(), 0);
 }
 
 TEST(DatagramOfferTest, NoControlMessageFieldHasItsNumber) {

@@ -237,6 +237,7 @@ void Subscriber::WriteMetrics(MetricsWriter& writer) const {
 
 void Subscriber::AddSubscription(LinkId link, proto::ControlMessage& message) {
   subscribed_link_ = link;
+  transport_.SetPrimaryLink(link);
   proto::Subscription& subscription = *message.mutable_subscription();
   subscription.set_host_id(options_.host_id);
   subscription.set_min_preload_item_count(options_.min_preload_item_count);

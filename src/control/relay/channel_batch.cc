@@ -23,15 +23,17 @@ size_t ChannelBatch::AddChunkedMessage(uint64_t channel, proto::ChunkedMessage m
   return size;
 }
 
-void ChannelBatch::AddUpdate(uint64_t channel, const replication::Replica& replica, const DeltaUpdate& update,
-                             const GrantMessage& grant) {
+size_t ChannelBatch::AddUpdate(uint64_t channel, const replication::Replica& replica, const DeltaUpdate& update,
+                               const GrantMessage& grant) {
   auto& frames = *batch_.mutable_frames();
   if (frames.empty() || !frames.rbegin()->has_shared_update() ||
       !SharedUpdateEncoder::CanAddTarget(replica, grant, frames.rbegin()->shared_update())) {
     encoder_.StartUpdate(replica, *frames.Add()->mutable_shared_update());
   }
-  byte_count_ +=
+  const size_t size =
       encoder_.AddTarget(replica.GetPolicy(), channel, update, grant, *frames.rbegin()->mutable_shared_update());
+  byte_count_ += size;
+  return size;
 }
 
 proto::ChannelFrame& ChannelBatch::AddFrame(uint64_t channel) {

@@ -19,8 +19,9 @@ class ChannelBatch {
   proto::ChannelFrame& AddMessage(uint64_t channel, std::string_view message);
   // Returns the size of `message`.
   size_t AddChunkedMessage(uint64_t channel, proto::ChunkedMessage message);
-  void AddUpdate(uint64_t channel, const replication::Replica& replica, const DeltaUpdate& update,
-                 const GrantMessage& grant);
+  // Returns how many bytes that adds.
+  size_t AddUpdate(uint64_t channel, const replication::Replica& replica, const DeltaUpdate& update,
+                   const GrantMessage& grant);
   void AnnounceUpdate(uint64_t channel) { AddFrame(channel).set_announces_update(true); }
   void AddClose(uint64_t channel) { AddFrame(channel).set_is_close(true); }
   void EnableRuns() { encoder_.EnableRuns(); }

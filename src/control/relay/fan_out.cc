@@ -26,6 +26,12 @@ constexpr Epoch kMaxInlineCatchUpEpochCount = 8192;
 // As many bytes as the FragmentSender takes in a turn.
 constexpr size_t kMaxPiecesPerTurn = 8;
 
+// An update that its link cannot take at once is sent in fragments, which other switches' grants and updates pass.
+size_t GetMaxUnfragmentedSize(const replication::LinkBudget& budget) {
+  constexpr size_t kTrailerBytes = 1024;
+  return std::min(budget.free_size + kTrailerBytes, replication::kFragmentBytes);
+}
+
 }  // namespace
 
 FanOut::FanOut(Kind kind, replication::Replica& replica, LeafTransport& transport, replication::FragmentSender& sender)
@@ -102,7 +108,9 @@ void FanOut::ReindexHosts(Instant now) {
 
 void FanOut::ResumeStream(Instant now, LinkId link) {
   Stream* stream = FindStream(link);
-  if (stream != nullptr && stream->marked_at && CanSend(*stream)) MarkStream(now, *stream);
+  // The link may now have room for a lagging tenant's deltas in an update.
+  if (stream != nullptr && (stream->marked_at || stream->state.preloader().HasWaitingTenant()) && CanSend(*stream))
+    MarkStream(now, *stream);
 }
 
 void FanOut::FlushStream(Instant now, LinkId link) {
@@ -178,20 +186,22 @@ bool FanOut::ContinueSnapshots(Instant now) {
   if (snapshot_queue_.empty()) return false;
   if (Stream* stream = FindStream(snapshot_queue_.front())) {
     std::vector<ScopeId> missing_scopes;
-    std::optional<absl::Cord> update = stream->state.BuildUpdate(replica_, committed_epoch_, true, missing_scopes);
+    const replication::LinkBudget budget = sender_.GetBudget(now, stream->link);
+    std::optional<absl::Cord> update =
+        stream->state.BuildUpdate(replica_, committed_epoch_, budget, true, missing_scopes);
     if (!update) {
       if (!replica_.GetPolicy().CacheSnapshots(missing_scopes)) return true;
       missing_scopes.clear();
-      update = stream->state.BuildUpdate(replica_, committed_epoch_, true, missing_scopes);
+      update = stream->state.BuildUpdate(replica_, committed_epoch_, budget, true, missing_scopes);
     }
     stream->awaits_snapshots = false;
-    SendBuiltUpdate(now, *stream, *std::move(update));
+    SendBuiltUpdate(now, *stream, *std::move(update), budget);
   }
   snapshot_queue_.pop_front();
   return true;
 }
 
-bool FanOut::ContinuePreloads() {
+bool FanOut::ContinuePreloads(Instant now) {
   size_t piece_count = 0;
   for (size_t count = preload_queue_.size(); count > 0 && piece_count < kMaxPiecesPerTurn; --count) {
     Stream* const stream = FindStream(preload_queue_.front());
@@ -202,9 +212,10 @@ bool FanOut::ContinuePreloads() {
         stream->state.preloader().HasWork() && sender_.GetQueuedMessageCount(stream->link) == 0;
     if (!stream->is_in_preload_queue) continue;
     preload_queue_.push_back(stream->link);
-    absl::Cord piece = stream->state.preloader().BuildPiece(replica_.GetPolicy());
+    absl::Cord piece =
+        stream->state.preloader().BuildPiece(replica_.GetPolicy(), sender_.GetBudget(now, stream->link).window_size);
     if (piece.empty()) return true;  // It has exported a slice of the snapshot.
-    sender_.SendPreloadPiece(stream->link, std::move(piece));
+    sender_.SendInBackground(stream->link, std::move(piece));
     ++piece_count;
   }
   return piece_count > 0;
@@ -339,9 +350,10 @@ bool FanOut::SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, 
   }
   std::vector<ScopeId> missing_scopes;
   std::optional<absl::Cord> update;
+  const replication::LinkBudget budget = sender_.GetBudget(now, stream.link);
   // ContinueSnapshots builds one in each turn, so that a returning zone does not delay the other switches' edits.
   if (stream.state.has_started() || replica_.head().epoch <= stream.state.sent_epoch() + kMaxInlineCatchUpEpochCount)
-    update = stream.state.BuildUpdate(replica_, committed_epoch_, sends_watermark, missing_scopes);
+    update = stream.state.BuildUpdate(replica_, committed_epoch_, budget, sends_watermark, missing_scopes);
   if (!update) {
     stream.awaits_snapshots = true;
     // A running switch that gained a tenant has edits waiting behind it, so it passes those that are starting.
@@ -349,17 +361,24 @@ bool FanOut::SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, 
     return false;
   }
   const std::string grant_bytes = grant.Serialize();
-  const bool carries_grant = !update->empty() && update->size() + grant_bytes.size() <= replication::kFragmentBytes;
+  const bool carries_grant = !update->empty() && update->size() + grant_bytes.size() <= GetMaxUnfragmentedSize(budget);
   if (carries_grant) update->Append(grant_bytes);
-  SendBuiltUpdate(now, stream, *std::move(update));
+  SendBuiltUpdate(now, stream, *std::move(update), budget);
   return carries_grant;
 }
 
 Listing FanOut::SendSharedUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark) {
-  const Listing listing = stream.state.ListDeltas(replica_, sends_watermark, delta_update_);
+  const auto get_free_size = [&] { return sender_.GetBudget(now, stream.link).free_size; };
+  const Listing listing = stream.state.ListDeltas(replica_, sends_watermark, get_free_size, delta_update_);
   if (listing == Listing::kNothingToSend) stream.marked_at.reset();
   if (listing != Listing::kListed) return listing;
-  transport_.SendUpdate(stream.link, replica_, delta_update_, grant);
+  const size_t sent_byte_count = transport_.SendUpdate(stream.link, replica_, delta_update_, grant);
+  // Both conditions keep lookups out of the usual update. Nothing that is sent on a hedge's channel reaches its switch.
+  if (sent_byte_count > replication::kMinUpdateBudgetBytes)
+    sender_.CountBytes(transport_.FindLeaf(stream.link), sent_byte_count);
+  stream.uncounted_byte_count += delta_update_.byte_count;
+  if (kind_ == Kind::kSubscriptions && stream.uncounted_byte_count > replication::kMinUpdateBudgetBytes)
+    sender_.CountBytes(stream.link, std::exchange(stream.uncounted_byte_count, 0));
   CountUpdate(now, stream, delta_update_.byte_count);
   return listing;
 }
@@ -371,11 +390,11 @@ bool FanOut::SendHedge(Instant now, Stream& stream) {
   return listing == Listing::kListed;
 }
 
-void FanOut::SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update) {
+void FanOut::SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update, const replication::LinkBudget& budget) {
   if (update.empty()) return stream.marked_at.reset();
   CountUpdate(now, stream, update.size());
   if (LeafTransport::IsChannel(stream.link)) transport_.AnnounceUpdate(stream.link);
-  sender_.SendUpdate(stream.link, std::move(update));
+  sender_.SendUpdate(stream.link, std::move(update), GetMaxUnfragmentedSize(budget));
   ResumePreload(stream.link);
 }
 

@@ -73,7 +73,7 @@ class FanOut {
   // Does a bounded slice of work on snapshots. Returns false if there was none to do.
   bool ContinueSnapshots(Instant now);
   // The same for preloads, whose streams take turns.
-  bool ContinuePreloads();
+  bool ContinuePreloads(Instant now);
   // The sender has no more messages queued for `link`.
   void ResumePreload(replication::LinkId link);
   void WriteMetrics(MetricsWriter& writer) const;
@@ -84,6 +84,7 @@ class FanOut {
     HostNumber host{};                 // 0 while the host is not registered.
     std::optional<Instant> marked_at;  // Since when it may lack an edit.
     uint64_t nonce = 0;                // Of the latest lease request, until it is answered.
+    size_t uncounted_byte_count = 0;   // Of shared updates that the sender has not been told of.
     bool is_queued = false;
     bool awaits_snapshots = false;
     bool is_in_preload_queue = false;
@@ -116,7 +117,7 @@ class FanOut {
   bool SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark);
   SwitchStream::Listing SendSharedUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark);
   bool SendHedge(Instant now, Stream& stream);
-  void SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update);
+  void SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update, const replication::LinkBudget& budget);
   void CountUpdate(Instant now, Stream& stream, size_t byte_count);
 
   Kind kind_;

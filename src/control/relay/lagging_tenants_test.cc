@@ -139,6 +139,8 @@ TEST_P(LaggingTenantUpgradeTest, NoTenantLagsBesideThePreviousRelease) {
 
 TEST_P(LaggingTenantTest, TenantsAreExactAtTheirEpochsUnderRandomEditsAndRestarts) {
   std::mt19937_64 random(GetParam());
+  // Otherwise their snapshots would be smaller than each large edit, and no tenant would lag.
+  Append({AddAddresses(kTenant, 1000, 4000), AddAddresses(kNeighbour, 1000, 4000)});
   LimitLink(500ns);
   size_t lagging_step_count = 0;
   for (uint32_t step = 0; step < 150 && !HasFailure(); ++step) {

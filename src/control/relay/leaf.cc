@@ -82,6 +82,7 @@ Instant Leaf::Poll(Instant now) {
   for (const auto& [link, message] : deliveries_) transport_.Send(link, message);
   delivery_count_ += deliveries_.size();
   deliveries_.clear();
+  is_batch_urgent_ |= answers_.SendMessages(now, batch_, transport_, upstream_);
   if (now >= next_heartbeat_ || (is_batch_urgent_ && now >= next_urgent_flush_)) {
     if (std::exchange(is_batch_urgent_, false)) next_urgent_flush_ = now + kUrgentFlushInterval;
     next_heartbeat_ = now + lease::kRelayHeartbeatInterval;
@@ -166,6 +167,8 @@ void Leaf::HandleSwitchMessage(Instant now, LinkId link, SwitchLink& state, std:
     state.renewal = bytes;  // It waits for the next heartbeat.
     return;
   }
+  if (!opens_channel && (message.has_fragment() || message.has_query_answer()))
+    return answers_.AddMessage(state.channel, bytes, message.has_fragment());
   AddRenewalToBatch(state);  // Its report must not follow a later one.
   proto::ChannelFrame& frame = batch_.AddMessage(state.channel, bytes);
   if (opens_channel) NameSwitch(state, frame);
@@ -210,6 +213,7 @@ void Leaf::HandleRelayMessage(Instant now, LinkId link, const proto::ControlMess
   }
   if (!message.frames().empty() && !QueueFrames(link, message) && link == upstream_) RestartSessions();
   if (message.batch_ack() && link == upstream_) ack_requested_at_.reset();
+  if (message.fragment_ack() && link == upstream_) answers_.HandleAck(now);
   if (message.is_overloaded()) HandleOverload(now, link);
   if (const auto upstream = candidates_.find(upstream_);
       upstream != candidates_.end() && now >= upstream->second.overloaded_until &&
@@ -368,6 +372,7 @@ void Leaf::CloseChannel(SwitchLink& state) {
   CloseHedge(state);
   state.assembler = {};
   state.renewal.clear();
+  answers_.RemoveChannel(state.channel);
   if (links_by_channel_.erase(state.channel) > 0) batch_.AddClose(std::exchange(state.channel, 0));
 }
 
@@ -420,6 +425,7 @@ void Leaf::SelectUpstream(Instant now) {
     candidates_.at(best_link).overloaded_until = now + lease::kLeaseDuration;
   RestartSessions();
   upstream_ = best_link;
+  answers_ = {};
   ack_requested_at_.reset();
   if (upstream_ == LinkId::kNone) return;
   transport_.SetPrimaryLink(upstream_);

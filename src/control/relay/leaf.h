@@ -23,6 +23,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "common/metrics.h"
+#include "control/relay/answer_queue.h"
 #include "control/relay/channel_batch.h"
 #include "control/relay/chunk_cache.h"
 #include "protocol/replication/liveness_probe.h"
@@ -133,6 +134,7 @@ class Leaf final : public replication::LinkEndpoint {
   std::vector<std::pair<replication::LinkId, std::string>> deliveries_;
   ChannelBatch batch_;
   ChannelBatch hedge_batch_;
+  AnswerQueue answers_;
   std::optional<Instant> ack_requested_at_;  // Set until the upstream has read that batch.
   bool is_batch_urgent_ = false;
   Instant next_urgent_flush_ = Instant::min();

@@ -20,7 +20,11 @@ void LeafTransport::Send(LinkId link, std::string_view message) {
 }
 
 size_t LeafTransport::SendCord(LinkId link, const absl::Cord& message) {
-  if (!IsChannel(link)) return transport_.SendCord(link, message);
+  if (!IsChannel(link)) {
+    // A request for an acknowledgement must follow the bytes that it measures.
+    if (const auto leaf = leaves_.find(link); leaf != leaves_.end()) leaf->second.batch.Flush(transport_, link);
+    return transport_.SendCord(link, message);
+  }
   const auto found = channels_.find(link);
   if (found == channels_.end()) return 0;
   LeafState& leaf = *found->second.leaf;
@@ -31,10 +35,10 @@ size_t LeafTransport::SendCord(LinkId link, const absl::Cord& message) {
   return PrepareBatch(leaf).AddMessage(channel, std::string(message)).suffix().size();
 }
 
-void LeafTransport::SendUpdate(LinkId link, const replication::Replica& replica, const DeltaUpdate& update,
-                               const GrantMessage& grant) {
+size_t LeafTransport::SendUpdate(LinkId link, const replication::Replica& replica, const DeltaUpdate& update,
+                                 const GrantMessage& grant) {
   const Channel& channel = channels_.at(link);
-  PrepareBatch(*channel.leaf).AddUpdate(channel.number, replica, update, grant);
+  return PrepareBatch(*channel.leaf).AddUpdate(channel.number, replica, update, grant);
 }
 
 void LeafTransport::AnnounceUpdate(LinkId link) {

@@ -22,9 +22,12 @@ class LeafTransport final : public replication::LinkTransport {
   void Send(replication::LinkId link, std::string_view message) override;
   size_t SendCord(replication::LinkId link, const absl::Cord& message) override;
   void Close(replication::LinkId link) override;
-  // For these two, `link` must be a channel.
-  void SendUpdate(replication::LinkId link, const replication::Replica& replica, const DeltaUpdate& update,
-                  const GrantMessage& grant);
+  Duration GetRoundTripTime(replication::LinkId link) override {
+    return transport_.GetRoundTripTime(IsChannel(link) ? FindLeaf(link) : link);
+  }
+  // For these two, `link` must be a channel. Returns what SendCord does.
+  size_t SendUpdate(replication::LinkId link, const replication::Replica& replica, const DeltaUpdate& update,
+                    const GrantMessage& grant);
   // Must precede an update that is passed to SendCord.
   void AnnounceUpdate(replication::LinkId link);
   // Sends what the calls above have added for each leaf.

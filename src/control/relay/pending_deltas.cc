@@ -25,7 +25,7 @@ bool IsPublicScope(const policy::Store& store, ScopeId id) {
 std::optional<proto::PendingDeltas> AppendPendingDeltas(const PolicyHistory& policy, HostNumber host,
                                                         const std::vector<ScopeId>& pending_scopes,
                                                         Epoch committed_epoch, const proto::PendingDeltas& previous,
-                                                        absl::Cord& message) {
+                                                        size_t max_byte_count, absl::Cord& message) {
   const Epoch head_epoch = policy.store().applied_epoch();
   Epoch base_epoch = std::max({committed_epoch, policy.GetBaseEpoch(), previous.base_epoch()});
   if (base_epoch >= head_epoch) return std::nullopt;
@@ -51,6 +51,15 @@ std::optional<proto::PendingDeltas> AppendPendingDeltas(const PolicyHistory& pol
     }
     base_epoch = last_omitted_epoch;
     break;
+  }
+  byte_count = 0;
+  for (const auto& [scope, delta] : std::views::reverse(deltas)) {
+    if (delta->epoch <= std::max(base_epoch, last_omitted_epochs[scope])) continue;
+    if (byte_count + delta->message.size() <= max_byte_count) {
+      byte_count += delta->message.size();
+    } else {
+      (IsPublicScope(policy.store(), scope) ? base_epoch : last_omitted_epochs[scope]) = delta->epoch;
+    }
   }
   if (base_epoch >= head_epoch) return std::nullopt;
 

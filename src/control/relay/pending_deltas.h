@@ -17,11 +17,12 @@ namespace epochwall::relay {
 inline constexpr size_t kMaxEarlyDeltaBytes = size_t{16} << 10;
 
 // Returns what follows `previous`, which the switch has, or nothing if no epoch is uncommitted. It is appended
-// to the ControlMessage `message`, and the result has only the entries that mark omitted deltas.
+// to the ControlMessage `message`, and the result has only the entries that mark omitted deltas. The later deltas that
+// exceed `max_byte_count` are omitted too.
 std::optional<proto::PendingDeltas> AppendPendingDeltas(const replication::PolicyHistory& policy, HostNumber host,
                                                         const std::vector<ScopeId>& pending_scopes,
                                                         Epoch committed_epoch, const proto::PendingDeltas& previous,
-                                                        absl::Cord& message);
+                                                        size_t max_byte_count, absl::Cord& message);
 
 // Sorted. Those of `pending`.scopes that `policy` can complete, and that a host with `host_scopes` may read.
 std::vector<ScopeId> ListLoadableScopes(const replication::PolicyHistory& policy, const proto::PendingDeltas& pending,

@@ -8,14 +8,19 @@
 namespace epochwall::relay {
 namespace {
 
-// A large update waits for at most one piece.
-constexpr size_t kPieceBytes = 250'000;
+// While another transfer runs, a tenant's deltas of up to this many times `min_lag_size` go into an update.
+constexpr size_t kMaxInlineLagFactor = 4;
 // Edits during the last piece go into the installing update, which later epochs wait for. So that piece is short.
 constexpr size_t kMaxLastPieceBytes = size_t{16} << 10;
 // Ends a preload whose scope is edited as fast as the link carries it.
 constexpr size_t kMaxExtensionCount = 8;
 // About the mean in a snapshot.
 constexpr size_t kBytesPerItem = 16;
+constexpr size_t kExtraBytesPerPortItem = 32;
+// Smaller deltas are cheaper than an export, and than the revalidation of all of a tenant's connections.
+constexpr size_t kMinReplacedDeltaBytes = replication::kFragmentBytes;
+// A rule takes over twice the mean, so a snapshot replaces only deltas that are this many times its estimate.
+constexpr size_t kMinSnapshotGain = 2;
 // A shared group's snapshot, with 7 bytes for each IPv4 member, may be about 14 times the deltas that it replaces.
 constexpr size_t kMaxReloadedMembersPerDeltaByte = 2;
 constexpr size_t kMinResumePointDistance = size_t{64} << 10;
@@ -47,6 +52,12 @@ bool IsSharedGroup(const policy::Store& store, ScopeId id) {
   return scope != nullptr && scope->port_item_count() == 0 && scope->GetSharedAddresses() != nullptr;
 }
 
+// Nothing if the snapshot should replace the deltas of `scope` after `epoch`.
+std::optional<size_t> FindUsefulDeltaSize(const replication::PolicyHistory& policy, ScopeId scope, Epoch epoch) {
+  const std::optional<size_t> size = policy.FindDeltaSize(scope, epoch);
+  return size && !IsSnapshotSmaller(policy.store(), scope, *size) ? size : std::nullopt;
+}
+
 // `groups` is sorted.
 bool NamesAnyGroup(const policy::Store& store, ScopeId tenant, const std::vector<ScopeId>& groups) {
   return std::ranges::any_of(store.ListSharedGroups(tenant),
@@ -54,6 +65,17 @@ bool NamesAnyGroup(const policy::Store& store, ScopeId tenant, const std::vector
 }
 
 }  // namespace
+
+size_t EstimateSnapshotSize(const policy::Store& store, ScopeId id) {
+  const policy::Scope* const scope = store.FindScope(id);
+  if (scope == nullptr) return 0;
+  return kBytesPerItem * scope->GetItemCount() + kExtraBytesPerPortItem * scope->port_item_count();
+}
+
+bool IsSnapshotSmaller(const policy::Store& store, ScopeId scope, size_t delta_size) {
+  return delta_size >= kMinReplacedDeltaBytes && store.FindScope(scope) != nullptr &&
+         kMinSnapshotGain * EstimateSnapshotSize(store, scope) < delta_size;
+}
 
 Preloader::Preloader(const proto::Subscription& subscription)
     : min_item_count_(subscription.min_preload_item_count()),
@@ -119,25 +141,58 @@ void Preloader::SetLaggingTenants(LaggingTenants tenants) {
   lagging_tenants_ = std::move(tenants);
 }
 
-// A tenant does not begin to lag behind the build of a new one, which may take seconds.
-bool Preloader::IsWorthLagging(const policy::Store& store, ScopeId scope, std::optional<size_t> delta_size) const {
-  const auto is_building = [&](const auto& entry) {
-    return entry.second.base_epoch == 0 && entry.second.unsent.empty();
-  };
-  return delta_size.value_or(kBytesPerItem * GetItemCount(store, scope)) >= min_lag_size_ &&
-         (lagging_tenants_.contains(scope) || std::ranges::none_of(transfers_, is_building));
+bool Preloader::HasWaitingTenant() const {
+  return !std::ranges::all_of(std::views::keys(lagging_tenants_), [&](TenantId id) { return transfers_.contains(id); });
 }
 
-bool Preloader::IsWorthReloading(const replication::PolicyHistory& policy, ScopeId scope, Epoch epoch) const {
+Preloader::LaggingTenants Preloader::SelectLaggingTenants(const std::vector<ScopeChange>& changes,
+                                                          const replication::LinkBudget& budget,
+                                                          absl::FunctionRef<bool(const ScopeChange&)> can_lag) const {
+  size_t total_size = 0;
+  for (const ScopeChange& change : changes) total_size += change.byte_count;
+  if (min_lag_size_ == SIZE_MAX || (total_size < min_lag_size_ && total_size <= budget.free_size)) return {};
+  size_t free_size = budget.free_size;
+  std::vector<const ScopeChange*> candidates;
+  for (const ScopeChange& change : changes) {
+    if (can_lag(change)) {
+      candidates.push_back(&change);
+    } else {
+      free_size -= std::min(free_size, change.byte_count);
+    }
+  }
+  free_size = std::max(free_size, replication::kMinUpdateBudgetBytes);
+  std::ranges::stable_sort(candidates, {}, &ScopeChange::byte_count);
+
+  const auto running_transfers = std::views::values(transfers_);
+  const bool is_building = std::ranges::any_of(
+      running_transfers, [](const Transfer& transfer) { return transfer.base_epoch == 0 && transfer.unsent.empty(); });
+  bool has_transfer = !std::ranges::all_of(running_transfers, &Transfer::is_built);
+  LaggingTenants tenants;
+  for (const ScopeChange* const change : candidates) {
+    const size_t size = change->byte_count;
+    // Building a large edit inside an update delays the other tenants. But transfers take a round trip each.
+    const bool skips_transfer = size < min_lag_size_ || (has_transfer && size <= kMaxInlineLagFactor * min_lag_size_ &&
+                                                         !transfers_.contains(change->scope));
+    // A transfer would wait for the build of a new tenant, which may take seconds.
+    const bool passes_build =
+        is_building && !lagging_tenants_.contains(change->scope) && size <= budget.max_inline_size;
+    if ((size <= free_size && skips_transfer) || passes_build) {
+      free_size -= std::min(free_size, size);
+    } else {
+      tenants[change->scope] = change->base_epoch;
+      has_transfer = true;
+    }
+  }
+  return tenants;
+}
+
+bool Preloader::IsWorthReloading(const replication::PolicyHistory& policy, ScopeId scope, Epoch epoch,
+                                 const replication::LinkBudget& budget) const {
   const size_t delta_size = policy.FindDeltaSize(scope, epoch).value_or(SIZE_MAX);
-  if (min_item_count_ == 0 || min_lag_size_ == SIZE_MAX || delta_size < min_lag_size_) return false;
+  if (min_item_count_ == 0 || min_lag_size_ == SIZE_MAX) return false;
+  if (delta_size < min_lag_size_ && delta_size <= budget.max_inline_size) return false;
   return IsSharedGroup(policy.store(), scope) &&
          GetItemCount(policy.store(), scope) / kMaxReloadedMembersPerDeltaByte <= delta_size;
-}
-
-bool Preloader::IsSnapshotSmaller(const replication::PolicyHistory& policy, ScopeId scope, size_t delta_size) const {
-  return delta_size >= min_lag_size_ && IsSharedGroup(policy.store(), scope) &&
-         kBytesPerItem * GetItemCount(policy.store(), scope) < delta_size;
 }
 
 // The switch builds and installs one scope at a time.
@@ -157,7 +212,7 @@ ScopeId Preloader::SelectNextScope(const replication::PolicyHistory& policy) con
     const auto transfer = transfers_.find(tenant);
     const size_t size = transfer != transfers_.end()
                             ? transfer->second.unsent.size()
-                            : policy.FindDeltaSize(tenant, epoch).value_or(kBytesPerItem * GetItemCount(store, tenant));
+                            : FindUsefulDeltaSize(policy, tenant, epoch).value_or(EstimateSnapshotSize(store, tenant));
     ranks.emplace_back(false, size, tenant);
   }
   return std::get<ScopeId>(std::ranges::min(ranks));
@@ -167,7 +222,7 @@ bool Preloader::StartTransfer(replication::PolicyHistory& policy, ScopeId scope)
   Transfer transfer{.id = last_id_ + 1, .epoch = policy.store().applied_epoch()};
   const auto lagging = lagging_tenants_.find(scope);
   const Epoch held_epoch = lagging == lagging_tenants_.end() ? 0 : lagging->second;
-  const bool has_deltas = held_epoch != 0 && policy.FindDeltaSize(scope, held_epoch);
+  const bool has_deltas = held_epoch != 0 && FindUsefulDeltaSize(policy, scope, held_epoch);
   const bool may_resume = resume_point_ && ScopeId{resume_point_->scope()} == scope &&
                           (resume_point_->base_epoch() == 0 || resume_point_->base_epoch() == held_epoch);
   const bool needs_snapshot = may_resume ? resume_point_->base_epoch() == 0 || !has_deltas : !has_deltas;
@@ -249,7 +304,7 @@ void Preloader::ExtendTransfer(const replication::PolicyHistory& policy, ScopeId
   ++transfer.extension_count;
 }
 
-absl::Cord Preloader::BuildPiece(replication::PolicyHistory& policy) {
+absl::Cord Preloader::BuildPiece(replication::PolicyHistory& policy, size_t window_size) {
   const ScopeId scope = SelectNextScope(policy);
   const bool is_first = !transfers_.contains(scope);
   if (is_first && !StartTransfer(policy, scope)) return {};
@@ -261,7 +316,8 @@ absl::Cord Preloader::BuildPiece(replication::PolicyHistory& policy) {
   for (const auto& [other_scope, transfer] : transfers_) {
     if (other_scope != scope) piece.add_suspended_ids(transfer.id);
   }
-  const absl::Cord data = replication::TakeLeadingChunks(unsent, std::min(byte_count, kPieceBytes));
+  const absl::Cord data =
+      replication::TakeLeadingChunks(unsent, std::min(byte_count, std::max(window_size, kMaxLastPieceBytes)));
   piece.set_is_first(is_first);
   piece.set_scope(ToNumber(scope));
   Transfer& transfer = transfers_.at(scope);

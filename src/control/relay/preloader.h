@@ -8,11 +8,27 @@
 #include <optional>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "control/relay/partial_groups.h"
 #include "proto/control.pb.h"
+#include "protocol/replication/messages.h"
 #include "protocol/replication/policy_history.h"
 
 namespace epochwall::relay {
+
+// What a switch lacks of one scope.
+struct ScopeChange {
+  ScopeId scope{};
+  Epoch base_epoch = 0;
+  size_t byte_count = 0;
+  bool has_deltas = false;  // Otherwise it needs the snapshot.
+  bool is_held = false;
+};
+
+// In bytes. 0 unless `scope` is a tenant or a shared group.
+size_t EstimateSnapshotSize(const policy::Store& store, ScopeId scope);
+// Whether large deltas of `delta_size` bytes have left a tenant or shared group smaller than themselves.
+bool IsSnapshotSmaller(const policy::Store& store, ScopeId scope, size_t delta_size);
 
 class Preloader {
  public:
@@ -36,20 +52,23 @@ class Preloader {
   const std::vector<ScopeId>& pending_scopes() const { return pending_scopes_; }
   const LaggingTenants& lagging_tenants() const { return lagging_tenants_; }
   bool IsIdle() const { return pending_scopes_.empty() && lagging_tenants_.empty(); }
-  // Whether a held scope is worth a transfer if it lacks deltas of `delta_size` bytes, or else needs its snapshot.
-  bool IsWorthLagging(const policy::Store& store, ScopeId scope, std::optional<size_t> delta_size) const;
+  // Whether a lagging tenant's transfer has yet to start.
+  bool HasWaitingTenant() const;
+  // Those of `changes` that the next update leaves out. It takes the smallest that fit into `budget`.
+  LaggingTenants SelectLaggingTenants(const std::vector<ScopeChange>& changes, const replication::LinkBudget& budget,
+                                      absl::FunctionRef<bool(const ScopeChange&)> can_lag) const;
   // Whether `scope` is a shared group that has changed so much after `epoch` that the switch should load it again.
-  bool IsWorthReloading(const replication::PolicyHistory& policy, ScopeId scope, Epoch epoch) const;
-  // Whether `scope` is a shared group that large deltas of `delta_size` bytes have left smaller than themselves.
-  bool IsSnapshotSmaller(const replication::PolicyHistory& policy, ScopeId scope, size_t delta_size) const;
-  // In bytes. Smaller deltas never lag.
+  bool IsWorthReloading(const replication::PolicyHistory& policy, ScopeId scope, Epoch epoch,
+                        const replication::LinkBudget& budget) const;
+  // In bytes. Smaller deltas lag only if their link is full.
   size_t min_lag_size() const { return min_lag_size_; }
 
   void DiscardResumePoint() { resume_point_.reset(); }
 
   bool HasWork() const;
   // Does a bounded slice of work. Returns a serialized ControlMessage, empty while the snapshot is being exported.
-  absl::Cord BuildPiece(replication::PolicyHistory& policy);
+  // A piece has about `window_size` bytes, because a smaller transfer or a large update waits for its end.
+  absl::Cord BuildPiece(replication::PolicyHistory& policy, size_t window_size);
   // Returns true if the switch has just finished building a scope.
   bool HandleReport(const proto::SwitchReport& report);
   // If the switch has built `scope`, the epoch that the transfer has taken it to.

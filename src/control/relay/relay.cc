@@ -103,7 +103,7 @@ Instant Relay::Poll(Instant now) {
   const Instant next = std::min({next_link_deadline, failure_detector_.Poll(now), next_round_, next_demanded_round,
                                  gap_filler_.Poll(now), switches_.SendUpdates(now)});
   // One slice of each kind, so that none can starve another.
-  const std::array has_worked = {switches_.fan_out().ContinueSnapshots(now), switches_.fan_out().ContinuePreloads(),
+  const std::array has_worked = {switches_.fan_out().ContinueSnapshots(now), switches_.fan_out().ContinuePreloads(now),
                                  log_server_.ContinueSnapshot(), StageNextPart()};
   const Instant next_fragment = sender_.Poll(now);
   transport_.Flush();
@@ -159,7 +159,8 @@ std::string Relay::HandleAcceptedMessage(Instant now, LinkId link, AcceptedLink&
   const bool is_controller = state.peer.role == kControllerRole;
   std::optional<proto::ControlMessage> message =
       state.decoder.Decode(transport_, link, bytes, is_controller ? replication::kMaxDecodedLogBytes : SIZE_MAX);
-  const bool may_send_fragments = is_controller || state.peer.role == kRelayRole;
+  const bool may_send_fragments =
+      is_controller || state.peer.role == kRelayRole || (state.peer.role == kSwitchRole && state.is_greeted);
   if (!message || (state.decoder.is_between_fragments() && !may_send_fragments)) return "malformed control message";
   if (!state.is_greeted) {
     std::string refusal = HandleHello(now, link, state.peer, message->hello());
@@ -171,8 +172,8 @@ std::string Relay::HandleAcceptedMessage(Instant now, LinkId link, AcceptedLink&
   if (message->ping() || (is_leaf && message->has_hello())) SendPong(now, link, is_leaf);
   if (!state.is_greeted || state.is_hedge) return "";
   if (is_leaf || state.peer.role == kRelayRole) failure_detector_.HandleMessage(state.peer, *message);
-  if (is_leaf) return transport_.DispatchFrames(now, link, *message, *this) ? "" : "malformed channel frame";
   if (message->fragment_ack()) sender_.HandleAck(now, link);
+  if (is_leaf) return transport_.DispatchFrames(now, link, *message, *this) ? "" : "malformed channel frame";
   if (state.peer.role == kSwitchRole) return switches_.HandleMessage(now, link, *message);
   if (message->has_log_request()) log_server_.HandleRequest(link, message->log_request());
   if (is_controller) {

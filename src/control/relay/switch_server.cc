@@ -146,6 +146,7 @@ void SwitchServer::HandleQuery(Instant now, LinkId controller_link, proto::Route
   proto::ControlMessage message;
   message.mutable_query()->set_request_id(query_routes_.Add({controller_link, query.request_id()}));
   message.mutable_query()->set_payload(std::move(*query.mutable_payload()));
+  message.mutable_query()->set_accepts_fragments(true);
   const absl::Cord bytes = replication::SerializeToCord(message);
   std::vector<LinkId> links;
   for (const std::string& host_id : query.host_ids()) {

@@ -94,7 +94,8 @@ std::optional<absl::Cord> SwitchStream::BuildLoadingUpdate(const replication::Re
 }
 
 std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& replica, Epoch committed_epoch,
-                                                    bool sends_watermark, std::vector<ScopeId>& missing_scopes) {
+                                                    const replication::LinkBudget& budget, bool sends_watermark,
+                                                    std::vector<ScopeId>& missing_scopes) {
   if (!has_started_ && replica.LacksPosition(start_position_)) return BuildLoadingUpdate(replica, missing_scopes);
   if (!has_started_ && !replica.IncludesPosition(start_position_)) preloader_.DiscardResumePoint();
   std::vector<ScopeId> listed_scopes;
@@ -104,7 +105,7 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
   if (!preloader_.pending_scopes().empty()) InvalidateScopes();
   // A shared group's large edit would hold up later epochs, so the group counts as new, and may become partial.
   const auto is_reloaded = [&](ScopeId scope) {
-    return preloader_.IsWorthReloading(replica.GetPolicy(), scope, sent_epoch_);
+    return preloader_.IsWorthReloading(replica.GetPolicy(), scope, sent_epoch_, budget);
   };
   if (std::ranges::any_of(scopes_, is_reloaded)) InvalidateScopes();
   if (!has_current_scopes_) {
@@ -120,7 +121,7 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
   proto::PolicyUpdate update;
   absl::Cord message;
   Preloader::LaggingTenants lagging_tenants;
-  if (!AppendScopes(replica, has_new_scopes ? listed_scopes : scopes_, message, update, lagging_tenants,
+  if (!AppendScopes(replica, has_new_scopes ? listed_scopes : scopes_, budget, message, update, lagging_tenants,
                     missing_scopes))
     return std::nullopt;
   // A controller may be waiting for an epoch that one of them lacked.
@@ -147,7 +148,7 @@ std::optional<absl::Cord> SwitchStream::BuildUpdate(const replication::Replica& 
     preloader_.SetPendingScopes(std::move(pending_scopes));
   }
   if (preloader_.IsIdle()) preloader_.DiscardResumePoint();  // The switch discards its bytes.
-  AddPendingDeltas(replica, committed_epoch, message);
+  AddPendingDeltas(replica, committed_epoch, budget, message);
   update.set_needs_report(RecordUpdate(replica.head().epoch, message.size()));
   has_started_ = true;
   proto::ControlMessage trailer;
@@ -169,17 +170,20 @@ void SwitchStream::AppendPartialGroups(const PartialGroups& groups, absl::Cord& 
   }
 }
 
-void SwitchStream::AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch, absl::Cord& message) {
+void SwitchStream::AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch,
+                                    const replication::LinkBudget& budget, absl::Cord& message) {
   const proto::PendingDeltas previous = std::exchange(pending_deltas_, {});
   if (preloader_.pending_scopes().size() == partial_groups_.size()) return;  // No port waits for those.
   const policy::Host* const host = replica.store().FindHostById(host_id_);
+  // A switch that has just moved here may be in a partition, in which it needs these most, and its link is unmeasured.
+  const size_t max_byte_count = has_started_ ? budget.max_inline_size : SIZE_MAX;
   pending_deltas_ = AppendPendingDeltas(replica.GetPolicy(), host->number, preloader_.pending_scopes(), committed_epoch,
-                                        previous, message)
+                                        previous, max_byte_count, message)
                         .value_or(proto::PendingDeltas());
 }
 
 SwitchStream::Listing SwitchStream::ListDeltas(const replication::Replica& replica, bool sends_watermark,
-                                               DeltaUpdate& update) {
+                                               absl::FunctionRef<size_t()> get_free_size, DeltaUpdate& update) {
   if (!has_current_scopes_ || !preloader_.IsIdle()) return Listing::kNeedsBuildUpdate;
   const replication::PolicyHistory& policy = replica.GetPolicy();
   update.scopes.clear();
@@ -191,8 +195,10 @@ SwitchStream::Listing SwitchStream::ListDeltas(const replication::Replica& repli
     if (*size > 0) update.scopes.push_back(scopes_[index]);
     update.byte_count += *size;
   }
-  if (update.byte_count > std::min(replication::kFragmentBytes, preloader_.min_lag_size() - 1))
+  if (update.byte_count > std::min(replication::kFragmentBytes, preloader_.min_lag_size() - 1) ||
+      (update.byte_count > replication::kMinUpdateBudgetBytes && update.byte_count > get_free_size())) {
     return Listing::kNeedsBuildUpdate;
+  }
   if (update.scopes.empty() && !sends_watermark && !needs_report_) return Listing::kNothingToSend;
   update.base_epoch = sent_epoch_;
   update.needs_report = RecordUpdate(replica.head().epoch, update.byte_count);
@@ -247,13 +253,12 @@ std::vector<ScopeId> SwitchStream::ListScopes(const replication::Replica& replic
   return scopes;
 }
 
-bool SwitchStream::AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes,
-                                absl::Cord& message, proto::PolicyUpdate& trailer,
-                                Preloader::LaggingTenants& lagging_tenants,
-                                std::vector<ScopeId>& missing_scopes) const {
+std::vector<ScopeChange> SwitchStream::ListChanges(const replication::Replica& replica,
+                                                   const std::vector<ScopeId>& scopes) const {
   const replication::PolicyHistory& policy = replica.GetPolicy();
   // Otherwise the switch may be from a history that etcd has lost.
   const bool is_verified = has_started_ || replica.IncludesPosition(start_position_);
+  std::vector<ScopeChange> changes;
   for (const ScopeId scope : scopes) {
     const bool is_held = is_verified && (&scopes == &scopes_ || std::ranges::binary_search(scopes_, scope));
     const auto lag = preloader_.lagging_tenants().find(scope);
@@ -264,21 +269,44 @@ bool SwitchStream::AppendScopes(const replication::Replica& replica, const std::
     const Epoch base_epoch = built_epoch.value_or(held_epoch);
     const std::optional<size_t> delta_size =
         is_held || built_epoch ? policy.FindDeltaSize(scope, base_epoch) : std::nullopt;
-    const bool has_deltas = delta_size && (built_epoch || !preloader_.IsSnapshotSmaller(policy, scope, *delta_size));
-    const bool is_large = is_held && preloader_.IsWorthLagging(policy.store(), scope, delta_size);
-    const policy::Host* const host = is_large ? policy.store().FindHostById(host_id_) : nullptr;
-    const bool lags = host != nullptr && CanTenantLag(policy, host->number, scope, base_epoch, scopes_);
-    if (built_epoch && (lags || has_deltas)) trailer.set_preload_id(preloader_.GetPreloadId(scope));
+    const bool has_deltas = delta_size && (built_epoch || !IsSnapshotSmaller(policy.store(), scope, *delta_size));
+    changes.push_back({.scope = scope,
+                       .base_epoch = base_epoch,
+                       .byte_count = has_deltas ? *delta_size : EstimateSnapshotSize(policy.store(), scope),
+                       .has_deltas = has_deltas,
+                       .is_held = is_held});
+  }
+  return changes;
+}
+
+bool SwitchStream::AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes,
+                                const replication::LinkBudget& budget, absl::Cord& message,
+                                proto::PolicyUpdate& trailer, Preloader::LaggingTenants& lagging_tenants,
+                                std::vector<ScopeId>& missing_scopes) const {
+  const replication::PolicyHistory& policy = replica.GetPolicy();
+  const std::vector<ScopeChange> changes = ListChanges(replica, scopes);
+  lagging_tenants = preloader_.SelectLaggingTenants(changes, budget, [&](const ScopeChange& change) {
+    const policy::Host* const host = change.is_held ? policy.store().FindHostById(host_id_) : nullptr;
+    return host != nullptr && CanTenantLag(policy, host->number, change.scope, change.base_epoch, scopes_);
+  });
+  for (const ScopeChange& change : changes) {
+    const ScopeId scope = change.scope;
+    const bool lags = lagging_tenants.contains(scope);
+    const bool was_lagging = preloader_.lagging_tenants().contains(scope);
+    const bool is_built = preloader_.FindBuiltEpoch(scope).has_value();
+    if (is_built && (lags || change.has_deltas)) trailer.set_preload_id(preloader_.GetPreloadId(scope));
     if (lags) {
-      lagging_tenants[scope] = base_epoch;
-    } else if (has_deltas) {
-      policy.AppendDeltas(scope, base_epoch, message);
+      if (!was_lagging || is_built) AppendMaxEpoch(scope, change.base_epoch, message);
+      continue;
+    }
+    if (change.has_deltas) {
+      policy.AppendDeltas(scope, change.base_epoch, message);
     } else if (const absl::Cord* snapshot = policy.FindSnapshot(scope)) {
       message.Append(*snapshot);
     } else {
       missing_scopes.push_back(scope);
     }
-    if (lags ? !was_lagging || built_epoch : was_lagging) AppendMaxEpoch(scope, lags ? base_epoch : 0, message);
+    if (was_lagging) AppendMaxEpoch(scope, 0, message);
   }
   return missing_scopes.empty();
 }

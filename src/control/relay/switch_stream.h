@@ -11,6 +11,7 @@
 #include <optional>
 #include <vector>
 
+#include "absl/functional/function_ref.h"
 #include "control/relay/preloader.h"
 #include "control/relay/shared_update.h"
 #include "protocol/replication/replica.h"
@@ -27,10 +28,12 @@ class SwitchStream {
   // Returns a serialized ControlMessage, empty if there is nothing to say, and counts it as sent. If snapshots must be
   // cached first, returns nothing and lists them in `missing_scopes`. `sends_watermark` sends even a bare watermark.
   std::optional<absl::Cord> BuildUpdate(const replication::Replica& replica, Epoch committed_epoch,
-                                        bool sends_watermark, std::vector<ScopeId>& missing_scopes);
+                                        const replication::LinkBudget& budget, bool sends_watermark,
+                                        std::vector<ScopeId>& missing_scopes);
   enum class Listing { kNothingToSend, kListed, kNeedsBuildUpdate };
-  // With kListed, `update` counts as sent.
-  Listing ListDeltas(const replication::Replica& replica, bool sends_watermark, DeltaUpdate& update);
+  // With kListed, `update` counts as sent. `get_free_size` returns LinkBudget::free_size.
+  Listing ListDeltas(const replication::Replica& replica, bool sends_watermark,
+                     absl::FunctionRef<size_t()> get_free_size, DeltaUpdate& update);
   // These two are for a hedge, whose switch gets the skipped epochs from another relay.
   void SkipThrough(Epoch epoch) { sent_epoch_ = std::max(sent_epoch_, epoch); }
   void SkipToHead(const replication::Replica& replica);
@@ -57,14 +60,16 @@ class SwitchStream {
   // The same for the lagging tenants of such a switch, which it takes to the head of `replica`.
   absl::Cord BuildLagUpdate(const replication::Replica& replica);
   std::vector<TenantId> ListTenantsBehind(const replication::Replica& replica) const;
-  bool AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes, absl::Cord& message,
-                    proto::PolicyUpdate& trailer, Preloader::LaggingTenants& lagging_tenants,
-                    std::vector<ScopeId>& missing_scopes) const;
+  std::vector<ScopeChange> ListChanges(const replication::Replica& replica, const std::vector<ScopeId>& scopes) const;
+  bool AppendScopes(const replication::Replica& replica, const std::vector<ScopeId>& scopes,
+                    const replication::LinkBudget& budget, absl::Cord& message, proto::PolicyUpdate& trailer,
+                    Preloader::LaggingTenants& lagging_tenants, std::vector<ScopeId>& missing_scopes) const;
   std::vector<ScopeId> ListHeldScopes() const;
   void IndexScopes(const replication::Replica& replica);
   // Appends those of `groups` that differ from what the switch holds.
   void AppendPartialGroups(const PartialGroups& groups, absl::Cord& message) const;
-  void AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch, absl::Cord& message);
+  void AddPendingDeltas(const replication::Replica& replica, Epoch committed_epoch,
+                        const replication::LinkBudget& budget, absl::Cord& message);
   // Returns whether the switch must report that update.
   bool RecordUpdate(Epoch epoch, size_t byte_count);
 

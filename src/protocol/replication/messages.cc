@@ -15,16 +15,14 @@ namespace {
 
 // 256 KiB per round trip is 100 MB/s at 2.4 ms.
 constexpr size_t kFragmentWindow = 4;
-// A slow link gets a smaller window for preloads and queries, so that they delay its lease grants by about this much.
-constexpr Duration kMaxBackgroundDelay = 400ms;
-// That window opens slowly, because a token bucket passes the first fragments at full speed.
-constexpr size_t kAcknowledgedBytesPerWindowByte = 4;
-// If a link slows to 1 Mbit/s, this much still arrives before the switch's lease expires.
-constexpr size_t kMaxBackgroundWindowBytes = size_t{128} << 10;
+// Small edits have this much beyond a link's window, so they pass a transfer that keeps it full.
+constexpr size_t kUpdateReserveBytes = size_t{8} << 10;
+// Of kMaxQueueDelay each. Only a link with a short round trip measures a burst that is larger than its window.
+constexpr size_t kMaxInlineBurstCount = 3;
+// A leaf's link carries an update once for all switches, so to let each of them lag would only add to its load.
+constexpr size_t kMinLeafBudgetBytes = 4096;
 // Each fragment defers the switch's failover, so several must arrive while the window drains.
 constexpr size_t kFragmentsPerBackgroundWindow = 4;
-// A fragment of whole chunks is slightly smaller than its limit, which must not admit another one.
-constexpr size_t kFragmentShortfallBytes = 1024;
 // 384 KiB is 8 ms at 400 Mbit/s.
 constexpr size_t kSharedFragmentWindow = 6;
 // So slow or distant receivers cannot hold a sender below 25 MB/s.
@@ -32,10 +30,7 @@ constexpr Duration kSharedWindowTimeout = 15ms;
 // Three relays then queue 126 ms on a shared link of 100 Mbit/s, and stalled receivers leave each of them 21 Mbit/s.
 constexpr size_t kBackgroundFragmentWindow = 8;
 constexpr Duration kBackgroundWindowTimeout = 200ms;
-// A leaf's link of 5 Mbit/s or more then queues at most 256 KiB, however many switches it serves.
-constexpr size_t kLeafFragmentWindow = 4;
-constexpr Duration kLeafWindowTimeout = 400ms;
-// What a fragment that its leaf has cached counts in those windows. A leaf thus has at most 48 MiB to pass on.
+// What a fragment that its leaf has cached counts in the shared windows.
 constexpr size_t kMinFragmentCostBytes = 256;
 // With many transfers, several fragments share a turn's writes.
 constexpr size_t kTransfersPerFragment = 64;
@@ -150,19 +145,20 @@ Instant FragmentSender::SharedWindow::ExpireFragments(Instant now) {
   return byte_count_ + kFragmentBytes <= max_byte_count_ ? now : fragments_.front().expiry;
 }
 
-size_t FragmentSender::Transfer::GetNextFragmentSize() const {
-  const bool is_cheap = was_cached && round_trip_time < kMaxBackgroundDelay;
-  const size_t max_size =
-      update_count > 0 || is_cheap
-          ? kFragmentBytes
-          : std::max(std::bit_floor(background_window / kFragmentsPerBackgroundWindow), kMinFragmentBytes);
-  return std::min(messages.front().unsent.size(), max_size);
+size_t FragmentSender::GetNextFragmentSize(LinkId link, const Transfer& transfer) {
+  const LinkWindow& window = windows_[link];
+  if (transfer.was_cached && window.last_round_trip() < kMaxQueueDelay) return kFragmentBytes;
+  size_t window_size = transfer.update_count > 0 ? SIZE_MAX : window.size();
+  if (transfer.leaf != LinkId::kNone) window_size = std::min(window_size, windows_[transfer.leaf].size());
+  return std::clamp(std::bit_floor(window_size / kFragmentsPerBackgroundWindow), kMinFragmentBytes, kFragmentBytes);
 }
 
-bool FragmentSender::Transfer::IsWindowOpen() const {
-  if (update_count > 0) return unacknowledged.size() < kFragmentWindow;
-  return in_flight_byte_count + kFragmentShortfallBytes < background_window &&
-         in_flight_byte_count + GetNextFragmentSize() <= kMaxBackgroundWindowBytes;
+// No grant for a later epoch is of use to a switch before its update, so an update need not leave room for one.
+bool FragmentSender::IsWindowOpen(LinkId link, const Transfer& transfer) {
+  if (transfer.unacknowledged_count == 0) return true;
+  const LinkWindow& window = windows_[link];
+  return transfer.update_count == 0 ? window.IsOpen()
+                                    : window.GetInFlightByteCount() <= (kFragmentWindow - 1) * kFragmentBytes;
 }
 
 FragmentSender::FragmentSender(LinkTransport& transport, Hooks hooks)
@@ -171,10 +167,40 @@ FragmentSender::FragmentSender(LinkTransport& transport, Hooks hooks)
       shared_window_(kSharedFragmentWindow * kFragmentBytes, kSharedWindowTimeout),
       background_window_(kBackgroundFragmentWindow * kFragmentBytes, kBackgroundWindowTimeout) {}
 
+void FragmentSender::Send(LinkId link, absl::Cord message) {
+  if (message.size() > kFragmentBytes) return Enqueue(link, {std::move(message), false}, kFragmentBytes);
+  transport_.SendCord(link, message);
+}
+
+void FragmentSender::CountBytes(LinkId link, size_t byte_count) {
+  if (link == LinkId::kNone) return;
+  LinkWindow& window = windows_[link];
+  window.AddBytes(byte_count);
+  if (window.NeedsAckRequest()) links_needing_ack_request_.insert(link);
+}
+
+LinkBudget FragmentSender::GetBudget(Instant now, LinkId link) {
+  LinkBudget budget;
+  for (const auto& [hop, min_free_size] :
+       {std::pair(link, kMinUpdateBudgetBytes), {FindLeaf(link), kMinLeafBudgetBytes}}) {
+    if (hop == LinkId::kNone) continue;
+    LinkWindow& window = windows_[hop];
+    window.DecayIfUnused(now, transport_, hop);
+    const size_t max_size = window.size() + kUpdateReserveBytes;
+    const size_t free_size = std::max(max_size - std::min(max_size, window.GetInFlightByteCount()),
+                                      std::max(min_free_size, window.RefillAllowance(now)));
+    const size_t max_burst_size = kMaxInlineBurstCount * window.burst_size();
+    const size_t inline_size = max_burst_size - std::min(max_burst_size, window.GetInFlightByteCount());
+    budget = {std::min(budget.free_size, free_size), std::min(budget.max_inline_size, std::max(inline_size, free_size)),
+              std::min(budget.window_size, window.size())};
+  }
+  return budget;
+}
+
 void FragmentSender::Enqueue(LinkId link, Message message, size_t max_unfragmented_size) {
   if (message.unsent.size() > max_unfragmented_size) {
     Transfer& transfer = transfers_[link];
-    if (hooks_.find_leaf) transfer.leaf = hooks_.find_leaf(link);
+    transfer.leaf = FindLeaf(link);
     transfer.update_count += message.is_update ? 1 : 0;
     const auto position = std::ranges::find_if(transfer.messages, [&](const Message& other) {
       return message.is_update && !other.is_update && !other.has_started;
@@ -182,11 +208,14 @@ void FragmentSender::Enqueue(LinkId link, Message message, size_t max_unfragment
     transfer.messages.insert(position, std::move(message));
     return UpdateRank(link, transfer);
   }
-  transport_.SendCord(link, message.unsent);
+  CountBytes(link, message.unsent.size());
+  CountBytes(FindLeaf(link), transport_.SendCord(link, message.unsent));
 }
 
 void FragmentSender::RemoveLink(LinkId link) {
   if (auto entry = transfers_.extract(link)) RemoveRank(entry.mapped());
+  windows_.erase(link);
+  links_needing_ack_request_.erase(link);
 }
 
 void FragmentSender::RemoveRank(Transfer& transfer) {
@@ -198,7 +227,7 @@ void FragmentSender::RemoveRank(Transfer& transfer) {
 
 void FragmentSender::UpdateRank(LinkId link, Transfer& transfer) {
   RemoveRank(transfer);
-  if (transfer.messages.empty() || !transfer.IsWindowOpen()) return;
+  if (transfer.messages.empty() || !IsWindowOpen(link, transfer)) return;
   const size_t size = transfer.messages.front().unsent.size();
   const bool has_update = transfer.update_count > 0;
   // All preloads have pieces of about one size, and a few large ones must not keep the window from the others.
@@ -207,41 +236,44 @@ void FragmentSender::UpdateRank(LinkId link, Transfer& transfer) {
 }
 
 void FragmentSender::HandleAck(Instant now, LinkId link) {
+  const auto window = windows_.find(link);
+  const bool is_of_fragment = window != windows_.end() && window->second.HandleAck(now);
   const auto found = transfers_.find(link);
-  if (found == transfers_.end() || found->second.unacknowledged.empty()) return;
+  if (found == transfers_.end()) return;
   Transfer& transfer = found->second;
-  shared_window_.HandleAck(link, std::ssize(transfer.unacknowledged));
-  background_window_.HandleAck(link, std::ssize(transfer.unacknowledged));
-  if (const auto window = leaf_windows_.find(transfer.leaf); window != leaf_windows_.end())
-    window->second.HandleAck(link, std::ssize(transfer.unacknowledged));
-  const UnacknowledgedFragment fragment = transfer.unacknowledged.front();
-  transfer.unacknowledged.pop_front();
-  transfer.in_flight_byte_count -= fragment.byte_count;
-  transfer.acknowledged_byte_count += fragment.byte_count;
-  // Unlike the interval between acknowledgements, this does not overestimate the rate when several arrive together.
-  const Duration round_trip_time = std::max<Duration>(now - fragment.send_time, 1ms);
-  transfer.round_trip_time = round_trip_time;
-  const size_t max_window =
-      std::min(Transfer::kInitialWindowBytes + transfer.acknowledged_byte_count / kAcknowledgedBytesPerWindowByte,
-               kMaxBackgroundWindowBytes);
-  transfer.background_window = std::clamp<size_t>(fragment.in_flight_byte_count * kMaxBackgroundDelay / round_trip_time,
-                                                  kMinFragmentBytes, max_window);
+  if (is_of_fragment) {
+    shared_window_.HandleAck(link, transfer.unacknowledged_count);
+    background_window_.HandleAck(link, transfer.unacknowledged_count);
+    --transfer.unacknowledged_count;
+  }
   UpdateRank(link, transfer);
-  if (transfer.unacknowledged.empty() && transfer.messages.empty()) transfers_.erase(found);
+  if (transfer.unacknowledged_count == 0 && transfer.messages.empty()) transfers_.erase(found);
 }
 
 Instant FragmentSender::GetReadyTime(Instant now, const Transfer& transfer) {
   Instant ready_time = shared_window_.ExpireFragments(now);
   if (transfer.update_count == 0) ready_time = std::max(ready_time, background_window_.ExpireFragments(now));
-  const auto window = leaf_windows_.find(transfer.leaf);
-  return window == leaf_windows_.end() ? ready_time : std::max(ready_time, window->second.ExpireFragments(now));
+  return transfer.leaf == LinkId::kNone || windows_[transfer.leaf].IsOpen() ? ready_time : Instant::max();
 }
 
 Instant FragmentSender::Poll(Instant now) {
+  const Instant next_time = SendFragments(now);
+  SendAckRequests(now);
+  return next_time;
+}
+
+// Not between the updates of a leaf's switches, which would then share no frame. A leaf's link has a lower LinkId than
+// its channels, so its request follows theirs.
+void FragmentSender::SendAckRequests(Instant now) {
+  const absl::btree_set<LinkId> links = std::exchange(links_needing_ack_request_, {});
+  for (auto link = links.rbegin(); link != links.rend(); ++link) {
+    if (LinkWindow& window = windows_[*link]; window.NeedsAckRequest()) window.SendAckRequest(now, transport_, *link);
+  }
+}
+
+Instant FragmentSender::SendFragments(Instant now) {
   if (const Instant ready_time = shared_window_.ExpireFragments(now); ready_time > now) return ready_time;
   const Instant background_time = background_window_.ExpireFragments(now);
-  for (auto& [leaf, window] : leaf_windows_) window.ExpireFragments(now);
-  std::erase_if(leaf_windows_, [](const auto& entry) { return entry.second.empty(); });
   std::array sets = {&ready_updates_, &ready_others_};
   if (turn_count_ % kTurnsPerRound == 0) std::ranges::reverse(sets);
   const size_t max_count = std::min(1 + transfers_.size() / kTransfersPerFragment, kMaxFragmentsPerPoll);
@@ -267,8 +299,8 @@ void FragmentSender::SendFragment(Instant now, LinkId link, Transfer& transfer) 
   transfer.last_turn = ++fragment_count_;
   const bool has_update = transfer.update_count > 0;
   Message& message = transfer.messages.front();
-  message.has_started = true;
-  const absl::Cord data = TakeLeadingChunks(message.unsent, transfer.GetNextFragmentSize());
+  if (!std::exchange(message.has_started, true)) GetBudget(now, link);  // For the decay of unused windows.
+  const absl::Cord data = TakeLeadingChunks(message.unsent, GetNextFragmentSize(link, transfer));
   const size_t byte_count = data.size();
   proto::Fragment fragment;
   fragment.set_is_last(message.unsent.empty());
@@ -276,8 +308,8 @@ void FragmentSender::SendFragment(Instant now, LinkId link, Transfer& transfer) 
     transfer.update_count -= message.is_update ? 1 : 0;
     transfer.messages.pop_front();
   }
-  transfer.in_flight_byte_count += byte_count;
-  transfer.unacknowledged.push_back({now, byte_count, transfer.in_flight_byte_count});
+  ++transfer.unacknowledged_count;
+  windows_[link].AddFragment(now, byte_count);
   const absl::Cord bytes = SerializeWithField(proto::ControlMessage(), proto::ControlMessage::kFragmentFieldNumber,
                                               SerializeWithField(fragment, proto::Fragment::kDataFieldNumber, data));
   const size_t sent_byte_count =
@@ -285,10 +317,7 @@ void FragmentSender::SendFragment(Instant now, LinkId link, Transfer& transfer) 
   shared_window_.AddFragment(now, link, sent_byte_count);
   background_window_.AddFragment(now, link, has_update ? 0 : sent_byte_count);
   transfer.was_cached = 2 * sent_byte_count < byte_count;
-  if (transfer.leaf != LinkId::kNone) {
-    leaf_windows_.try_emplace(transfer.leaf, kLeafFragmentWindow * kFragmentBytes, kLeafWindowTimeout)
-        .first->second.AddFragment(now, link, sent_byte_count);
-  }
+  CountBytes(transfer.leaf, sent_byte_count);
   UpdateRank(link, transfer);
   if (transfer.messages.empty() && hooks_.handle_drain) hooks_.handle_drain(link);
 }

@@ -10,9 +10,10 @@
 #include <tuple>
 
 #include "absl/container/btree_set.h"
+#include "absl/container/node_hash_map.h"
 #include "absl/strings/cord.h"
 #include "proto/control.pb.h"
-#include "protocol/replication/link.h"
+#include "protocol/replication/link_window.h"
 #include "protocol/replication/record.h"
 
 namespace epochwall::replication {
@@ -20,7 +21,15 @@ namespace epochwall::replication {
 // Version 1 has no placements. A relay still serves it, so that relays can be upgraded first.
 inline constexpr uint32_t kProtocolVersion = 2;
 inline constexpr size_t kFragmentBytes = size_t{64} << 10;
-inline constexpr size_t kMinFragmentBytes = size_t{8} << 10;
+// An update of this size is sent however full its link is. It takes 4 ms at 1 Mbit/s.
+inline constexpr size_t kMinUpdateBudgetBytes = 512;
+
+// What a link takes without delaying its lease grants. In bytes.
+struct LinkBudget {
+  size_t free_size = SIZE_MAX;
+  size_t max_inline_size = SIZE_MAX;  // At least `free_size`. For bytes that are costly to leave out of an update.
+  size_t window_size = SIZE_MAX;
+};
 
 proto::LogPosition EncodePosition(const Position& position);
 Position DecodePosition(const proto::LogPosition& position);
@@ -67,9 +76,9 @@ class MessageDecoder {
 };
 
 // Sends large messages a fragment at a time. The sender's loop stays responsive, and three small windows of
-// unacknowledged fragments keep queues short: one for each link, ahead of its lease grants; one for all links, ahead of
-// the edits that share the machine's network interface; and one for all messages but updates, ahead of the edits that
-// share a slow link further on.
+// unacknowledged fragments keep queues short: a LinkWindow for each link, ahead of its lease grants; one for all links,
+// ahead of the edits that share the machine's network interface; and one for all messages but updates, ahead of the
+// edits that share a slow link further on.
 class FragmentSender {
  public:
   // Either may be empty.
@@ -82,14 +91,19 @@ class FragmentSender {
 
   explicit FragmentSender(LinkTransport& transport, Hooks hooks = {});
 
-  // A message of at most kFragmentBytes goes at once, and so may pass larger ones.
-  void Send(LinkId link, absl::Cord message) { Enqueue(link, {std::move(message), false}); }
-  // The same, but a large update passes the queries, answers and snapshots that have not been started.
-  void SendUpdate(LinkId link, absl::Cord message) { Enqueue(link, {std::move(message), true}); }
-  // Like Send, but only a piece that fits into the smallest fragment goes at once.
-  void SendPreloadPiece(LinkId link, absl::Cord message) {
+  // A message of at most kFragmentBytes goes at once, outside the windows, and so may pass larger ones.
+  void Send(LinkId link, absl::Cord message);
+  // An update of over `max_unfragmented_size` bytes passes the queries, answers and snapshots that have not started.
+  void SendUpdate(LinkId link, absl::Cord message, size_t max_unfragmented_size) {
+    Enqueue(link, {std::move(message), true}, max_unfragmented_size);
+  }
+  // Like Send, but only a message that fits into the smallest fragment goes at once.
+  void SendInBackground(LinkId link, absl::Cord message) {
     Enqueue(link, {std::move(message), false}, kMinFragmentBytes);
   }
+  // For an update that the caller has sent itself. `link` may be a leaf's.
+  void CountBytes(LinkId link, size_t byte_count);
+  LinkBudget GetBudget(Instant now, LinkId link);
   void HandleAck(Instant now, LinkId link);
   void RemoveLink(LinkId link);
   // Sends one fragment of the message that is closest to completion, or of the first few among many, if a window is
@@ -106,30 +120,14 @@ class FragmentSender {
   };
   // The lowest goes first: the message's size, in units that depend on its kind, and the link's last turn.
   using Rank = std::tuple<size_t, uint64_t, LinkId>;
-  struct UnacknowledgedFragment {
-    Instant send_time;
-    size_t byte_count;
-    size_t in_flight_byte_count;  // Of its link just after `send_time`.
-  };
   struct Transfer {
-    static constexpr size_t kInitialWindowBytes = 2 * kMinFragmentBytes;
-
-    // These two need a message.
-    size_t GetNextFragmentSize() const;
-    bool IsWindowOpen() const;
-
     std::deque<Message> messages;
     int update_count = 0;
-    std::deque<UnacknowledgedFragment> unacknowledged;
-    size_t in_flight_byte_count = 0;
-    size_t acknowledged_byte_count = 0;
-    // In bytes, while the link has no update. It follows the link's speed.
-    size_t background_window = kInitialWindowBytes;
+    ptrdiff_t unacknowledged_count = 0;  // Of its fragments.
     LinkId leaf = LinkId::kNone;
-    bool was_cached = false;     // The leaf had most of the last fragment.
-    Duration round_trip_time{};  // Of the last acknowledged one.
-    uint64_t last_turn = 0;      // `fragment_count_` after the link's last fragment.
-    std::optional<Rank> rank;    // Its entry in `ready_updates_` or `ready_others_`.
+    bool was_cached = false;   // The leaf had most of the last fragment.
+    uint64_t last_turn = 0;    // `fragment_count_` after the link's last fragment.
+    std::optional<Rank> rank;  // Its entry in `ready_updates_` or `ready_others_`.
   };
   // The unacknowledged bytes of all links. A fragment stops counting after a timeout, since its receiver may be down.
   class SharedWindow {
@@ -156,7 +154,12 @@ class FragmentSender {
     size_t byte_count_ = 0;
   };
 
-  void Enqueue(LinkId link, Message message, size_t max_unfragmented_size = kFragmentBytes);
+  void Enqueue(LinkId link, Message message, size_t max_unfragmented_size);
+  LinkId FindLeaf(LinkId link) const { return hooks_.find_leaf ? hooks_.find_leaf(link) : LinkId::kNone; }
+  size_t GetNextFragmentSize(LinkId link, const Transfer& transfer);
+  bool IsWindowOpen(LinkId link, const Transfer& transfer);
+  void SendAckRequests(Instant now);
+  Instant SendFragments(Instant now);
   void RemoveRank(Transfer& transfer);
   // Call after each change of `transfer`.
   void UpdateRank(LinkId link, Transfer& transfer);
@@ -173,8 +176,9 @@ class FragmentSender {
   uint64_t fragment_count_ = 0;
   uint64_t turn_count_ = 0;  // Of the calls of Poll that sent a fragment.
   SharedWindow shared_window_;
-  SharedWindow background_window_;  // The fragments of a link with an update count as empty here.
-  std::map<LinkId, SharedWindow> leaf_windows_;
+  SharedWindow background_window_;                   // The fragments of a link with an update count as empty here.
+  absl::node_hash_map<LinkId, LinkWindow> windows_;  // Also of the leaves' links. They outlast the transfers.
+  absl::btree_set<LinkId> links_needing_ack_request_;
 };
 
 }  // namespace epochwall::replication

@@ -17,6 +17,8 @@ namespace {
 
 // A failover may try all relays at once, so a switch uses only this many of its rack's leaves.
 constexpr size_t kMaxLeafCount = 2;
+// Of large answers on a link. A further one would be too late for its query.
+constexpr size_t kMaxQueuedAnswerCount = 64;
 
 const proto::RelaySet* FindLastRelaySet(const proto::PolicyUpdate& update) {
   const proto::RelaySet* relay_set = nullptr;
@@ -92,7 +94,12 @@ void Subscriber::SendAnswer(uint64_t query_id, std::string payload) {
   proto::ControlMessage message;
   message.mutable_query_answer()->set_request_id(route->request_id);
   message.mutable_query_answer()->set_payload(std::move(payload));
-  SendMessage(transport_, route->link, message);
+  const auto link = links_.find(route->link);
+  if (link == links_.end()) return;
+  if (!link->second.accepts_fragments) return SendMessage(transport_, route->link, message);
+  if (message.ByteSizeLong() <= kMinFragmentBytes ||
+      answer_sender_.GetQueuedMessageCount(route->link) < kMaxQueuedAnswerCount)
+    answer_sender_.SendInBackground(route->link, SerializeToCord(message));
 }
 
 void Subscriber::RequestUpdate() {
@@ -153,6 +160,8 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
     last_refusal_ = found->second.relay.name() + ": " + reason;
     return CloseLink(now, link);
   }
+  if (message->fragment_ack()) answer_sender_.HandleAck(now, link);
+  if (message->has_query()) found->second.accepts_fragments = message->query().accepts_fragments();
   if (message->restarts_session()) return RestartSession(now, link);
   if (message->is_overloaded() && IsLeafLink(link)) HandleLeafNotice(now, link);
   if (message->has_lease_grant()) {
@@ -204,7 +213,8 @@ Instant Subscriber::Poll(Instant now) {
   }
   LeaveSilentRelay(now);
   if (!IsFresh(now) && now >= next_attempt_) TryNextRelay(now);
-  return std::min({next_renewal_, probe_.deadline(), IsFresh(now) ? fresh_until_ : next_attempt_});
+  return std::min(
+      {answer_sender_.Poll(now), next_renewal_, probe_.deadline(), IsFresh(now) ? fresh_until_ : next_attempt_});
 }
 
 std::string Subscriber::GetRelayName() const {

@@ -134,6 +134,7 @@ class Subscriber final : public LinkEndpoint {
     bool has_sent_update = false;
     bool has_fresh_lease = true;  // As of its last answer to a renewal, however late that arrived.
     bool has_answered = false;
+    bool accepts_fragments = false;  // As in its last query.
     RoundTripMeter round_trips;
     int renewal_count = 0;
   };
@@ -233,6 +234,7 @@ class Subscriber final : public LinkEndpoint {
   std::shared_ptr<Preload> resumable_preload_;  // Has one resume point.
   uint64_t report_count_ = 0;
   QueryRoutes query_routes_;
+  FragmentSender answer_sender_{transport_};
   Epoch committed_epoch_ = 0;
   Epoch reported_committed_epoch_ = 0;
   uint64_t placement_nonce_ = 0;

@@ -135,6 +135,7 @@ void Subscriber::StartSession(Instant now, LinkId link, const proto::Relay& rela
 // The leaf has moved to another relay, to which the IDs of the previous one's queries and preloads mean something else.
 void Subscriber::RestartSession(Instant now, LinkId link) {
   query_routes_.RemoveLink(link);
+  answer_sender_.RemoveLink(link);
   if (link == subscribed_link_) {
     subscribed_link_ = LinkId::kNone;
     SaveResumablePreload();
@@ -157,6 +158,7 @@ void Subscriber::LeaveSilentRelay(Instant now) {
 
 void Subscriber::CloseLink(Instant now, LinkId link) {
   if (links_.erase(link) == 0) return;
+  answer_sender_.RemoveLink(link);
   transport_.Close(link);
   if (link == subscribed_link_) {
     subscribed_link_ = LinkId::kNone;
@@ -191,6 +193,7 @@ void Subscriber::MoveSubscription(Instant now, LinkId link) {
   const bool abandons_preload = !IsFresh(now) && IsLoading();
   if (const auto previous = links_.extract(subscribed_link_)) {
     if (abandons_preload || previous.mapped().decoder.is_between_fragments()) ++abandoned_transfer_count_;
+    answer_sender_.RemoveLink(subscribed_link_);
     transport_.Close(subscribed_link_);
   }
   proto::ControlMessage message;

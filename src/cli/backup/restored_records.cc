@@ -10,7 +10,7 @@ using api::MakeKey;
 using api::RowType;
 using proto::Resource;
 
-constexpr api::Caller kOperator{api::kOperatorTenant};
+api::Caller MakeOperator() { return {api::kOperatorTenant}; }
 
 }  // namespace
 
@@ -40,8 +40,8 @@ RestoredRecords::Rows RestoredRecords::ListLiveRows(RowType type) const {
 // Switches know a project by its number, which another cluster or history may have given to another.
 bool RestoredRecords::IsLiveProject(uint64_t number, const api::Catalog& catalog) const {
   if (live_.catalog == nullptr) return false;
-  const std::optional<Resource> live = live_.catalog->FindResource(kOperator, number);
-  const std::optional<Resource> restored = catalog.FindResource(kOperator, number);
+  const std::optional<Resource> live = live_.catalog->FindResource(MakeOperator(), number);
+  const std::optional<Resource> restored = catalog.FindResource(MakeOperator(), number);
   return live && restored && live->has_project_settings() && live->id() == restored->id();
 }
 
@@ -50,7 +50,7 @@ RestoredRecords::Rows RestoredRecords::MergeFormerHosts(bool has_complete_catalo
   std::map<uint64_t, std::set<uint64_t>> hosts_by_project;
   std::map<uint64_t, uint64_t> restored_numbers = {{api::kEveryHost, api::kEveryHost}};  // By the live host's.
   for (const auto& [number, host] : live_.fleet.hosts) {
-    if (const auto restored = catalog.FindResource(kOperator, Resource::kHost, host.host_id()))
+    if (const auto restored = catalog.FindResource(MakeOperator(), Resource::kHost, host.host_id()))
       restored_numbers[number] = restored->number();
   }
   const auto add_live_host = [&](uint64_t project, uint64_t host) {
@@ -61,7 +61,7 @@ RestoredRecords::Rows RestoredRecords::MergeFormerHosts(bool has_complete_catalo
   }
   // A port that the restore keeps stays on its host.
   for (const auto& [number, port] : live_.fleet.ports) {
-    const std::optional<Resource> restored = catalog.FindResource(kOperator, number);
+    const std::optional<Resource> restored = catalog.FindResource(MakeOperator(), number);
     if (port.host != 0 && (!restored || restored->port().host().number() != port.host))
       add_live_host(port.tenant, port.host);
   }
@@ -104,7 +104,7 @@ RestoredRecords::Rows RestoredRecords::MergeDeletedPorts(bool has_complete_catal
   if (!has_complete_catalog || backup_.cluster_id() != live_.cluster_id)
     rows.merge(ListSavedRows(RowType::kDeletedInstancePort));
   std::erase_if(rows, [&](const auto& row) {
-    return catalog.FindResource(kOperator, Resource::kPort, api::ParseRow<Resource>(row.second).id()).has_value();
+    return catalog.FindResource(MakeOperator(), Resource::kPort, api::ParseRow<Resource>(row.second).id()).has_value();
   });
   return rows;
 }
@@ -114,9 +114,9 @@ RestoredRecords::Rows RestoredRecords::MergeConfiguredLabels(const api::Catalog&
   Rows rows;
   if (!live_.HasCatalogAsNewAs(backup_)) return rows;
   for (const proto::Host& host : catalog.ListHosts()) {
-    const std::optional<Resource> live = live_.catalog->FindResource(kOperator, Resource::kHost, host.host_id());
+    const std::optional<Resource> live = live_.catalog->FindResource(MakeOperator(), Resource::kHost, host.host_id());
     if (!live || live->host().zone() != host.zone() || live->host().rack() != host.rack()) continue;
-    Resource restored = catalog.FindResource(kOperator, host.number()).value();
+    Resource restored = catalog.FindResource(MakeOperator(), host.number()).value();
     restored.set_description(live->description());
     rows[MakeKey(RowType::kResource, host.number())] = restored.SerializeAsString();
   }

@@ -387,7 +387,7 @@ class Converter {
       if (!projects_.contains(id)) continue;
       if (const json::value& copy = GetCopiedField(id, "qos_policy_id"); !copy.is_null()) {
         if (copy.as_string() != policy_id)
-          NoteDifference(kind + " " + id, "qos_policy_id", json::string(policy_id), copy);
+          NoteDifference(fmt::format("{} {}", kind, id), "qos_policy_id", json::string(policy_id), copy);
         continue;
       }
       const auto policy = projects_.find(policy_id);

@@ -176,7 +176,8 @@ class StatusReport {
     try {
       const json::value upgrade = client.GetOnce(active_endpoint_index_, "/v1/upgrade");
       if (upgrade.at("cluster_version").to_number<uint32_t>() < policy::kClusterVersion4) return;
-    } catch (const CommandError&) {  // The labels are outdated at any version.
+    } catch (const CommandError& error) {
+      AddProblem("cluster", "control_plane", fmt::format("the cluster version cannot be read: {}", error.what()));
     }
     for (const std::string& host_id : host_ids)
       AddProblem(host_id, "labels", "lacks the zone or rack of cluster.json; run `epochwall up`");

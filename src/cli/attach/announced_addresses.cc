@@ -4,12 +4,14 @@
 #include <netinet/icmp6.h>
 
 #include "switch/io/tun_offload.h"
+#include "switch/packet/announcement.h"
 
 namespace epochwall::attach {
 namespace {
 
 constexpr size_t kArpSenderOffset = 14;
 constexpr size_t kArpTargetOffset = 24;
+constexpr size_t kIpv4ProtocolOffset = 9;
 constexpr size_t kIpv6NextHeaderOffset = 6;
 constexpr size_t kIpv6HopLimitOffset = 7;
 constexpr size_t kIcmpTypeOffset = 40;
@@ -36,6 +38,18 @@ std::optional<std::string> FindAnnouncedAddress(const MessagePrefix& message, bo
                                payload[kIcmpTypeOffset] == ND_NEIGHBOR_ADVERT &&
                                (payload[kAdvertisementFlagsOffset] & (kSolicitedFlag | kOverrideFlag)) == kOverrideFlag;
   return is_announcement ? std::optional(get_field(kAdvertisementTargetOffset, 16)) : std::nullopt;
+}
+
+std::optional<VrrpPacket> FindVrrpPacket(const MessagePrefix& message, size_t size, bool is_ethernet) {
+  const size_t offset = sizeof(vswitch::OffloadHeader) + (is_ethernet ? ETHER_HDR_LEN : 0);
+  const uint8_t* const payload = &message[offset];
+  const uint32_t version = payload[0] >> 4;
+  if (size <= offset || (version != 4 && version != 6) ||
+      payload[version == 4 ? kIpv4ProtocolOffset : kIpv6NextHeaderOffset] != packet::kVrrpProtocol) {
+    return std::nullopt;
+  }
+  const uint8_t router_id = payload[(version == 4 ? packet::kIpv4HeaderSize : packet::kIpv6HeaderSize) + 1];
+  return VrrpPacket{version << 8 | router_id, {payload, message.data() + std::min(size, message.size())}};
 }
 
 }  // namespace epochwall::attach

@@ -7,7 +7,6 @@
 #include <array>
 #include <thread>
 
-#include "cli/attach/announced_addresses.h"
 #include "cli/attach/port_query.h"
 #include "common/command_error.h"
 #include "common/local_socket.h"
@@ -27,6 +26,8 @@ constexpr Duration kReconnectInterval = 5ms;
 constexpr Duration kExistenceCheckInterval = 250ms;
 // From a notice's connection to its message. Senders repeat their notices.
 constexpr Duration kNoticeTimeout = 100ms;
+// Half of what a switch receives as one message.
+constexpr size_t kMaxOfferSize = 64 << 10;
 
 bool IsExternal(const proto::TunOffer& offer) { return PortId{offer.port()} == datapath::kExternalPort; }
 
@@ -75,10 +76,11 @@ void DeviceHolder::KeepLending(ExternalRoutes* routes) {
       std::this_thread::sleep_for(kReconnectInterval);
       continue;
     }
-    if (!outage_start_time_) ReportOverflow();
+    if (!outage_start_time_) ReportOverflow(routes);
     const std::optional<proto::TunStatus> status = WaitForStatus(
         routes != nullptr ? ExternalRoutes::kHeartbeatTimeout : kExistenceCheckInterval, /*watches_device=*/true);
-    if (routes != nullptr) UpdateRoutes(status, *routes);
+    if (routes != nullptr)
+      status && status->has_heartbeat() ? routes->HandleHeartbeat(status->heartbeat()) : routes->WithdrawRoutes();
     if (!socket_.is_open() && outage_start_time_) {  // The switch closed the connection without accepting the offer.
       DiscardStalePackets();
       std::this_thread::sleep_for(kReconnectInterval);
@@ -87,15 +89,10 @@ void DeviceHolder::KeepLending(ExternalRoutes* routes) {
     if (status && status->has_accepted_in_cluster()) {
       outage_start_time_.reset();
       offer_.clear_announced_addresses();
+      offer_.clear_vrrp_packets();
     }
     if (status && status->has_moved()) FollowPort(status->moved());
   }
-}
-
-void DeviceHolder::UpdateRoutes(const std::optional<proto::TunStatus>& status, ExternalRoutes& routes) {
-  if (!status || !status->has_heartbeat()) return routes.WithdrawRoutes();
-  routes.HandleHeartbeat(status->heartbeat());
-  has_lost_uplink_ = routes.CheckForLostUplink();
 }
 
 void DeviceHolder::ClaimNoticeSocket() {
@@ -168,8 +165,11 @@ void DeviceHolder::DiscardStalePackets() {
     const uint64_t earlier_count = discarded_count_;
     for (const FileDescriptor& queue : device_.queues()) {
       MessagePrefix message{};
-      if (read(queue.get(), message.data(), message.size()) <= 0) continue;
+      const ssize_t size = read(queue.get(), message.data(), message.size());
+      if (size <= 0) continue;
       ++discarded_count_;
+      if (std::optional<VrrpPacket> packet = FindVrrpPacket(message, size, is_ethernet))
+        RecordVrrpPacket(*std::move(packet));
       if (std::optional<std::string> address = FindAnnouncedAddress(message, is_ethernet))
         RecordAnnouncement(*std::move(address));
     }
@@ -183,12 +183,23 @@ void DeviceHolder::RecordAnnouncement(std::string address) {
   if (std::ranges::count(addresses, address) == 0) offer_.add_announced_addresses(std::move(address));
 }
 
-void DeviceHolder::ReportOverflow() {
+void DeviceHolder::RecordVrrpPacket(VrrpPacket packet) {
+  auto& packets = *offer_.mutable_vrrp_packets();
+  const auto previous = std::ranges::find(packets, packet.router_key, &proto::TunOffer::VrrpPacket::router_key);
+  if (previous != packets.end()) packets.erase(previous);
+  if (IsExternal(offer_) || offer_.ByteSizeLong() > kMaxOfferSize) return;
+  proto::TunOffer::VrrpPacket& recorded = *packets.Add();
+  recorded.set_router_key(packet.router_key);
+  recorded.set_ip_packet(std::move(packet.bytes));
+  recorded.set_read_time(BootClock::now().time_since_epoch().count());
+}
+
+void DeviceHolder::ReportOverflow(ExternalRoutes* routes) {
   const uint64_t count = device_.ReadOverflowCount() + discarded_count_;
-  if (count <= reported_overflow_count_ && !IsExternal(offer_)) return;
+  if (count <= reported_overflow_count_ && routes == nullptr) return;
   proto::TunOverflow overflow;
   overflow.set_message_count(count - std::min(count, reported_overflow_count_));
-  if (IsExternal(offer_)) overflow.set_has_lost_uplink(has_lost_uplink_);
+  if (routes != nullptr) routes->ReportUplink(overflow);
   if (vswitch::SendAttachMessage(socket_, overflow)) reported_overflow_count_ += overflow.message_count();
 }
 

@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "cli/attach/announced_addresses.h"
 #include "cli/attach/device.h"
 #include "cli/attach/external_routes.h"
 #include "cli/attach/trusted_users.h"
@@ -46,8 +47,8 @@ class DeviceHolder {
   void DiscardStalePackets();
   // The next offer names `address`, whose announcement no switch has read.
   void RecordAnnouncement(std::string address);
-  void ReportOverflow();
-  void UpdateRoutes(const std::optional<proto::TunStatus>& status, ExternalRoutes& routes);
+  void RecordVrrpPacket(VrrpPacket packet);
+  void ReportOverflow(ExternalRoutes* routes);
   // Closes the connection at its end, and the queues that an accepting switch does not read. A notice ends the
   // wait, and so does the device's lock or event if `watches_device`.
   std::optional<proto::TunStatus> WaitForStatus(Duration timeout, bool watches_device = false);
@@ -55,7 +56,6 @@ class DeviceHolder {
   Device& device_;
   uint64_t reported_overflow_count_ = device_.ReadOverflowCount();
   uint64_t discarded_count_ = 0;
-  bool has_lost_uplink_ = false;
   std::optional<Instant> outage_start_time_;  // Set while no switch has accepted the device.
   Endpoint tunnel_address_;
   proto::TunOffer offer_;

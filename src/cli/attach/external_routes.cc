@@ -88,7 +88,7 @@ void ExternalRoutes::SetRoutes(const Routes& routes) {
 }
 
 // The kernel lists a default route first, so a full routing table costs nothing.
-bool ExternalRoutes::CheckForLostUplink() {
+void ExternalRoutes::ReportUplink(proto::TunOverflow& report) {
   constexpr size_t kMaskColumn = 7;
   std::array<char, 1024> buffer;
   const ssize_t size = std::max<ssize_t>(pread(route_table_.get(), buffer.data(), buffer.size(), 0), 0);
@@ -98,7 +98,8 @@ bool ExternalRoutes::CheckForLostUplink() {
     has_uplink |= columns.size() > kMaskColumn && columns[kMaskColumn] == "00000000";
   }
   has_had_uplink_ |= has_uplink;
-  return has_had_uplink_ && !has_uplink;
+  report.set_has_uplink(has_uplink);
+  report.set_has_lost_uplink(has_had_uplink_ && !has_uplink);
 }
 
 }  // namespace epochwall::attach

@@ -20,8 +20,8 @@ class ExternalRoutes {
 
   void HandleHeartbeat(const proto::GatewayHeartbeat& heartbeat);
   void WithdrawRoutes();
-  // Whether the namespace has had an IPv4 default route, and has none now.
-  bool CheckForLostUplink();
+  // Says whether the namespace has an IPv4 default route, or has lost one.
+  void ReportUplink(proto::TunOverflow& report);
 
  private:
   using Routes = std::set<std::pair<IpPrefix, uint32_t>>;  // With their metrics.

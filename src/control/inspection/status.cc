@@ -35,6 +35,16 @@ class StatusReport {
     for (const std::string& problem : status.problems()) AddProblem(host_id, "unhealthy", problem);
   }
 
+  // Where no gateway has a default route, as on a single machine, none needs one.
+  void AddMissingUplinks(const Answers& answers) {
+    if (std::ranges::none_of(answers.by_host, [](const auto& host) { return host.second.status().has_uplink(); }))
+      return;
+    for (const auto& [host_id, answer] : answers.by_host) {
+      if (answer.status().has_has_uplink() && !answer.status().has_uplink())
+        AddProblem(host_id, "unhealthy", "the external namespace has no default route, unlike another gateway's");
+    }
+  }
+
   void AddProblem(std::string_view host_id, std::string_view kind, std::string_view message) {
     problems_.push_back(json::object{{"node", host_id}, {"kind", kind}, {"message", message}});
   }
@@ -71,6 +81,7 @@ void DescribeStatus(Inspection& inspection) {
                         fmt::format("is down or cut off ({}); last seen at epoch {}", reason, status.applied_epoch));
     }
     for (const auto& [host_id, answer] : answers.by_host) report.AddHost(host_id, answer);
+    report.AddMissingUplinks(answers);
     ListPathProblems(inspection, answers, [&](auto... problem) { report.AddProblem(problem...); });
     inspection.Respond(std::move(report).Render(answers), answers);
   });

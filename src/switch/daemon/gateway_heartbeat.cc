@@ -7,7 +7,12 @@ using datapath::RoutePreference;
 GatewayHeartbeat::GatewayHeartbeat(EventLoop& loop, SwitchCore& core, AttachServer& attach_server,
                                    const TunPorts& devices)
     : core_(core), attach_server_(attach_server), devices_(devices), timer_(loop) {
-  attach_server.SetUplinkHandler([this](bool has_uplink) { core_.datapath().SetHasUplink(has_uplink_ = has_uplink); });
+  core_.datapath().SetHasUplink(has_uplink_);
+  attach_server.SetUplinkHandler([this](const proto::TunOverflow& report) {
+    has_lost_uplink_ = report.has_lost_uplink();
+    has_uplink_ = report.has_has_uplink() ? report.has_uplink() : !has_lost_uplink_;
+    core_.datapath().SetHasUplink(has_uplink_);
+  });
   timer_.StartPeriodic(kGatewayHeartbeatInterval, [this] { SendHeartbeat(); });
 }
 
@@ -33,7 +38,12 @@ void GatewayHeartbeat::WriteMetrics(MetricsWriter& writer) const {
 void GatewayHeartbeat::AppendProblems(std::vector<std::string>& problems) const {
   if (!devices_.IsUp(datapath::kExternalPort) && !core_.store().ListPublicPrefixes().empty())
     problems.emplace_back("the external device is not attached or is down; see `epochwall gateway attach`");
-  if (!has_uplink_) problems.emplace_back("the external namespace has lost its default route");
+  if (has_lost_uplink_) problems.emplace_back("the external namespace has lost its default route");
+}
+
+void GatewayHeartbeat::AddUplinkStatus(proto::StatusAnswer& status) const {
+  if (has_uplink_.has_value() && !has_lost_uplink_ && devices_.IsUp(datapath::kExternalPort))
+    status.set_has_uplink(*has_uplink_);
 }
 
 }  // namespace epochwall::vswitch

@@ -13,6 +13,7 @@ class GatewayHeartbeat {
 
   void WriteMetrics(MetricsWriter& writer) const;
   void AppendProblems(std::vector<std::string>& problems) const;
+  void AddUplinkStatus(proto::StatusAnswer& status) const;
 
  private:
   void SendHeartbeat();
@@ -21,7 +22,8 @@ class GatewayHeartbeat {
   AttachServer& attach_server_;
   const TunPorts& devices_;
   datapath::RoutePreference preference_ = datapath::RoutePreference::kWithdrawn;
-  bool has_uplink_ = true;
+  std::optional<bool> has_uplink_;
+  bool has_lost_uplink_ = false;
   Timer timer_;
 };
 

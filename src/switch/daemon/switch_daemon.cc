@@ -261,7 +261,9 @@ void SwitchDaemon::StartAttachServer(FileDescriptor listener) {
       daemon_.loop(), std::move(listener), options_.datapath.cluster_id, options_.datapath.tunnel_address,
       core_->store(), io_->tun_ports(),
       [this](PortId port, bool is_attached) { core_->datapath().SetEthernetDevice(port, is_attached); },
-      [this](PortId port, const IpAddress& address) { core_->datapath().AddMissedAnnouncement(port, address); });
+      [this](PortId port, const IpAddress& address, std::optional<Instant> vrrp_expiry) {
+        core_->datapath().AddMissedAnnouncement(port, address, vrrp_expiry);
+      });
 }
 
 void SwitchDaemon::StartHandoverServer(FileDescriptor listener) {
@@ -375,6 +377,7 @@ void SwitchDaemon::RegisterMonitoring() {
     std::vector<std::string> problems = ListOwnProblems();
     // Not in the health check, for which `epochwall up` waits before a device can be attached.
     if (heartbeat_) heartbeat_->AppendProblems(problems);
+    if (heartbeat_) heartbeat_->AddUplinkStatus(status);
     // Nor this one: the switch forwards as before.
     if (std::string problem = flow_log_->DescribeProblem(); !problem.empty()) problems.push_back(std::move(problem));
     for (std::string& problem : problems) status.add_problems(std::move(problem));

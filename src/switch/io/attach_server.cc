@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include "common/logging.h"
+#include "switch/packet/announcement.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -183,13 +184,30 @@ void AttachServer::HandleReadable(HolderList::iterator holder) {
   AcceptOffer(holder, offer, std::move(queues));
 }
 
+// A standby that has heard no master for lack of a switch announces the address too.
+void AttachServer::ReportMissedAnnouncements(const proto::TunOffer& offer) const {
+  std::map<IpAddress, std::optional<Instant>> vrrp_expiries;
+  for (const std::string& bytes : offer.announced_addresses()) {
+    if (const std::optional<IpAddress> address = IpAddress::Decode(bytes)) vrrp_expiries.try_emplace(*address);
+  }
+  for (const proto::TunOffer::VrrpPacket& vrrp : offer.vrrp_packets()) {
+    const packet::Bytes bytes(vrrp.ip_packet().begin(), vrrp.ip_packet().end());
+    const std::optional<packet::IpPacket> ip = packet::ParseIpPacket(bytes);
+    if (!ip) continue;
+    const packet::AddressAnnouncement announcement = packet::ParseAddressAnnouncement(*ip);
+    if (!announcement.vrrp_interval) continue;
+    const Instant expiry =
+        Instant(Duration(vrrp.read_time())) + packet::kVrrpExpiryIntervalCount * *announcement.vrrp_interval;
+    if (expiry <= BootClock::now()) continue;
+    for (const IpAddress& address : announcement.addresses) vrrp_expiries[address] = expiry;
+  }
+  for (const auto& [address, expiry] : vrrp_expiries) on_announcement_(PortId{offer.port()}, address, expiry);
+}
+
 void AttachServer::AcceptOffer(HolderList::iterator holder, const proto::TunOffer& offer,
                                std::vector<FileDescriptor> queues) {
   const PortId port{offer.port()};
-  // The holder forgets them at the acceptance.
-  for (const std::string& bytes : offer.announced_addresses()) {
-    if (const std::optional<IpAddress> address = IpAddress::Decode(bytes)) on_announcement_(port, *address);
-  }
+  ReportMissedAnnouncements(offer);  // The holder forgets them at the acceptance.
   const bool is_first_offer = offer.cluster_id().empty();
   holder->attach_time = is_first_offer && offer.attach_time() == 0 ? ReadAttachTime() : offer.attach_time();
   const size_t offered_queue_count = queues.size();
@@ -223,7 +241,7 @@ void AttachServer::ReceiveOverflow(HolderList::iterator holder) {
   const ReceiveResult result = ReceiveAttachMessage(holder->socket, overflow);
   if (result == ReceiveResult::kClosed) return Close(holder, nullptr);
   if (overflow.message_count() > 0) ports_.ReportOverflow(holder->port, overflow.message_count());
-  if (overflow.has_has_lost_uplink() && on_uplink_report_) on_uplink_report_(!overflow.has_lost_uplink());
+  if (overflow.has_has_lost_uplink() && on_uplink_report_) on_uplink_report_(overflow);
 }
 
 void AttachServer::SendStatus(PortId port, const proto::TunStatus& status) {

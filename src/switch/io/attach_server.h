@@ -25,8 +25,9 @@ namespace epochwall::vswitch {
 class AttachServer {
  public:
   using EthernetHandler = std::function<void(PortId port, bool is_attached)>;
-  // For each address that a VM announced while no switch ran.
-  using AnnouncementHandler = std::function<void(PortId port, const IpAddress& address)>;
+  // For each address that a VM announced while no switch ran. See ClaimRequester::AddMissedAnnouncement.
+  using AnnouncementHandler =
+      std::function<void(PortId port, const IpAddress& address, std::optional<Instant> vrrp_expiry)>;
 
   // Attaches the devices that are already offered at `listener`, because packets for them may be queued too.
   AttachServer(EventLoop& loop, FileDescriptor listener, std::string cluster_id, Endpoint tunnel_address,
@@ -41,7 +42,9 @@ class AttachServer {
   // Does nothing if the port has no device.
   void SendStatus(PortId port, const proto::TunStatus& status);
   // For each report from the holder of the external device.
-  void SetUplinkHandler(std::function<void(bool has_uplink)> handler) { on_uplink_report_ = std::move(handler); }
+  void SetUplinkHandler(std::function<void(const proto::TunOverflow&)> handler) {
+    on_uplink_report_ = std::move(handler);
+  }
 
   void ExportState(proto::AttachmentState& state, DescriptorList& descriptors) const;
   void ImportHolders(const proto::AttachmentState& state, LocalMessage& message);
@@ -63,6 +66,7 @@ class AttachServer {
   void HandleConnection(FileDescriptor socket);
   HolderList::iterator AddHolder(FileDescriptor socket);
   void HandleReadable(HolderList::iterator holder);
+  void ReportMissedAnnouncements(const proto::TunOffer& offer) const;
   void AcceptOffer(HolderList::iterator holder, const proto::TunOffer& offer, std::vector<FileDescriptor> queues);
   void AttachDevice(Holder& holder, std::vector<FileDescriptor> queues, Instant min_arrival_time = {});
   void AnswerQuery(HolderList::iterator holder, const proto::TunOffer& offer);
@@ -88,7 +92,7 @@ class AttachServer {
   Acceptor acceptor_;
   HolderList holders_;
   Timer notice_timer_{loop_};
-  std::function<void(bool)> on_uplink_report_;
+  std::function<void(const proto::TunOverflow&)> on_uplink_report_;
   bool are_notices_scheduled_ = false;
   PortId last_notified_port_{};  // Of an unfinished round.
 };

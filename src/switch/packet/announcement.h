@@ -10,6 +10,8 @@ namespace epochwall::packet {
 
 inline constexpr uint8_t kVrrpProtocol = 112;
 inline constexpr uint8_t kNeighborAdvertisement = 136;
+// As many as a standby misses before it takes over.
+inline constexpr int kVrrpExpiryIntervalCount = 3;
 
 struct AddressAnnouncement {
   std::vector<IpAddress> addresses;

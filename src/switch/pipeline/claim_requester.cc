@@ -12,8 +12,6 @@ constexpr Duration kRetryInterval = 200ms;
 constexpr Duration kMaxAdvertisementLifetime = 3s;
 // For the master's advertisement to arrive, and for the switch to read the standby's queued ones.
 constexpr Duration kVrrpRecoveryMargin = 500ms;
-// As many as a standby misses before it takes over.
-constexpr int kVrrpExpiryIntervalCount = 3;
 // It only ends the probing: a later answer still counts.
 constexpr int kMaxUnansweredProbeCount = 15;
 // For a restarted switch to load a port's tenant, and for the port's device to return.
@@ -56,7 +54,7 @@ void ClaimRequester::HandleVrrp(Instant now, const policy::Port& port, const IpA
                                 bool needs_claim, Duration interval) {
   auto& expiries = vrrp_expiries_[port.id];
   if (expiries.size() < policy::kMaxClaimsPerPort || expiries.contains(address))
-    expiries[address] = now + kVrrpExpiryIntervalCount * interval;
+    expiries[address] = now + packet::kVrrpExpiryIntervalCount * interval;
   if (!needs_claim) {
     if (const auto state = ports_.find(port.id); state != ports_.end()) state->second.claims.erase(address);
   } else if (PendingClaim* const claim = AddClaim(port, address, claim_epoch)) {
@@ -90,8 +88,12 @@ void ClaimRequester::SaveAnnouncement(PortId port, const IpAddress& address, con
   saved_.PutRow({port, claim.binding, may_be_granted ? claim.replaced_epoch : UINT64_MAX, address});
 }
 
-void ClaimRequester::AddMissedAnnouncement(PortId port, const IpAddress& address) {
+void ClaimRequester::AddMissedAnnouncement(PortId port, const IpAddress& address, std::optional<Instant> vrrp_expiry) {
   const std::lock_guard lock(mutex_);
+  if (vrrp_expiry) {
+    if (vrrp_expiries_[port].size() < policy::kMaxClaimsPerPort) vrrp_expiries_[port][address] = *vrrp_expiry;
+    return;
+  }
   saved_.PutRow(inherited_rows_.emplace_back(SavedAnnouncements::Row{port, kAnyBinding, UINT64_MAX, address}));
 }
 

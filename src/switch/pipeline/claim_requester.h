@@ -51,8 +51,9 @@ class ClaimRequester {
   void HandleArrival(Instant now, const policy::Port& port);
   // Likewise.
   void RequestSnatPorts(Instant now, const policy::Port& port, uint32_t snat_port_count);
-  // For worker 0. The VM announced `address` while no switch ran. The policy may not have `port` yet.
-  void AddMissedAnnouncement(PortId port, const IpAddress& address);
+  // For worker 0. The VM announced `address` while no switch ran. The policy may not have `port` yet. If it
+  // did so by VRRP, that claims nothing, and until `vrrp_expiry` neither does another kind of announcement.
+  void AddMissedAnnouncement(PortId port, const IpAddress& address, std::optional<Instant> vrrp_expiry = {});
   // For worker 0, which also calls it before each renewal of its lease.
   Messages Poll(Instant now, const policy::Store& store, bool has_relay_lease);
   Instant GetNextDeadline() const { return deadline_.load(std::memory_order_relaxed); }

@@ -121,10 +121,10 @@ class Datapath {
   // The frames for a port with an Ethernet device have kEthernetFrameFlag and a header.
   void SetEthernetDevice(PortId port, bool is_attached);
   // As the ClaimRequester's.
-  void AddMissedAnnouncement(PortId port, const IpAddress& address);
+  void AddMissedAnnouncement(PortId port, const IpAddress& address, std::optional<Instant> vrrp_expiry);
   // The last two of these three are only for a gateway. See gateway_services.h.
   void SetHasPendingTenants(bool has_pending_tenants);
-  void SetHasUplink(bool has_uplink);
+  void SetHasUplink(std::optional<bool> has_uplink);
   RoutePreference UpdateRoutePreference(Instant now);
   // What Tick has decided to ask the controller. It decides so again until the policy shows the result.
   std::optional<policy::PlacementRequest> TakePlacementRequest();

@@ -1,5 +1,7 @@
 #include "switch/pipeline/edge_state.h"
 
+#include "proto/handover.pb.h"
+
 namespace epochwall::datapath {
 namespace {
 
@@ -27,6 +29,30 @@ bool FragmentPorts::AddPort(Instant now, Key key, uint16_t l4_port) {
   ++count;
   ports_[{key.addresses, key.protocol_and_id}] = l4_port;
   return true;
+}
+
+void FragmentPorts::ExportState(proto::GatewayState::FragmentPorts& state) {
+  const std::lock_guard lock(mutex_);
+  const auto export_records = [](const PortMap& ports, auto& numbers) {
+    for (const auto& [key, l4_port] : ports) {
+      for (const uint64_t number : {key.first, key.second, uint64_t{l4_port}}) numbers.Add(number);
+    }
+  };
+  export_records(ports_, *state.mutable_current_records());
+  export_records(previous_ports_, *state.mutable_previous_records());
+  state.set_period_end(period_end_.time_since_epoch().count());
+}
+
+void FragmentPorts::ImportState(const proto::GatewayState::FragmentPorts& state) {
+  const std::lock_guard lock(mutex_);
+  const auto import_records = [](const auto& numbers, PortMap& ports) {
+    for (int index = 0; index + 2 < numbers.size(); index += 3)
+      ports[{numbers[index], numbers[index + 1]}] = numbers[index + 2];
+  };
+  import_records(state.current_records(), ports_);
+  import_records(state.previous_records(), previous_ports_);
+  for (const auto& [key, l4_port] : ports_) ++counts_[static_cast<uint32_t>(key.first)];
+  period_end_ = std::max(period_end_, Instant(Duration(state.period_end())));
 }
 
 std::optional<uint16_t> FragmentPorts::FindPort(Instant now, Key key) {

@@ -10,6 +10,10 @@
 #include "common/relaxed.h"
 #include "switch/packet/ip_packet.h"
 
+namespace epochwall::proto {
+class GatewayState_FragmentPorts;
+}
+
 namespace epochwall::datapath {
 
 // The hosts whose own verdicts may be too old for any lease, and which therefore get stamps. A collision only makes
@@ -47,6 +51,8 @@ class FragmentPorts {
   // Returns false, and records nothing, if the destination address has had too many in the current period.
   bool AddPort(Instant now, Key key, uint16_t l4_port);
   std::optional<uint16_t> FindPort(Instant now, Key key);
+  void ExportState(proto::GatewayState_FragmentPorts& state);
+  void ImportState(const proto::GatewayState_FragmentPorts& state);
 
  private:
   using PortMap = absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint16_t>;

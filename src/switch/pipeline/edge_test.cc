@@ -444,12 +444,14 @@ TEST_P(EdgeTest, APongShowsWhetherTheGatewayShouldBePreferred) {
     const std::vector<Bytes> pongs = TakeMessages(MessageType::kGatewayPong);
     return pongs.empty() ? std::nullopt : std::optional(pongs[0].at(16));
   };
-  EXPECT_EQ(ping(), replica::kGatewayHasRelay);
+  EXPECT_EQ(ping(), replica::kGatewayHasRelay | replica::kGatewayAdmits | replica::kGatewayHasUplink);
+  gateway.SetHasUplink(std::nullopt);
+  EXPECT_EQ(ping(), std::nullopt);
   gateway.SetHasUplink(false);
-  EXPECT_EQ(ping(), 0);
+  EXPECT_EQ(ping(), replica::kGatewayAdmits);
   gateway.SetHasUplink(true);
   now += lease::kLeaseDuration;
-  EXPECT_EQ(ping(), 0);
+  EXPECT_EQ(ping(), replica::kGatewayHasUplink);
   device_state = DeviceState::kLost;
   EXPECT_EQ(ping(), std::nullopt);
 }

@@ -155,6 +155,8 @@ PacketDisposition ExternalOutbound::SendPacket(const OutboundPacket& packet, con
   if (assignment == nullptr) return HoldUntilFirstLease(core_, {DropReason::kNoAssignment});
   const Endpoint gateway = core_.gateways.SelectGateway(packet.key.key);
   if (gateway == Endpoint{}) return HoldUntilFirstLease(core_, {DropReason::kNoGateway});
+  if (core_.gateways.AwaitsAnswers(core_.context.now)) [[unlikely]]
+    return {.reason = DropReason::kNoGateway, .timeout = kMaxWait, .retry_interval = 1ms};
 
   IpPacket ip = packet.ip;
   const std::span<uint8_t> frame = packet.frame.bytes;

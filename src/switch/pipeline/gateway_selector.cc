@@ -1,5 +1,8 @@
 #include "switch/pipeline/gateway_selector.h"
 
+#include "proto/handover.pb.h"
+#include "switch/pipeline/packet_disposition.h"
+
 namespace epochwall::datapath {
 namespace {
 
@@ -33,9 +36,13 @@ void GatewaySelector::RefreshGateways() {
   const auto get_rank = [&](const policy::Host* gateway) {
     const auto found = answers_.find(gateway->number);
     const bool is_live = found != answers_.end() && found->second.ping_time + kMaxAnswerLag > newest_ping_time_;
-    return std::tuple(is_live, is_live && found->second.has_relay, !gateway->draining);
+    const auto has_flag = [&](uint8_t flag) {
+      return is_live && (found->second.flags & (flag | replica::kGatewayHasRelay)) != 0;
+    };
+    return std::tuple(is_live, has_flag(replica::kGatewayHasUplink), has_flag(replica::kGatewayAdmits),
+                      !gateway->draining);
   };
-  std::tuple<bool, bool, bool> best_rank;
+  std::tuple<bool, bool, bool, bool> best_rank;
   for (const policy::Host* gateway : gateways) best_rank = std::max(best_rank, get_rank(gateway));
   size_t count = 0;
   const auto append = [&](uint64_t value) {
@@ -53,19 +60,41 @@ bool GatewaySelector::HandlePong(packet::Reader body) {
   const auto [time, gateway] = ReadFields<2>(body);
   const auto flags = body.Read<uint8_t>();
   if (!body.is_valid()) return false;
-  const Instant ping_time{Duration(time)};
-  if (ping_time > context_.now) return true;  // For an earlier process, on another clock.
-  Answer& answer = answers_[HostNumber{gateway}];
-  if (ping_time > answer.ping_time) answer = {ping_time, (flags & replica::kGatewayHasRelay) != 0};
-  newest_ping_time_ = std::max(newest_ping_time_, ping_time);
+  RecordAnswer(HostNumber{gateway}, {Instant(Duration(time)), flags});
+  return true;
+}
+
+void GatewaySelector::RecordAnswer(HostNumber gateway, Answer answer) {
+  if (answer.ping_time > context_.now) return;  // For an earlier process, on another clock.
+  if (answer.ping_time > answers_[gateway].ping_time) answers_[gateway] = answer;
+  newest_ping_time_ = std::max(newest_ping_time_, answer.ping_time);
   if (!has_live_gateway_) has_live_gateway_ = true;
   RefreshGateways();
-  return true;
+  if (Instant(answer_deadline_) != Instant::min()) answer_deadline_ = Instant::min();
+}
+
+void GatewaySelector::ExportState(proto::GatewayState& state) const {
+  if (Instant(answer_deadline_) != Instant::min()) return;
+  for (const auto& [gateway, answer] : answers_) {
+    proto::GatewayState::Answer& encoded = *state.add_answers();
+    encoded.set_gateway(ToNumber(gateway));
+    encoded.set_ping_time(answer.ping_time.time_since_epoch().count());
+    encoded.set_flags(answer.flags);
+  }
+}
+
+void GatewaySelector::ImportState(const proto::GatewayState& state) {
+  for (const proto::GatewayState::Answer& encoded : state.answers()) {
+    RecordAnswer(HostNumber{encoded.gateway()},
+                 {Instant(Duration(encoded.ping_time())), static_cast<uint8_t>(encoded.flags())});
+  }
 }
 
 void GatewaySelector::Tick() {
   const Instant now = context_.now;
+  if (!ports_.HasAssignments()) answer_deadline_ = Instant::max();
   if (now < GetNextDeadline()) return;
+  if (Instant(answer_deadline_) == Instant::max()) answer_deadline_ = now + kAnswerTimeout;
   const bool is_first_ping = next_ping_ + kMinOutageDuration < now;
   next_ping_ = now + kPingInterval;
   if (!is_first_ping && newest_ping_time_ + kMinOutageDuration < now) {

@@ -1,5 +1,7 @@
 #include "switch/pipeline/gateway_services.h"
 
+#include "proto/handover.pb.h"
+
 namespace epochwall::datapath {
 namespace {
 
@@ -40,11 +42,27 @@ bool GatewayServices::HandlePing(Endpoint peer, packet::Reader body) {
   const auto nonce = body.Read<uint64_t>();
   if (!body.is_valid()) return false;
   ping_time_ = context_.now;
-  if (!CanForward() || context_.worker->output.GetDeviceState(kExternalPort, {}) != DeviceState::kPresent) return true;
+  if (!CanForward() || !has_uplink_.has_value() ||
+      context_.worker->output.GetDeviceState(kExternalPort, {}) != DeviceState::kPresent)
+    return true;
   MessageWriter pong(MessageType::kGatewayPong, {nonce, ToNumber(context_.host)});
-  pong.Write<uint8_t>(has_uplink_ && context_.CanAdmit(context_.now) ? replica::kGatewayHasRelay : 0);
+  const bool admits = context_.CanAdmit(context_.now);
+  pong.Write<uint8_t>((admits ? replica::kGatewayAdmits : 0) | (*has_uplink_ ? replica::kGatewayHasUplink : 0) |
+                      (admits && *has_uplink_ ? replica::kGatewayHasRelay : 0));
   context_.outbox.Add(peer, pong);
   return true;
+}
+
+void GatewayServices::ExportState(proto::GatewayState& state) const {
+  shared_.edge->fragment_ports.ExportState(*state.mutable_fragment_ports());
+  state.set_ping_time(ping_time_.time_since_epoch().count());
+  if (fault_time_) state.set_fault_time(fault_time_->time_since_epoch().count());
+}
+
+void GatewayServices::ImportState(const proto::GatewayState& state) {
+  shared_.edge->fragment_ports.ImportState(state.fragment_ports());
+  ping_time_ = Instant(Duration(state.ping_time()));
+  if (state.has_fault_time()) fault_time_ = Instant(Duration(state.fault_time()));
 }
 
 RoutePreference GatewayServices::UpdateRoutePreference(Instant now) {

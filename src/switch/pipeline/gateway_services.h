@@ -14,14 +14,16 @@ class GatewayServices {
 
   // A new gateway attracts no packet until it has preloaded its tenants.
   void SetHasPendingTenants(bool has_pending_tenants) { has_pending_tenants_ = has_pending_tenants; }
-  // Without one, hosts prefer the other gateways.
-  void SetHasUplink(bool has_uplink) { has_uplink_ = has_uplink; }
+  // Without one, hosts prefer the other gateways. While it is unknown, no ping is answered.
+  void SetHasUplink(std::optional<bool> has_uplink) { has_uplink_ = has_uplink; }
   // Gives each held tenant its queues and counters. It needs exclusive access.
   void RefreshTenants(const TenantChanges& changes);
   // Returns false if `body` is malformed.
   bool HandlePing(Endpoint peer, packet::Reader body);
   // Call it about every 50 ms.
   RoutePreference UpdateRoutePreference(Instant now);
+  void ExportState(proto::GatewayState& state) const;
+  void ImportState(const proto::GatewayState& state);
 
  private:
   bool CanForward();
@@ -32,7 +34,7 @@ class GatewayServices {
   absl::btree_set<TenantId> tenants_;
   bool has_pending_tenants_ = false;
   bool has_loaded_tenants_ = false;  // At any time since the start.
-  bool has_uplink_ = true;
+  std::optional<bool> has_uplink_ = true;
   Instant ping_time_{};
   std::optional<Instant> fault_time_;  // The last at which it had a reason for a low preference.
 };

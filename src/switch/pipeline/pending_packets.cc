@@ -104,6 +104,8 @@ void ImportFragments(Instant now, const proto::PendingPackets::Fragments& fragme
 }  // namespace
 
 void ExportPendingPackets(Dispatcher& dispatcher, proto::PendingPackets& packets) {
+  dispatcher.shared.gateways.ExportState(*packets.mutable_gateway_state());
+  if (dispatcher.host.gateway) dispatcher.host.gateway->ExportState(*packets.mutable_gateway_state());
   for (const Shard& shard : dispatcher.shards) {
     shard.core.held.VisitPackets([&](const HeldPacket& held, packet::ByteSpan bytes) {
       EncodeHeldPacket(held, bytes, *packets.add_held_packets());
@@ -118,6 +120,8 @@ void ExportPendingPackets(Dispatcher& dispatcher, proto::PendingPackets& packets
 }
 
 void ImportPendingPackets(Dispatcher& dispatcher, const proto::PendingPackets& packets) {
+  dispatcher.shared.gateways.ImportState(packets.gateway_state());
+  if (dispatcher.host.gateway) dispatcher.host.gateway->ImportState(packets.gateway_state());
   for (const proto::PendingPackets::Fragments& fragments : packets.fragments()) {
     LocalPort* port = dispatcher.shared.ports.Find(PortId{fragments.port()});
     if (port == nullptr) continue;

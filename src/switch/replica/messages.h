@@ -60,6 +60,9 @@ enum class MessageType : uint8_t {
 
 // In the flags of a kGatewayPong: the gateway has a relay's lease, and all of its tenants.
 inline constexpr uint8_t kGatewayHasRelay = 0x01;
+// Release 0.4.0 has only the flag above, which stands for both of these.
+inline constexpr uint8_t kGatewayAdmits = 0x02;
+inline constexpr uint8_t kGatewayHasUplink = 0x04;
 
 // A base class, so that it exists before the Writer that points into it.
 struct MessageBuffer {

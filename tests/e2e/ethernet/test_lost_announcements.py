@@ -1,5 +1,7 @@
 """A failover without VRRP, as by Pacemaker or kube-vip, whose only announcement meets a fault."""
 
+import socket
+import struct
 import time
 from collections.abc import Callable
 from pathlib import Path
@@ -10,7 +12,7 @@ from support.attachment import wait_for_ping
 from support.cluster import Cluster
 from support.ethernet import AttachGuest, EthernetGuest
 from support.known_issues import check_promise, known_issue
-from support.packets import is_ipv6
+from support.packets import insert_checksum, is_ipv6, pack_addresses
 from support.vm import Tenant
 
 pytestmark = pytest.mark.usefixtures("module_network")
@@ -18,6 +20,7 @@ pytestmark = pytest.mark.usefixtures("module_network")
 ADDRESS, ADDRESS6 = "10.0.200.1", "fd00::200"
 # An inquiry that can move an address does so in about 3 s.
 INQUIRY_DURATION = 6
+VRRP_PROTOCOL = 112
 
 
 def attach_client_and_owners(tenant: Tenant, attach_guest: AttachGuest, address: str,
@@ -71,6 +74,29 @@ def test_a_virtual_ip_follows_its_new_owner(start_cluster: Callable[..., Cluster
     cluster.start_nodes(*failed_nodes)
     cluster.wait_until_switches_recovered()
     check_address_moves(client, address)
+
+
+def send_vrrp_advertisement(guest: EthernetGuest, address: str, interval_s: int) -> None:
+    message = struct.pack("!6BH", 0x21, 5, 100, 1, 0, interval_s, 0) + socket.inet_aton(address) + bytes(8)
+    header = struct.pack("!BBHIBBH", 0x45, 0, 20 + len(message), 0, 255, VRRP_PROTOCOL, 0)
+    guest.send_frames(bytes.fromhex(f"01005e000012{guest.mac_address.replace(':', '')}0800")
+                      + insert_checksum(header + pack_addresses(guest.address, "224.0.0.18"), 10)
+                      + insert_checksum(message, 6))
+
+
+def test_a_standby_that_took_over_without_its_switch_claims_nothing(start_cluster: Callable[..., Cluster],
+                                                                    attach_guest: AttachGuest) -> None:
+    tenant = Tenant(cluster := start_cluster(3))
+    client, _, standby = attach_client_and_owners(tenant, attach_guest, ADDRESS)
+    cluster.kill_nodes("switch-2")
+    send_vrrp_advertisement(standby, ADDRESS, interval_s=100)
+    add_and_announce_address(standby, ADDRESS)
+    time.sleep(3)  # The device's holder discards the frames after 2 s.
+    cluster.start_nodes("switch-2")
+    wait_for_ping(client, standby.address)
+    standby.run("busybox", "arping", "-U", "-c", 1, "-w", 1, "-I", standby.device, ADDRESS, check=False)
+    time.sleep(1)
+    assert not tenant.api.get_resource("port", standby.id)["address_claims"]
 
 
 def test_an_address_of_a_prefix_follows_a_migrated_owner(tenant: Tenant, tmp_path: Path,

@@ -205,3 +205,17 @@ def test_a_gateway_with_an_outdated_cache_misdelivers_nothing(site: Site, privat
     namespace.start("ping", "-q", "-i", 0.05, site.public_address)
     wait_until(lambda: count_echo_requests(site.private_vm) > request_count, "gateway-0 reaches the new port")
     assert count_echo_requests(site.vm) == 0
+
+
+def test_a_gateway_that_starts_without_an_uplink_takes_no_flow(site: Site) -> None:
+    cluster, name, namespace = site.cluster, "gateway-1", site.outside.gateways["gateway-1"]
+    site.outside.set_uplink_lossy(name, True)
+    wait_until(lambda: not namespace.run("ip", "route", "show", "default").stdout, "the default route is gone")
+    cluster.kill_nodes(name)
+    namespace.run("ip", "link", "delete", f"ew-{name}")
+    cluster.start_nodes(name)
+    cluster.run_command("gateway", "attach", name, "--netns", namespace.name)
+    wait_until(lambda: "has no default route" in cluster.run_command("status", check=False).stdout,
+               "status reports the uplink")
+    site.exchange_data()
+    assert site.count_sent_packets(name, "tun") == 0

@@ -63,6 +63,8 @@ bool IsLinkConfiguration(const IpPacket& ip) {
   return type == ICMP_REDIRECT || type == ICMP_ROUTERADVERT || IsNeighborDiscovery(ip) || IsDhcpReply(ip);
 }
 
+bool IsLinkRequest(const IpPacket& ip) { return IsNeighborDiscovery(ip) || IsDhcpRequest(ip); }
+
 bool IsForSwitch(const EthernetHeader& header, const IpPacket& ip) {
   if (IsMulticast(header.GetDestination())) return ip.tuple.protocol != packet::kVrrpProtocol;
   return ip.tuple.protocol != IPPROTO_TCP && (IsNeighborDiscovery(ip) || IsDhcpRequest(ip));

@@ -17,6 +17,8 @@ struct Response {
 
 // Whether `ip` could change a guest's neighbours, routes or addresses. Only the switch sends such packets to one.
 bool IsLinkConfiguration(const IpPacket& ip);
+// Whether `ip` is neighbor discovery or a DHCP request. No other IP packet can get an answer or announce an address.
+bool IsLinkRequest(const IpPacket& ip);
 // Whether a guest's packet is for the switch itself, instead of being forwarded.
 bool IsForSwitch(const EthernetHeader& header, const IpPacket& ip);
 

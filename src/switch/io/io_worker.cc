@@ -31,7 +31,9 @@ IoWorker::IoWorker(EventLoop& loop, size_t index, const Shared& shared, PacketPr
       moderator_(shared.coalescing_interval),
       poll_timer_(loop),
       busy_poller_(loop, shared.busy_poll_time, shared.polls_adaptively),
-      tun_reader_(loop, MakeTunHandlers()) {}
+      tun_reader_(loop, MakeTunHandlers()) {
+  pause_timer_.StartPeriodic(PauseDetector::kTickInterval, [this] { pauses_.Tick(BootClock::now()); });
+}
 
 TunReader::Handlers IoWorker::MakeTunHandlers() {
   const auto on_readable = [this](TenantId tenant, uint64_t queue_id) { AddSource(tenant, {Link::kTun, queue_id}); };

@@ -15,6 +15,7 @@
 #include "switch/io/busy_poller.h"
 #include "switch/io/link_reader.h"
 #include "switch/io/load_meter.h"
+#include "switch/io/pause_detector.h"
 #include "switch/io/tun_reader.h"
 #include "switch/io/tunnel_output.h"
 #include "switch/io/vm_output.h"
@@ -54,6 +55,7 @@ class IoWorker final : public datapath::Output {
   bool HasReadTunnelPackets(TenantId tenant, Instant time) const override {
     return tunnel_reader_.HasReadUntil(ToNumber(tenant), tenant, time);
   }
+  datapath::Pause GetLastPause(Instant now) const override { return pauses_.GetLastPause(now); }
   // Sends what was reserved outside a pass.
   Instant Flush();
   // Processes and sends what this worker has read.
@@ -111,6 +113,8 @@ class IoWorker final : public datapath::Output {
   Timer poll_timer_;
   BusyPoller busy_poller_;
   TunReader tun_reader_;
+  PauseDetector pauses_{BootClock::now()};
+  Timer pause_timer_{loop_};
 };
 
 }  // namespace epochwall::vswitch

@@ -11,6 +11,8 @@ void LinkReader::SetAssignment(const Assignment& assignment) {
     watches_.resize(std::max<size_t>(watches_.size(), queue->index + 1));
     old_watchers.resize(watches_.size());
     Watch& watch = watches_[queue->index] = {queue, std::move(old_watchers[queue->index])};
+    // So that a new switch does not take the queue's next datagrams for a backlog from before its start.
+    queue->progress.HasReadUntil(queue->socket, BootClock::now() - datapath::kMaxInputSkew);
     if (watch.watcher) continue;
     watch.watcher = std::make_unique<ReadWatcher>(loop_, queue->socket.get(), [this, queue] {
       watches_[queue->index].watcher->Suspend();

@@ -68,6 +68,7 @@ class PacketIo final : public datapath::Output {
   bool HasReadTunnelPackets(TenantId tenant, Instant time) const override {
     return first_worker_->HasReadTunnelPackets(tenant, time);
   }
+  datapath::Pause GetLastPause(Instant now) const override { return first_worker_->GetLastPause(now); }
   void SetBarrierParticipant(BarrierParticipant& participant) { barrier_participant_ = &participant; }
   // Sends what was reserved outside a pass, and does periodic work. Call it at least once a second.
   void Flush();

@@ -42,6 +42,8 @@ void TunReader::AddQueue(Assignment assignment) {
     const uint64_t id = next_queue_id_++;
     Queue& queue = queues_[id] = {assignment, BootClock::now()};
     queue.state().reader = this;
+    // So that a new switch does not take the queue's next frames for a backlog from before its start.
+    queue.state().progress.HasReadUntil(queue.device->queues[queue.index], BootClock::now() - datapath::kMaxInputSkew);
     queue.watcher = std::make_unique<ReadWatcher>(loop_, queue.device->queues[queue.index].get(), [this, &queue, id] {
       queue.watcher->Suspend();
       // Under that account, a backlog makes every tenant's packets wait for larger GSO messages.

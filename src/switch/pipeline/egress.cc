@@ -35,7 +35,7 @@ bool HasLocalPeer(const Core& core, const Entry& entry) {
 [[gnu::flatten]] void Egress::ProcessBatch(std::span<const Datagram> frames, bool is_metered) {
   PacketBatch<OutboundPacket>& batch = core_.context.worker->outbound_batch;
   CheckSources(frames, batch);
-  ParsePackets(batch);
+  ParsePackets(batch, is_metered);
   LookUpConnections(core_, batch);
   for (const OutboundPacket& packet : batch) {
     if (packet.frame.gso_size != 0) {
@@ -68,10 +68,11 @@ void Egress::CheckSources(std::span<const Datagram> frames, PacketBatch<Outbound
   });
 }
 
-void Egress::ParsePackets(PacketBatch<OutboundPacket>& batch) {
+void Egress::ParsePackets(PacketBatch<OutboundPacket>& batch, bool is_metered) {
   batch.FilterPackets([&](OutboundPacket& packet) {
     const packet::ByteSpan bytes = packet.frame.bytes.subspan(packet::kVmLinkHeaderSize);
-    if (packet.frame.source == kEthernetSource) return ParseEthernetFrame(core_, *packet.port, bytes, packet.ip);
+    if (packet.frame.source == kEthernetSource)
+      return ParseEthernetFrame(core_, *packet.port, bytes, is_metered, packet.ip);
     if (packet::ParseIpPacket(bytes, packet.ip)) [[likely]]
       return true;
     core_.drops.Record({DropReason::kMalformedPacket}, {packet.port, packet.port->id});
@@ -92,7 +93,7 @@ void Egress::ForwardPacket(const OutboundPacket& packet) {
 [[gnu::noinline]] void Egress::ForwardBurst(const OutboundPacket& burst) {
   LocalPort& port = *burst.port;
   const size_t max_size = size_t{burst.ip.payload_offset} + burst.frame.gso_size;
-  const bool is_metered = TryMeterBurst(core_.context, burst);
+  const bool is_metered = TryMeterBurst(core_, burst);
   if (is_metered && max_size <= port.policy->mtu &&
       !core_.held.FindEarlierWait(port.id, HeldPacket::Stage::kOutbound, burst.key.hash)) [[likely]] {
     const Slot slot = FindEstablishedEntry(burst, max_size);

@@ -27,7 +27,7 @@ class Egress {
   Egress(Core& core, Ingress& ingress)
       : core_(core), table_(core.context.table), ingress_(ingress), slow_path_(core, *this, ingress) {}
 
-  // At most kBatchSize frames. `is_metered` is for one that was held after MeterPacket.
+  // At most kBatchSize frames. `is_metered` is for one that was held after a limit had counted it.
   void ProcessBatch(std::span<const Datagram> frames, bool is_metered = false);
   // `ip.tuple` is complete.
   void ProcessPacket(LocalPort& port, const IpPacket& ip);
@@ -36,7 +36,7 @@ class Egress {
 
  private:
   void CheckSources(std::span<const Datagram> frames, PacketBatch<OutboundPacket>& batch);
-  void ParsePackets(PacketBatch<OutboundPacket>& batch);
+  void ParsePackets(PacketBatch<OutboundPacket>& batch, bool is_metered);
   void ForwardPacket(const OutboundPacket& packet);
   void ForwardBurst(const OutboundPacket& burst);
   // Returns kNoSlot unless the entry's cached action decides about `packet`, whose segments have at most `max_size`

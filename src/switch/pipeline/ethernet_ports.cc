@@ -27,39 +27,37 @@ DropReason GetDropReason(Status status) {
 
 bool HasEthernetLink(const LocalPort& port) { return port.udp_address == Endpoint{} && port.has_ethernet_device; }
 
-// The frame holds nothing from another VM, so it needs no verdict and no lease.
+// As WriteEthernetFrame, for any kind of link.
 void WriteLinkFrame(Output& output, const LocalPort& port, const ethernet::Frame& frame, bool is_ethernet) {
-  const size_t size = packet::kVmLinkHeaderSize + (is_ethernet ? kEthernetHeaderSize : 0) + frame.payload.size();
-  const Endpoint udp_address = is_ethernet ? Endpoint{} : port.udp_address;
-  packet::Writer writer(output.ReserveVm(port.tenant->id, udp_address, size, 0, {0, Instant::max()}));
-  writer.Write<uint64_t>(ToNumber(port.id) | (is_ethernet ? kEthernetFrameFlag : 0));
-  if (is_ethernet) writer.WriteBytes(frame.header.bytes());
-  writer.WriteBytes(frame.payload);
+  if (is_ethernet) return WriteEthernetFrame(output, port.tenant->id, port.id, frame);
+  const packet::Bytes bytes = packet::BuildVmFrame(port.id, frame.payload);
+  std::ranges::copy(bytes, output.ReserveVm(port.tenant->id, port.udp_address, bytes.size(), 0, {0, Instant::max()}));
 }
 
 // A guest repeats its request only after a second. Its other frames pass this one, which has a flow hash of its own.
 void HoldNeighborRequest(Core& core, const LocalPort& port, packet::ByteSpan frame) {
   constexpr uint64_t kFlowHash = UINT64_MAX;
   PacketDisposition wait = HoldForUnknownAddress(core, port, VerdictUse::kPacket);
-  const HeldPacket held{HeldPacket::Stage::kFrame, {.sender = kEthernetSource}, kFlowHash};
+  const HeldPacket held{HeldPacket::Stage::kFrame, {.source_port = port.id, .sender = kEthernetSource}, kFlowHash};
   core.held.TryHold(port.id, port.tenant->id, held, packet::BuildVmFrame(port.id, frame), wait);
 }
 
-[[gnu::noinline]] std::optional<DropReason> AnswerFrame(Core& core, LocalPort& port, packet::ByteSpan frame) {
+[[gnu::noinline]] std::optional<DropReason> AnswerFrame(Core& core, LocalPort& port, packet::ByteSpan frame,
+                                                        bool needs_token, bool is_replay) {
   if (port.policy->disabled) return DropReason::kPolicyDenied;
-  if (!TryTakeTokens(port.responder_limiter, core.context.now, 1)) return DropReason::kLinkRateLimit;
+  if (needs_token && !TryTakeTokens(port.responder_limiter, core.context.now, 1)) return DropReason::kLinkRateLimit;
   const ethernet::Response response =
       ethernet::RespondToFrame(GetLink(port), EthernetHeader(frame), frame.subspan(kEthernetHeaderSize));
   if (response.reply) WriteLinkFrame(core.context.worker->output, port, *response.reply, /*is_ethernet=*/true);
   if (response.is_neighbor_unknown && port.scope->ports().size() >= core.context.min_deferring_port_count)
     HoldNeighborRequest(core, port, frame);
-  core.HandleAnnouncement(port, response.announcement);
+  if (!is_replay) core.HandleAnnouncement(port, response.announcement);
   return response.status == Status::kHandled ? std::nullopt : std::optional(GetDropReason(response.status));
 }
 
 }  // namespace
 
-bool ParseEthernetFrame(Core& core, LocalPort& port, packet::ByteSpan frame, IpPacket& ip) {
+bool ParseEthernetFrame(Core& core, LocalPort& port, packet::ByteSpan frame, bool is_metered, IpPacket& ip) {
   const auto drop_frame = [&](DropReason reason, const packet::Tuple* tuple = nullptr) {
     core.drops.Record({reason}, {&port, port.id, {}, tuple});
     return false;
@@ -72,24 +70,20 @@ bool ParseEthernetFrame(Core& core, LocalPort& port, packet::ByteSpan frame, IpP
   if (!link.OwnsMacAddress(header.GetSource())) [[unlikely]]
     return drop_frame(DropReason::kForgedFrame, is_ip ? &ip.tuple : nullptr);
   if (!is_ip || ethernet::IsForSwitch(header, ip)) [[unlikely]] {
-    const std::optional<DropReason> reason = AnswerFrame(core, port, frame);
+    const bool is_request = is_ip ? ethernet::IsLinkRequest(ip) : header.GetType() == packet::EtherType::kArp;
+    const std::optional<DropReason> reason = AnswerFrame(core, port, frame, is_request && !is_metered, is_metered);
     return reason && drop_frame(*reason, is_ip ? &ip.tuple : nullptr);
   }
   ip.next_hop = header.GetDestination();
   return true;
 }
 
-bool CheckArrival(Core& core, PortId id, packet::ByteSpan frame) {
-  Context& context = core.context;
-  const policy::Port* const port = context.store.FindPort(id);
-  if (port == nullptr || port->next_host != context.host || context.host == HostNumber{}) return false;
-  // The frame is held and judged again, which repeats the request.
-  if (frame.size() >= kEthernetHeaderSize && EthernetHeader(frame).GetType() == packet::EtherType::kRarp &&
-      port->host_number != context.host) {
-    core.claims.HandleArrival(context.now, *port);
-    context.worker->deadline = std::min(context.worker->deadline, core.claims.GetNextDeadline());
-  }
-  return true;
+void WriteEthernetFrame(Output& output, TenantId tenant, PortId port, const ethernet::Frame& frame) {
+  const size_t size = packet::kVmLinkHeaderSize + kEthernetHeaderSize + frame.payload.size();
+  packet::Writer writer(output.ReserveVm(tenant, {}, size, 0, {0, Instant::max()}));
+  writer.Write<uint64_t>(ToNumber(port) | kEthernetFrameFlag);
+  writer.WriteBytes(frame.header.bytes());
+  writer.WriteBytes(frame.payload);
 }
 
 EthernetHeader MakeEthernetHeader(const Core& core, const LocalPort& port, packet::ByteSpan ip_packet, PortId sender) {

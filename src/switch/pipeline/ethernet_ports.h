@@ -14,11 +14,11 @@ inline PortId SelectOwner(const LocalPort& port, const IpPacket& ip) {
   return GetLink(port).SelectPort(ip.next_hop, ip.tuple.destination);
 }
 
-// Returns true, and sets `ip`, if the guest's frame is to be forwarded. Otherwise answers or drops it.
-bool ParseEthernetFrame(Core& core, LocalPort& port, packet::ByteSpan frame, IpPacket& ip);
-// For a frame whose port is not bound here. Returns whether the port is migrating to this host, and asks for its
-// binding if the hypervisor announces that the VM has arrived.
-bool CheckArrival(Core& core, PortId id, packet::ByteSpan frame);
+// Returns true, and sets `ip`, if the guest's frame is to be forwarded. Otherwise answers or drops it. With
+// `is_metered` it is a held request, which has had its side effects.
+bool ParseEthernetFrame(Core& core, LocalPort& port, packet::ByteSpan frame, bool is_metered, IpPacket& ip);
+// `frame` holds nothing from another VM, so it needs no verdict and no lease.
+void WriteEthernetFrame(Output& output, TenantId tenant, PortId port, const ethernet::Frame& frame);
 // `sender` is 0 for a packet that the switch has built.
 packet::EthernetHeader MakeEthernetHeader(const Core& core, const LocalPort& port, packet::ByteSpan ip_packet,
                                           PortId sender);

@@ -107,8 +107,7 @@ bool Inbound::TryReceiveEstablishedExternal(const InboundPacket& packet) {
       (!core_.held.empty() && core_.held.HasInboundFlow(port.id, HashFlow(packet))))
     return false;
   core_.tracker.RecordPacket(port, slot, conntrack::Sender::kRemote, packet.ip);
-  core_.flow_logger.CountPacket(port, slot, conntrack::Sender::kRemote, packet.ip);
-  DeliverExternalPacket(packet, GetIngressOrientation(entry), slot, lease);
+  DeliverExternalPacket(packet, GetIngressOrientation(entry), slot, slot, lease);
   return true;
 }
 
@@ -142,9 +141,8 @@ void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
     return HoldOrDropPacket(packet, result);
   }
   if (has_connection) core_.tracker.RecordPacket(port, connection, conntrack::Sender::kRemote, packet.ip);
-  core_.flow_logger.CountPacket(port, packet.ip.IsSyn() ? plan.flow[EntryType::kReceivedSyn] : connection,
-                                conntrack::Sender::kRemote, packet.ip);
-  DeliverExternalPacket(packet, plan.orientations, has_connection ? connection : kNoSlot, lease);
+  DeliverExternalPacket(packet, plan.orientations, has_connection ? connection : kNoSlot,
+                        packet.ip.IsSyn() ? plan.flow[EntryType::kReceivedSyn] : connection, lease);
 }
 
 PacketDisposition Inbound::AdmitOutsideOpen(const InboundPacket& packet, InboundPlan& plan) {
@@ -181,9 +179,9 @@ PacketDisposition Inbound::TrackExternalPacket(const InboundPacket& packet, Inbo
   return TrackSegment(packet, plan, FindPin(table_, slots));
 }
 
-// `connection` may be kNoSlot.
+// Either slot may be kNoSlot.
 void Inbound::DeliverExternalPacket(const InboundPacket& packet, Orientations orientation, Slot connection,
-                                    lease::Lease lease) {
+                                    Slot counted_slot, lease::Lease lease) {
   Context& context = core_.context;
   const LocalPort& port = *packet.port;
   const policy::Assignment& assignment = *FindAssignment(port, packet.header.source_port);
@@ -211,11 +209,11 @@ void Inbound::DeliverExternalPacket(const InboundPacket& packet, Orientations or
   const bool has_entry = connection != kNoSlot || packet.ip.IsSyn();
   const packet::ByteSpan bytes = translated.ip.bytes;
   if (bytes.size() <= mtu) [[likely]]
-    return ingress_.DeliverPacket(translated, orientation, has_entry, lease);
+    return ingress_.DeliverPacket(translated, orientation, has_entry, lease, counted_slot);
   for (const packet::Bytes& fragment :
        packet::SplitIntoFragments(bytes, mtu, packet::Load<uint16_t>(&bytes[packet::kIpv4IdOffset]))) {
     translated.ip.bytes = fragment;
-    ingress_.DeliverPacket(translated, orientation, has_entry, lease);
+    ingress_.DeliverPacket(translated, orientation, has_entry, lease, counted_slot);
   }
 }
 

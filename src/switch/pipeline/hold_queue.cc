@@ -70,13 +70,15 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
     size_t& tenant_byte_count = tenant_byte_counts_[tenant][class_index];
     if (!IsWithinLimits(tenant, port_byte_count + byte_count, tenant_byte_count + byte_count)) {
       if (tenant == TenantId{}) ++queue.unattributed_drop_count;
-      disposition.reason = DropReason::kQueueFull;
+      // Nearly every packet to an address without an owner would time out.
+      if (disposition.reason != DropReason::kNoRoute) disposition.reason = DropReason::kQueueFull;
       return false;
     }
     context_.worker->needs_flush_under_lock = true;
     port_byte_count += byte_count;
     tenant_byte_count += byte_count;
-    queue.items.push_back({packet, {bytes.begin(), bytes.end()}, arrival_time, tenant, class_index});
+    queue.items.push_back({packet, {bytes.begin(), bytes.end()}, tenant, class_index});
+    queue.items.back().packet.arrival_time = arrival_time;
   } else {
     is_held_again_ = true;
     queue.awaits_budget |= disposition.awaits_budget;
@@ -190,6 +192,12 @@ void HoldQueue::VisitPackets(Visitor visit) const {
       }
     }
   }
+}
+
+void HoldQueue::ImportPacket(const HeldPacket& packet, packet::ByteSpan bytes, Visitor process) {
+  imported_arrival_time_ = packet.arrival_time;
+  process(packet, bytes);
+  imported_arrival_time_ = Instant::max();
 }
 
 void HoldQueue::ReplayIfDue(Visitor process) {

@@ -31,6 +31,7 @@ struct HeldPacket {
   // For kOutbound. The port that it selects may change while the packet waits.
   MacAddress next_hop{};
   CoarseInstant min_arrival_time{};  // At a gateway.
+  Instant arrival_time{};            // When a switch first processed it. TryHold sets it.
 };
 
 // The `flow_hash` of a frame from `source`.
@@ -55,7 +56,9 @@ class HoldQueue {
   std::optional<PacketDisposition> FindWait(PortId port, HeldPacket::Stage stage, uint64_t flow_hash) const;
   bool HasPackets(PortId port) const { return queues_.contains(port); }
   // When the packet that is being processed, which may be a replayed one, was first processed.
-  Instant GetArrivalTime() const { return replayed_ != nullptr ? replayed_->arrival_time : context_.now; }
+  Instant GetArrivalTime() const {
+    return replayed_ != nullptr ? replayed_->packet.arrival_time : std::min(context_.now, imported_arrival_time_);
+  }
   bool empty() const { return queues_.empty(); }
 
   // Something that the port's packets may be waiting for has happened.
@@ -64,6 +67,8 @@ class HoldQueue {
   void RequestReplayOfAll();
   // Replays a bounded number of packets.
   void ReplayIfDue(Visitor process);
+  // Processes a packet that another process has held. It keeps its arrival time, and so its timeout.
+  void ImportPacket(const HeldPacket& packet, packet::ByteSpan bytes, Visitor process);
   // In the order in which a datapath without held packets must process them.
   void VisitPackets(Visitor visit) const;
   Instant GetNextDeadline() const { return due_ports_.empty() ? Instant::max() : due_ports_.begin()->first; }
@@ -74,7 +79,6 @@ class HoldQueue {
   struct Item {
     HeldPacket packet;
     packet::Bytes bytes;
-    Instant arrival_time;
     TenantId tenant{};
     uint8_t class_index = 0;
   };
@@ -112,6 +116,7 @@ class HoldQueue {
   absl::btree_set<std::pair<Instant, PortId>> due_ports_;
   absl::btree_set<PortId> policy_waiters_;  // Since their last pass began, these have held a packet for another reason.
   const Item* replayed_ = nullptr;
+  Instant imported_arrival_time_ = Instant::max();  // During ImportPacket.
   bool is_held_again_ = false;
 };
 

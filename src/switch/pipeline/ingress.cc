@@ -88,8 +88,7 @@ void Ingress::ReceivePacket(const InboundPacket& packet) {
   // A newer stamp allows this packet too. On a cut-off host, the lease for `epoch` may expire before the frame is sent.
   if (const Epoch stamp = packet.header.stamp; stamp > epoch) lease = {stamp, leases.GetDeliveryExpiry(stamp)};
   core_.tracker.RecordReceivedPacket(*packet.port, slot, packet.ip, packet.header.stamp);
-  core_.flow_logger.CountPacket(*packet.port, slot, conntrack::Sender::kRemote, packet.ip);
-  DeliverPacket(packet, GetIngressOrientation(entry), /*has_entry=*/true, lease);
+  DeliverPacket(packet, GetIngressOrientation(entry), /*has_entry=*/true, lease, slot);
 }
 
 Slot Ingress::FindEstablishedEntry(const InboundPacket& packet) {
@@ -113,10 +112,15 @@ Slot Ingress::FindEstablishedEntry(const InboundPacket& packet) {
 }
 
 // Every packet that reaches a VM from another VM passes here, under the lease that opened the delivery gate.
-void Ingress::DeliverPacket(const InboundPacket& packet, Orientations orientations, bool has_entry,
-                            lease::Lease lease) {
-  if (!MeterPacket(core_, packet)) return;
+void Ingress::DeliverPacket(const InboundPacket& packet, Orientations orientations, bool has_entry, lease::Lease lease,
+                            Slot slot) {
   const LocalPort& port = *packet.port;
+  if (port.udp_address == Endpoint{} && port.has_ethernet_device && ethernet::IsLinkConfiguration(packet.ip))
+      [[unlikely]]
+    return core_.drops.Record({DropReason::kForgedFrame},
+                              {&port, packet.header.source_port, port.id, &packet.ip.tuple});
+  if (!MeterPacket(core_, packet)) return;
+  core_.flow_logger.CountPacket(port, slot, conntrack::Sender::kRemote, packet.ip);
   if (port.redirect_order && !MayHaveUnsavedLocation(packet.header, port.binding)) [[unlikely]]
     port.redirect_order->RecordDelivery(packet.header, packet.ip, port.partition->usage.entry_count);
   const Context& context = core_.context;
@@ -124,9 +128,6 @@ void Ingress::DeliverPacket(const InboundPacket& packet, Orientations orientatio
     RecordSender(core_, packet);
   std::optional<DeliveryRecord> record;
   if (port.udp_address == Endpoint{}) {
-    if (port.has_ethernet_device && ethernet::IsLinkConfiguration(packet.ip)) [[unlikely]]
-      return core_.drops.Record({DropReason::kForgedFrame},
-                                {&port, packet.header.source_port, port.id, &packet.ip.tuple});
     record = {.port = port.id,
               .binding = port.binding,
               .remote_port = packet.header.source_port,

@@ -21,8 +21,9 @@ class Ingress {
   // At most kBatchSize datagrams.
   void ProcessBatch(std::span<const packet::TunnelDatagram* const> datagrams);
   void ProcessPacket(const PacketHeader& header, const IpPacket& ip);
-  // The last stage, which the slow path shares.
-  void DeliverPacket(const InboundPacket& packet, Orientations orientations, bool has_entry, lease::Lease lease);
+  // The last stage, which the slow path shares. The flow log counts a delivered packet in `slot`, which may be kNoSlot.
+  void DeliverPacket(const InboundPacket& packet, Orientations orientations, bool has_entry, lease::Lease lease,
+                     Slot slot);
   // Writes a VM-link frame, which must leave before `lease` expires.
   // Returns the copy of `ip_packet`, which may be changed until the next frame is written.
   uint8_t* WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, uint32_t flow_hash, lease::Lease lease,

@@ -64,6 +64,12 @@ enum class DeviceState : uint8_t {
   kUnknown,  // No socket was found at the UDP address, but a NAT rule may lead to one.
 };
 
+// A period in which a worker did not read its input.
+struct Pause {
+  Instant start_time = Instant::min();
+  Instant end_time = Instant::min();
+};
+
 struct PortQueueKeys {
   bool operator==(const PortQueueKeys&) const = default;
 
@@ -111,6 +117,8 @@ class Output {
   // Whether the datapath has returned from all of a port's frames, or a tenant's packets, that arrived before `time`.
   virtual bool HasReadVmFrames(PortId /*port*/, const PortQueueKeys& /*keys*/, Instant /*time*/) const { return true; }
   virtual bool HasReadTunnelPackets(TenantId /*tenant*/, Instant /*time*/) const { return true; }
+  // This worker's, which may be the time before the switch started.
+  virtual Pause GetLastPause(Instant /*now*/) const { return {}; }
 };
 
 }  // namespace epochwall::datapath

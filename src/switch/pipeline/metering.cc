@@ -1,6 +1,7 @@
 #include "switch/pipeline/metering.h"
 
 #include "switch/packet/tcp_burst.h"
+#include "switch/pipeline/arrival_time.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -20,6 +21,22 @@ void RecordDrop(Core& core, const DroppedPacket& packet, size_t byte_count, Traf
 
 }  // namespace
 
+bool TryTakeTokens(const Core& core, const OutboundPacket& packet, size_t packet_count, size_t byte_count) {
+  const LocalPort& port = *packet.port;
+  const Instant min_arrival_time = FindMinArrivalTime(core, port.id, {port.tenant->id, port.udp_address});
+  return port.policers->egress.TryTakeTokens(core.context.now, min_arrival_time, packet_count, byte_count);
+}
+
+bool TryTakeTokens(const Core& core, const InboundPacket& packet, size_t packet_count, size_t byte_count) {
+  const Context& context = core.context;
+  // A packet from this host has waited in the queue of a port that may belong to another shard.
+  const Instant min_arrival_time = FindMinArrivalTime(core, [&](Instant time) {
+    return packet.header.sender != context.address &&
+           context.worker->output.HasReadTunnelPackets(packet.port->tenant->id, time);
+  });
+  return packet.port->policers->ingress.TryTakeTokens(context.now, min_arrival_time, packet_count, byte_count);
+}
+
 void DropLimitedPacket(Core& core, const OutboundPacket& packet) {
   const LocalPort& port = *packet.port;
   core.tracker.ExtendTimeouts(*port.partition, packet.ip);
@@ -35,11 +52,10 @@ void DropLimitedPacket(Core& core, const InboundPacket& packet) {
              port.usage->ingress);
 }
 
-bool TryMeterBurst(const Context& context, const OutboundPacket& burst) {
+bool TryMeterBurst(const Core& core, const OutboundPacket& burst) {
   const IpPacket& ip = burst.ip;
   const size_t segment_count = packet::CountSegments(ip.bytes, burst.frame.gso_size);
-  return TryMeterPackets<policy::Direction::kEgress>(context, *burst.port, segment_count,
-                                                     ip.bytes.size() + (segment_count - 1) * ip.payload_offset);
+  return TryMeterPackets(core, burst, segment_count, ip.bytes.size() + (segment_count - 1) * ip.payload_offset);
 }
 
 }  // namespace epochwall::datapath

@@ -8,15 +8,18 @@
 
 namespace epochwall::datapath {
 
-// Returns false, and counts nothing, unless all of the packets are within the limits.
-template <policy::Direction kDirection>
-bool TryMeterPackets(const Context& context, const LocalPort& port, size_t packet_count, size_t byte_count) {
-  constexpr bool kIsEgress = kDirection == policy::Direction::kEgress;
+// For a port with limits. A packet is metered by its arrival, so a wait uses up no burst.
+bool TryTakeTokens(const Core& core, const OutboundPacket& packet, size_t packet_count, size_t byte_count);
+bool TryTakeTokens(const Core& core, const InboundPacket& packet, size_t packet_count, size_t byte_count);
+
+// Returns false, and counts nothing, unless all of the packets that `packet` stands for are within the limits.
+template <typename Packet>
+bool TryMeterPackets(const Core& core, const Packet& packet, size_t packet_count, size_t byte_count) {
+  const LocalPort& port = *packet.port;
   if (port.policers) [[unlikely]] {
-    Policer& policer = kIsEgress ? port.policers->egress : port.policers->ingress;
-    if (!policer.TryTakeTokens(context.now, packet_count, byte_count)) return false;
+    if (!TryTakeTokens(core, packet, packet_count, byte_count)) return false;
   }
-  TrafficCounts& counts = kIsEgress ? port.usage->egress : port.usage->ingress;
+  TrafficCounts& counts = std::is_same_v<Packet, OutboundPacket> ? port.usage->egress : port.usage->ingress;
   counts.packets += packet_count;
   counts.bytes += byte_count;
   return true;
@@ -28,15 +31,13 @@ void DropLimitedPacket(Core& core, const InboundPacket& packet);
 // Returns false after dropping the packet, which is no burst.
 template <typename Packet>
 bool MeterPacket(Core& core, const Packet& packet) {
-  constexpr auto kDirection =
-      std::is_same_v<Packet, OutboundPacket> ? policy::Direction::kEgress : policy::Direction::kIngress;
-  if (TryMeterPackets<kDirection>(core.context, *packet.port, 1, packet.ip.bytes.size())) [[likely]]
+  if (TryMeterPackets(core, packet, 1, packet.ip.bytes.size())) [[likely]]
     return true;
   DropLimitedPacket(core, packet);
   return false;
 }
 
 // As TryMeterPackets, for the segments that the burst stands for.
-bool TryMeterBurst(const Context& context, const OutboundPacket& burst);
+bool TryMeterBurst(const Core& core, const OutboundPacket& burst);
 
 }  // namespace epochwall::datapath

@@ -102,6 +102,21 @@ TEST_P(MeteringTest, DatagramsThatALimitDropsKeepTheirFlowBlocked) {
   EXPECT_FALSE(PassesToServer());
 }
 
+TEST_P(MeteringTest, FlowLogCountsOnlyWhatAnIngressLimitPasses) {
+  fleet.Commit(1, {PutFlowLog()});
+  ASSERT_TRUE(Connect());
+  PutPolicy({.ingress = kPacketRateLimit});
+  BindPort(client);
+  for (int index = 0; index < 50; ++index)
+    Send(server, Build(server, client, {kServerPort, kClientPort, packet::kTcpAck, 1, 1}));
+  ASSERT_EQ(CountDeliveries(), 10);
+  DeleteConnections({client.host_index});
+  fleet.Run(10ms);
+  FlowLogBatch batch;
+  fleet.config.flow_log_queue->ExchangeBatch(batch);
+  EXPECT_EQ(batch.records.back().reply.packet_count, 1 + 10);
+}
+
 TEST_P(MeteringTest, LimitsFollowEditsOfThePolicyThePortAndTheNetwork) {
   ASSERT_TRUE(Connect());
   PutPolicy({.egress = kPacketRateLimit});

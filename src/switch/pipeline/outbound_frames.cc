@@ -14,7 +14,7 @@ using packet::FragmentKind;
 
 bool Outbound::AdmitFrame(PortId id, const LocalPort* port, const Datagram& frame) {
   const bool is_arriving = port == nullptr && frame.source == kEthernetSource &&
-                           CheckArrival(core_, id, frame.bytes.subspan(packet::kVmLinkHeaderSize));
+                           vm_arrival_.HandleFrame(id, frame.bytes.subspan(packet::kVmLinkHeaderSize));
   PacketDisposition disposition = is_arriving
                                       ? PacketDisposition{.reason = DropReason::kUnknownPort, .timeout = kMaxWait}
                                       : CheckFrame(id, port, frame.source);

@@ -31,6 +31,7 @@ void EncodeHeldPacket(const HeldPacket& held, packet::ByteSpan bytes, proto::Pen
   encoded.set_inferred_protocol(header.inferred_protocol);
   encoded.set_flow_hash(header.flow_hash);
   encoded.set_flags(header.flags);
+  encoded.set_arrival_time(held.arrival_time.time_since_epoch().count());
   encoded.set_next_hop(static_cast<uint64_t>(held.next_hop));
   encoded.set_min_arrival_time(held.min_arrival_time.time_since_epoch().count());
 }
@@ -54,6 +55,7 @@ HeldPacket DecodeHeldPacket(const proto::PendingPackets::HeldPacket& encoded) {
        .inferred_protocol = static_cast<uint8_t>(encoded.inferred_protocol()),
        .flow_hash = static_cast<uint8_t>(encoded.flow_hash()),
        .flags = static_cast<uint16_t>(encoded.flags())}};
+  held.arrival_time = encoded.has_arrival_time() ? Instant(Duration(encoded.arrival_time())) : Instant::max();
   held.next_hop = MacAddress{encoded.next_hop()};
   held.min_arrival_time = CoarseInstant(CoarseInstant::duration(encoded.min_arrival_time()));
   if (IpPacket ip; !encoded.has_flags() && held.stage != HeldPacket::Stage::kFrame &&
@@ -132,7 +134,8 @@ void ImportPendingPackets(Dispatcher& dispatcher, const proto::PendingPackets& p
   for (const auto& encoded : packets.held_packets()) {
     const HeldPacket held = DecodeHeldPacket(encoded);
     const packet::ByteSpan bytes = AsBytes(encoded.data());
-    dispatcher.GetShard(GetLocalPort(held, bytes)).ReplayPacket(held, bytes);
+    Shard& shard = dispatcher.GetShard(GetLocalPort(held, bytes));
+    shard.core.held.ImportPacket(held, bytes, std::bind_front(&Shard::ReplayPacket, &shard));
   }
 }
 

@@ -7,7 +7,7 @@
 namespace epochwall::datapath {
 
 void ExportPendingPackets(Dispatcher& dispatcher, proto::PendingPackets& packets);
-// Passes each held packet to `replay`. Timeouts start again.
+// Passes each held packet to `replay`. It keeps its timeout, unless it is from release 0.4.0.
 void ImportPendingPackets(Dispatcher& dispatcher, const proto::PendingPackets& packets);
 
 }  // namespace epochwall::datapath

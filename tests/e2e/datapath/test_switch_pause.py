@@ -101,6 +101,18 @@ def test_worker_that_is_paused_alone_delivers_nothing_after_the_deadline(
     assert not server.receive_all()
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a voided frame is not judged again at a newer epoch")
+def test_batch_of_a_paused_worker_survives_an_unrelated_edit(
+        cluster: Cluster, preload_library: Path, tmp_path: Path) -> None:
+    pause_file = tmp_path / "paused"
+    tenant, server, _ = pause_worker_with_packets(cluster, preload_library, pause_file, "worker-1", 1)
+    tenant.create_security_group()
+    time.sleep(2.5)
+    pause_file.unlink()
+    server.receive_all()
+    assert cluster.fetch_metrics("switch-1")['epochwall_switch_drops_total{reason="lease_expired"}'] == 0
+
+
 @pytest.mark.parametrize("deletes_rule", [True, False], ids=["rule", "connections"])
 def test_deletion_is_not_confirmed_while_a_worker_has_its_packets(
         cluster: Cluster, preload_library: Path, tmp_path: Path, deletes_rule: bool) -> None:

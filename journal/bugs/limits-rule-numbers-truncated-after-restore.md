@@ -14,6 +14,8 @@ or else shown as unknown. The conversion of 0.3.0's entries packs them too.
 **Rejected.** Wider fields, which cost 4 bytes for each entry and a new table layout. A fixed 9 + 31 bits, which cannot be told from the entries that
 0.4.0 hands over.
 
-**Cost.** One call with a few shifts for each new entry. It was not timed.
+**Cost.** One call with a few shifts for each new entry. In three alternating runs on a loaded machine, `OpenConnections` made 342, 450 and 454
+thousand opens a second with the packing, and 365, 410 and 521 without, which cannot resolve it. Six runs of the whole tree gave 379 to 579, beside 379 to
+618 for 0.4.0; the tree was slower in four, and has other changes of that path.
 
 **Tests.** `AdmittingRulesTest`, and `test_rule_that_is_created_after_a_restore_is_named_as_admitting`.

@@ -10,6 +10,6 @@
 
 **Rejected.** Taking a zone as proof: a deployment's `node add` accepts one before the raise, and a wrong raise stops every switch of 0.3.0.
 
-**Cost.** Not fixed: such a recovery still resumes at the backup's version, or at 4, until every switch has reported.
+**Cost.** Not fixed: such a recovery still resumes at the backup's version, or at 4, until every switch has reported. Switches would have to report their stored version to the relays; that was not tried. `test_a_recovery_keeps_the_cluster_version_while_a_host_is_down` is expected to fail.
 
 **Test.** `AConfiguredGatewayKeepsTheClusterVersionInARecovery`.

@@ -33,5 +33,61 @@ TEST(HolderRankingTest, PrefersOtherMachinesAndSpreadsTheLoad) {
   EXPECT_LE(std::ranges::max(listing_counts), 5 * kHolderCount);
 }
 
+class LabelledFleetTest : public testing::Test {
+ protected:
+  static constexpr size_t kHostCount = 300;
+
+  LabelledFleetTest() {
+    for (size_t index = 0; index < kHostCount; ++index) {
+      hosts[index] = {.number = HostNumber{index + 1},
+                      .tunnel = {static_cast<uint32_t>(0x7f010001 + index), 6081},
+                      .machine = std::to_string(index)};
+      pointers_.push_back(&hosts[index]);
+    }
+  }
+
+  std::vector<size_t> ListHolders(const policy::Host& owner) const {
+    std::vector<size_t> indexes;
+    for (const HostNumber holder : RankHolders(owner, pointers_)) indexes.push_back(ToNumber(holder) - 1);
+    indexes.resize(kHolderCount);
+    return indexes;
+  }
+  size_t CountOwners(size_t holder) const {
+    return std::ranges::count_if(
+        hosts, [&](const policy::Host& owner) { return std::ranges::count(ListHolders(owner), holder) != 0; });
+  }
+
+  std::vector<policy::Host> hosts{kHostCount};
+
+ private:
+  std::vector<const policy::Host*> pointers_;
+};
+
+TEST_F(LabelledFleetTest, FirstLabelledHostHoldsNoMoreThanItsTableIsSizedFor) {
+  hosts[0].rack = "a";
+  EXPECT_LE(CountOwners(0), kMaxOwnerCount);
+  hosts[0].zone = "a";
+  EXPECT_LE(CountOwners(0), kMaxOwnerCount);
+}
+
+TEST_F(LabelledFleetTest, NeitherDoesTheFirstOrLastHostOfAFurtherZone) {
+  for (const size_t zone_count : {2, 3}) {
+    for (size_t index = 1; index < kHostCount; ++index) hosts[index].zone = std::to_string(index % zone_count);
+    EXPECT_LE(CountOwners(0), kMaxOwnerCount);
+  }
+  for (size_t index = 1; index < kHostCount; ++index) hosts[index].draining = index % 3 == 0;
+  hosts[0].zone = "0";
+  EXPECT_LE(CountOwners(0), kMaxOwnerCount);
+}
+
+TEST_F(LabelledFleetTest, UnequalZonesStillHaveOneHolderEach) {
+  for (size_t index = 0; index < kHostCount; ++index) hosts[index].zone = index < 40 ? "a" : index < 120 ? "b" : "c";
+  for (const policy::Host& owner : hosts) {
+    std::set<std::string> zones;
+    for (const size_t holder : ListHolders(owner)) zones.insert(hosts[holder].zone);
+    EXPECT_EQ(zones.size(), 3);
+  }
+}
+
 }  // namespace
 }  // namespace epochwall::replica

@@ -70,6 +70,7 @@ struct ExecutionOptions {
   uint64_t work_limit = UINT64_MAX;      // See RowStore::SetWorkLimit().
   std::vector<uint64_t> locks;           // What a write locks before it starts, besides its project.
   std::optional<Epoch> committed_epoch;  // Without it, no write ends with kNeedsPreparation.
+  std::optional<Epoch> fenced_epoch;     // As in PlacementBatch. Without it, no write ends with kNeedsFence.
 };
 
 using Deltas = google::protobuf::RepeatedPtrField<proto::ScopeDelta>;
@@ -82,11 +83,13 @@ struct Execution {
     kLocked,            // A background write holds `lock`.
     kNeedsHistory,      // Repeat it once IsHistoryLoaded().
     kNeedsPreparation,  // Repeat it once a PlacementBatch with `migrations` has committed.
+    kNeedsFence,        // Repeat it once `reboot_epoch` is fenced.
     kCancelled,         // The catalog was undone or reloaded meanwhile.
   };
 
   Outcome outcome = Outcome::kDone;
   uint64_t lock = 0;
+  Epoch reboot_epoch = 0;
   std::vector<Migration> migrations;
   HttpResponse response;
   Epoch epoch = 0;  // Hold `response` until this epoch has committed.

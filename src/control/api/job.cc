@@ -79,6 +79,7 @@ void Job::Start(const RequestTime& time, const ExecutionOptions& options) {
   if (IsRead()) return Admit(time.monotonic);
   if (!is_dry_run_) RefuseDryRun(call);
   committed_epoch_ = options.committed_epoch;
+  fenced_epoch_ = options.fenced_epoch;
   store_->CountWork(request_.body.size() * kWorkPerBodyByte);
   StartWrite(time, options.locks);
 }
@@ -209,6 +210,12 @@ void Job::RespondWithoutChange(HttpResponse response) {
 
 void Job::CommitWrite(Instant now) {
   store_->SetWorkLimit(kUnlimitedWork);
+  if (prepared_ && fenced_epoch_) {
+    if (const Epoch epoch = FindLastRebootEpoch(prepared_->placement_changes()); epoch > *fenced_epoch_) {
+      result_ = {.outcome = Execution::Outcome::kNeedsFence, .reboot_epoch = epoch};
+      return;
+    }
+  }
   if (prepared_ && committed_epoch_) {
     std::vector<Migration> migrations =
         ListUnpreparedMigrations(*store_, prepared_->placement_changes(), *committed_epoch_);

@@ -48,6 +48,7 @@ class Job {
 
   std::optional<RandomSource> random_;  // A background job's own.
   std::optional<Epoch> committed_epoch_;
+  std::optional<Epoch> fenced_epoch_;
   EpochPlaceholder placeholder_;
   std::optional<Edit> edit_;
   std::optional<ApiError> refusal_;  // Applies unless the write turns out to be a retry.

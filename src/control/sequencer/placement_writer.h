@@ -24,6 +24,8 @@ class PlacementWriter {
   // Lists each destination as a holder of its port, in an epoch of its own. Switches cannot delist those for as long as
   // another reference to `migrations` exists. The log must be able to take a record.
   void PrepareMigrations(Instant now, const Migrations& migrations);
+  // See PlacementBatch::fenced_epoch.
+  Epoch fenced_epoch() const { return state_.fenced_epoch; }
   void WriteMetrics(MetricsWriter& writer) const;
 
  private:

@@ -176,6 +176,23 @@ class PreparedMigrationTest : public PlacementWriterTest {
   Epoch first_epoch_ = 0;
 };
 
+TEST_F(PreparedMigrationTest, RebootedPortMovesOnlyOnceItsPreviousHostHasNoLease) {
+  const auto update_port = [&](std::string_view fields) {
+    return Submit(GetActiveIndex(), "PUT", api::ExpandIds("/v2.0/ports/$10"),
+                  fmt::format(R"({{"port": {{{}}}}})", fields));
+  };
+  RunFor(lease::kDelistingDelay);
+  const Instant reboot_time = network.now();
+  ASSERT_EQ(WaitForResponse(update_port(R"("binding:host_id": "host-1", "binding:rebooted": true)")).status, 200);
+  const PendingResponse migration = SubmitMigration("host-0");
+  EXPECT_EQ(WaitForResponse(update_port(R"("name": "renamed")")).status, 200);
+  EXPECT_LT(network.now() - reboot_time, 200ms);
+  EXPECT_EQ(WaitForResponse(migration).status, 200);
+  EXPECT_GE(network.now() - reboot_time, lease::kDelistingDelay);
+  EXPECT_EQ(WaitForResponse(SubmitMigration("host-1")).status, 200);
+  EXPECT_LT(network.now() - reboot_time, lease::kDelistingDelay + 500ms);
+}
+
 TEST_F(PreparedMigrationTest, MigrationToAHolderTakesOneEpoch) {
   const Epoch listing_epoch = GetPlacement().epoch;
   ASSERT_EQ(WaitForResponse(SubmitMigration("host-2")).status, 200);

@@ -21,7 +21,7 @@ constexpr size_t kMaxUnfinishedJobCount = 32;
 // An operator's write that has waited this long keeps every project from starting a large write.
 constexpr Duration kFullReservationDelay = 1s;
 
-enum BlockingCause { kReadSlot, kWriteSlot, kLock, kReservation, kEarlierWrites, kHistory };
+enum BlockingCause { kReadSlot, kWriteSlot, kLock, kReservation, kEarlierWrites, kHistory, kFence };
 
 void RefuseRequest(Instant now, const ScheduledRequest& request, HttpResponse response) {
   request.finish(now, {.outcome = Outcome::kCancelled, .response = std::move(response)}, nullptr);
@@ -78,6 +78,7 @@ void RequestScheduler::Execute(Instant now, Entry entry) {
   if (queued.needs_history && !log_.replica().catalog().IsHistoryLoaded()) {
     return HandleExecution(now, std::move(entry), {.outcome = Outcome::kNeedsHistory});
   }
+  if (queued.reboot_epoch > fenced_epoch_) return AwaitFence(std::move(entry));
   if (MustAwaitEarlierWrites(entry)) return queue_.Block(std::move(entry), {kEarlierWrites, 0});
   const api::RequestTime time{now, queued.arrival.wall + wait};
   if (queued.is_large) return StartJob(time, std::move(entry));
@@ -86,7 +87,8 @@ void RequestScheduler::Execute(Instant now, Entry entry) {
   api::Execution execution = log_.replica().catalog().Execute(*queued.request, time,
                                                               {.is_dry_run = queued.is_dry_run,
                                                                .work_limit = max_foreground_work_,
-                                                               .committed_epoch = FindCommittedEpoch(queued)});
+                                                               .committed_epoch = FindCommittedEpoch(queued),
+                                                               .fenced_epoch = fenced_epoch_});
   queued.is_large = execution.outcome == Outcome::kTooLarge;
   if (queued.is_large) return StartJob(time, std::move(entry));
   queue_wait_.Observe(wait);
@@ -100,6 +102,11 @@ void RequestScheduler::HandleExecution(Instant now, Entry entry, api::Execution 
     awaits_history_ = entry.item.needs_history = true;
     return queue_.Block(std::move(entry), {kHistory, 0});
   }
+  if (execution.outcome == Outcome::kNeedsFence) {
+    ReleaseReservation(entry.item);
+    entry.item.reboot_epoch = execution.reboot_epoch;
+    return AwaitFence(std::move(entry));
+  }
   if (execution.outcome != Outcome::kLocked) {
     ReleaseReservation(entry.item);
     if (execution.record && !entry.item.is_dry_run) {
@@ -112,6 +119,19 @@ void RequestScheduler::HandleExecution(Instant now, Entry entry, api::Execution 
   if (std::ranges::find(locks, execution.lock) == locks.end()) locks.push_back(execution.lock);
   if (entry.tenant == api::kOperatorTenant) ReserveLocks(now, entry);
   queue_.Block(std::move(entry), {kLock, execution.lock});
+}
+
+void RequestScheduler::AwaitFence(Entry entry) {
+  const Epoch epoch = entry.item.reboot_epoch;
+  if (min_awaited_reboot_epoch_ == 0 || epoch < min_awaited_reboot_epoch_) min_awaited_reboot_epoch_ = epoch;
+  queue_.Block(std::move(entry), {kFence, epoch});
+}
+
+void RequestScheduler::SetFencedEpoch(Epoch epoch) {
+  fenced_epoch_ = epoch;
+  if (min_awaited_reboot_epoch_ == 0 || epoch < min_awaited_reboot_epoch_) return;
+  min_awaited_reboot_epoch_ = 0;
+  queue_.Unblock();
 }
 
 void RequestScheduler::ReserveLocks(Instant now, Entry& entry) {
@@ -161,7 +181,8 @@ void RequestScheduler::StartJob(const api::RequestTime& time, Entry entry) {
                                         api::ExecutionOptions{.is_dry_run = queued.is_dry_run,
                                                               .is_background = true,
                                                               .locks = queued.locks,
-                                                              .committed_epoch = FindCommittedEpoch(queued)});
+                                                              .committed_epoch = FindCommittedEpoch(queued),
+                                                              .fenced_epoch = fenced_epoch_});
   if (job->HasResult()) return HandleExecution(time.monotonic, std::move(entry), job->Finish(time.monotonic));
   slots.owners.insert(entry.tenant);
   slots.start_times.emplace(time.monotonic, entry.tenant);

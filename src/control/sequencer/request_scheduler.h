@@ -45,12 +45,14 @@ class RequestScheduler {
   void RunTurn(Instant now);
   // Ends the requests that cannot be executed in time, and returns when the next turn is due.
   Instant Poll(Instant now);
+  void SetFencedEpoch(Epoch epoch);
   void WriteMetrics(MetricsWriter& writer) const;
 
  private:
   struct QueuedRequest : ScheduledRequest {
     bool is_large = false;
     bool needs_history = false;
+    Epoch reboot_epoch = 0;          // It waits until this is fenced.
     std::vector<api::LockId> locks;  // Those that aborted an earlier job. The next one takes them before it starts.
     uint64_t reservation = 0;        // Its sequence in `reservations_`, or 0.
   };
@@ -72,6 +74,7 @@ class RequestScheduler {
   std::optional<Epoch> FindCommittedEpoch(const QueuedRequest& queued) const;
   void Execute(Instant now, Entry entry);
   void HandleExecution(Instant now, Entry entry, api::Execution execution, SharedPrefix prefix = nullptr);
+  void AwaitFence(Entry entry);
   bool MustAwaitEarlierWrites(const Entry& entry) const;
   bool CanStartJob(const JobSlots& slots, TenantId tenant) const;
   void StartJob(const api::RequestTime& time, Entry entry);
@@ -91,7 +94,9 @@ class RequestScheduler {
   Jobs completed_jobs_;
   LockReservations reservations_;
   bool awaits_history_ = false;  // Some blocked request does.
-  Instant writable_time_;        // When the log last took records, or no job was waiting for it.
+  Epoch fenced_epoch_ = 0;
+  Epoch min_awaited_reboot_epoch_ = 0;  // Of the blocked requests, or 0.
+  Instant writable_time_;               // When the log last took records, or no job was waiting for it.
   Instant next_expiry_time_ = Instant::min();
   LatencyHistogram queue_wait_;
   LatencyHistogram turn_time_;

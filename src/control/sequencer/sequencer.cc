@@ -143,6 +143,7 @@ Instant Sequencer::Poll(Instant now) {
   claim_writer_.Poll(now);
   scheduler_.RunTurn(now);
   const Instant placement_deadline = placement_writer_.Poll(now);
+  scheduler_.SetFencedEpoch(placement_writer_.fenced_epoch());
   const Instant upgrade_deadline = upgrade_monitor_.Poll(now);
   const Instant quarantine_deadline = quarantine_timer_.Poll(now);
   const Instant event_deadline = port_notifier_.Poll(now);

@@ -159,6 +159,17 @@ std::vector<Migration> ListUnpreparedMigrations(const RowStore& store,
   return migrations;
 }
 
+Epoch FindLastRebootEpoch(const std::vector<proto::ResourceChange>& changes) {
+  Epoch epoch = 0;
+  for (const proto::ResourceChange& change : changes) {
+    const proto::PortResource& before = change.before().port();
+    const proto::PortResource& after = change.after().port();
+    if (after.has_host() && after.host().number() != before.host().number())
+      epoch = std::max(epoch, before.reboot_epoch());
+  }
+  return epoch;
+}
+
 void UpdatePlacements(Edit& edit, const std::vector<proto::ResourceChange>& changes) {
   for (const proto::ResourceChange& change : changes) {
     if (change.before().has_port() || change.after().has_port()) {

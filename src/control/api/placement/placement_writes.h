@@ -43,6 +43,9 @@ bool AffectsPlacement(const Edit& edit, const proto::ResourceChange& change);
 std::vector<Migration> ListUnpreparedMigrations(const RowStore& store,
                                                 const std::vector<proto::ResourceChange>& changes,
                                                 Epoch committed_epoch);
+// The last reboot of a port that such changes bind to a host, or 0. They must wait until it is fenced: the reboot left
+// the previous host's table unlisted, and until its lease ends, that table would record the returning VM's connections.
+Epoch FindLastRebootEpoch(const std::vector<proto::ResourceChange>& changes);
 // Follows such changes in a settled edit, on the foreground thread.
 void UpdatePlacements(Edit& edit, const std::vector<proto::ResourceChange>& changes);
 // Later batches remove the listings of `holder`, each as soon as PlacementBatch::fenced_epoch allows.

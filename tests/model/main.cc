@@ -30,6 +30,9 @@ std::vector<Action> DrawActionMix(std::mt19937_64& random, uint64_t seed) {
     const auto action = static_cast<Action>(index);
     if ((action == kDeferHolder || action == kRebootVm || action == kEvacuate) && !has_evacuations) continue;
     if (action == kMigrateThroughDeferredHolder && !has_double_migrations) continue;
+    if (action == kReplaceDeferringTable && seed / 16 % 16 != 9) continue;
+    if (action == kRebootAndReturn && seed / 16 % 16 != 10) continue;
+    if (action == kReturnDuringRestore && seed / 16 % 16 != 11) continue;
     if (action == kMigrateWithoutCommit && !has_uncommitted_migrations) continue;
     const size_t weight = base_weights.contains(action) ? base_weights.at(action) : 1;
     actions.insert(actions.end(), (weight << random() % 5) / 2, action);
@@ -104,11 +107,10 @@ Result SearchExhaustively(Variant variant, const Options& options) {
 bool CheckVariant(Variant variant, Options options) {
   // Few seeds catch these, so their search starts at one that did.
   const std::map<Variant, uint64_t> known_seeds{
-      {Variant::kKeepTable, 88868},           {Variant::kStaleStartEpoch, 33522},
-      {Variant::kNoBindingFence, 204374},     {Variant::kAdmitOnPeer, 24409},
-      {Variant::kUncommittedRelease, 662482}, {Variant::kUncommittedListing, 12250},
-      {Variant::kSharedDeferral, 78083},      {Variant::kKeepDeferredReplica, 71627},
-      {Variant::kNoDeferredTombstone, 19019}};
+      {Variant::kKeepTable, 88868},          {Variant::kStaleStartEpoch, 33522},
+      {Variant::kNoBindingFence, 204374},    {Variant::kUncommittedRelease, 662482},
+      {Variant::kUncommittedListing, 12250}, {Variant::kUnreplicatedOverride, 106907},
+      {Variant::kBackdatedWitness, 56471},   {Variant::kDiscardOwnDeferredReplica, 28035}};
   if (known_seeds.contains(variant)) options.first_seed += known_seeds.at(variant);
   const Result result = options.is_exhaustive ? SearchExhaustively(variant, options) : SearchRandomly(variant, options);
   fmt::print("{}: {}\n", kVariantNames[static_cast<size_t>(variant)], result.summary);

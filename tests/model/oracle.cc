@@ -6,21 +6,38 @@
 
 namespace epochwall::model {
 
-// A deferred holder's TCP entry counts only until the table that deferred it has read or overridden it, or has ended.
+// Whether the port's table has each override of the deferred holder's entry, or a switch that was never wiped has.
+bool World::AreOverridesKnown(int port, int holder) const {
+  const Placement& placement = GetPlacement(port);
+  const Value since = placement.deferred_since[holder];
+  const Table& table = hosts_[placement.host].partitions[port].table;
+  if (table.binding == placement.binding && table.writer == placement.deferred_by[holder]) return true;
+  for (int other = 0; other < host_count_; ++other) {
+    if (!placement.listed_since[other] || placement.listed_since[other] > since || hosts_[other].start_epoch >= since)
+      continue;
+    if (!placement.deferred_by[other]) return true;
+    if (other != placement.host && placement.deferred_since[other] > since && AreOverridesKnown(port, other))
+      return true;
+  }
+  return false;
+}
+
+// A deferred holder's TCP entry counts until a handshake overrides it, or nothing can show that none has.
 bool World::IsVoid(int port, int holder) const {
   const Placement& placement = GetPlacement(port);
   if (!is_tcp_ || !placement.deferred_by[holder]) return false;
-  const Table& table = hosts_[placement.host].partitions[port].table;
-  if (table.binding != placement.binding) return true;
-  return holder != placement.host &&
-         (table.writer != placement.deferred_by[holder] || table.has_created_entry || table.streams[holder].is_read);
+  return oracle_.override_epochs[port] >= placement.deferred_since[holder] || !AreOverridesKnown(port, holder);
 }
 
 std::vector<Entry> World::ListCopies(int port) const {
   std::vector<Entry> copies;
   for (int host = 0; host < host_count_; ++host) {
     const Partition& partition = hosts_[host].partitions[port];
-    if (IsListed(partition, GetPlacement(port), host) && !IsVoid(port, host)) copies.push_back(partition.entry);
+    if (!IsListed(partition, GetPlacement(port), host)) continue;
+    const bool is_table = partition.table.binding == GetPlacement(port).binding;
+    if (is_table || !IsVoid(port, host)) copies.push_back(partition.entry);
+    if (is_table && partition.table.own_deferred_since && GetPlacement(port).deferred_by[host] && !IsVoid(port, host))
+      copies.push_back(partition.table.own_deferred_entry);
   }
   return copies;
 }
@@ -33,8 +50,9 @@ EntryStatus World::GetCopyStatus(int port) const {
   return status;
 }
 
-// Only a wipe, a reboot, the delisting of an unread holder or, for TCP, the end of a table that has deferred one
-// excuses the loss of an entry.
+// Only a wipe, a reboot or the delisting of an unread holder excuses the loss of an entry. So does, for a deferred
+// holder's TCP entry, the end of the table after every witness is lost, or of that holder's own table before it has
+// read one.
 void World::ObserveFault(bool may_lose_entries) {
   for (const int port : {0, 1}) {
     Retention& retention = oracle_.retentions[port];
@@ -167,6 +185,7 @@ void World::CheckLiveness(int first_port) {
     RunUntilIdle();
     RunAction(step, first_port);
   }
+  ReplicateOverrides(first_port);
   DeliverPending();
   RequireLiveness(!is_tcp_ || AreVmsConnected(), "a handshake is refused");
   ProbeTraffic(first_port, GetOpener(first_port), kNoHost, "a new connection is blocked");

@@ -33,6 +33,18 @@ void World::ReleasePacket(int port) {
   if (ForwardPacket(*first) != Outcome::kWait) held_packets_.erase(first);
 }
 
+// Until the restore has fenced the previous table, that may record a later handshake, which this SYN's would replace.
+bool World::CanRecordSyn(const Partition& partition, Value opener) const {
+  if (variant_ == kAdmitOnPeer) return true;
+  const Table& table = partition.table;
+  const bool may_have_earlier_table =
+      !table.placement_epoch || std::ranges::any_of(table.streams, [&](const Stream& stream) {
+        return stream.listing && stream.listing < table.binding && !stream.deferred_by;
+      });
+  return CanCreateEntry(table) || partition.entry.opener == opener ||
+         (partition.entry.opener && (!may_have_earlier_table || variant_ == kSynInRestore));
+}
+
 World::Outcome World::PassSynAck(int host, int port, Value opener, bool matches_note) {
   if (hosts_[host].partitions[port].entry.opener == opener) return Outcome::kPass;
   return matches_note || variant_ == kNoSynMatch ? CreateEntry(host, port, {opener, kConfirmed}) : Outcome::kDrop;
@@ -46,6 +58,7 @@ World::Outcome World::ForwardPacket(Message packet) {
   if (!table.binding || table.binding != packet.binding) return Outcome::kDrop;
   if (packet.kind == kSyn) {
     if (!CanAdmit(host, GetOpener(port))) return Outcome::kDrop;
+    if (!CanRecordSyn(hosts_[host].partitions[port], GetOpener(port))) return Outcome::kWait;
     table.sent_isn = packet.sequence;
   } else if (packet.kind == kSynAck) {
     table.sent_isn = 0;
@@ -54,8 +67,8 @@ World::Outcome World::ForwardPacket(Message packet) {
   } else if (!is_tcp_ && !entry.opener && CreateEntry(host, port, {GetOpener(port), kTentative}) == Outcome::kWait) {
     return Outcome::kWait;
   }
-  const bool is_restored = packet.kind == kSyn ? CanCreateEntry(table) : IsRestored(table);
-  if (!entry.opener && !is_restored && !(is_tcp_ && variant_ == kTcpInRestore)) return Outcome::kWait;
+  if (!entry.opener && packet.kind != kSyn && !IsRestored(table) && !(is_tcp_ && variant_ == kTcpInRestore))
+    return Outcome::kWait;
   const Partition& peer = GetVmPartition(1 - port);
   if (variant_ == kAskPeer && is_tcp_ && packet.kind == kData && !entry.opener && peer.entry.opener &&
       peer.table.binding == GetPlacement(1 - port).binding) {
@@ -143,7 +156,7 @@ void World::ReceivePacket(const Message& packet) {
   const bool matches_note = packet.acknowledgement == table.sent_isn;
   const bool is_admission = remote.status == kTentative && !local.opener;
   if (packet.kind == kSyn) {
-    if (!CanAdmit(host, sender)) return;
+    if (!CanAdmit(host, sender) || !CanRecordSyn(partition, sender)) return;
     table.received_isn = packet.sequence;
   } else if (packet.kind == kSynAck && requirement.is_admitted_by_note) {
     if (PassSynAck(host, port, requirement.openers, matches_note) != Outcome::kPass) return;

@@ -28,7 +28,8 @@ struct Placement {
   ByHost<Value> listed_since{};    // Of the effective holders.
   Value epoch = 0;                 // Of the last change.
   Value prepared_epoch = 0;        // Of the placement before `binding`, if that listed `host` without a deferral.
-  ByHost<Value> deferred_by{};     // The only Table::writer for which that holder's TCP entry is valid.
+  ByHost<Value> deferred_by{};     // The Table::writer that asked for that holder's deferral.
+  ByHost<Value> deferred_since{};  // An override from this epoch on invalidates that holder's TCP entry.
   ByHost<Value> udp_kept_since{};  // If nonzero, replaces `listed_since` for that holder's UDP entry.
 };
 
@@ -58,15 +59,23 @@ struct Stream {
   Value is_acknowledged = false;
   Value stored_openers = 0;  // What the holder may still store.
   Entry pushed;
-  Value deferred_by = 0;  // Always 0 for UDP.
+  Value pushed_override_epoch = 0;
+  Value stored_override_epoch = 0;
+  // Always 0 for UDP.
+  Value deferred_by = 0;
+  Value deferred_since = 0;
 };
 
 // What a partition has only while its port is bound to the host.
 struct Table {
   Value binding = 0;
-  Value placement_epoch = 0;        // Of the committed placement whose holders the streams follow.
-  Value writer = 0;                 // Unique to this table.
-  Value has_created_entry = false;  // The entry, or its tombstone, overrides a deferred holder's.
+  Value placement_epoch = 0;          // Of the committed placement whose holders the streams follow.
+  Value writer = 0;                   // Unique to this table.
+  Value deferral_epoch = 0;           // The latest Placement::deferred_since.
+  Value overrides_since = INT16_MAX;  // The table has every override from this epoch on.
+  // The host's own deferred replica, until the table can tell whether it is overridden. It is in private memory.
+  Value own_deferred_since = 0;
+  Entry own_deferred_entry;
   Value is_entry_unreplicated = false;
   // The notes of SYNs.
   Value sent_isn = 0;
@@ -81,6 +90,7 @@ struct Table {
 struct Partition {
   Entry entry;
   Value listing = 0;
+  Value override_epoch = 0;  // The Table::deferral_epoch at the last TCP handshake. It outlives `entry`.
   Table table;
   // Of the stream that writes to the replica.
   Value token = 0;
@@ -142,6 +152,8 @@ struct Message {
   Value sequence = 0;
   Value acknowledgement = 0;
   Entry entry;
+  Value override_epoch = 0;
+  Value start_epoch = 0;  // The holder's.
   // No switch reads the rest.
   Value true_openers = 0;
   Value recorded_openers = 0;  // The last that the sender's end recorded.
@@ -167,6 +179,7 @@ struct Oracle {
   Value flow_number = 0;
   Value is_ambiguous = false;  // A late duplicate was admitted.
   ByPort<Value> last_recorded_openers{};
+  ByPort<Value> override_epochs{};  // Table::deferral_epoch when a handshake last began to replace the entry.
   ByPort<Retention> retentions{};
 };
 

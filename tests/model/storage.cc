@@ -1,5 +1,6 @@
 // Partitions, placements and replication.
 #include <algorithm>
+#include <utility>
 
 #include "world.h"
 
@@ -8,7 +9,7 @@ namespace epochwall::model {
 using enum Variant;
 
 bool World::IsRestored(const Table& table) {
-  return table.placement_epoch &&
+  return table.placement_epoch && !table.own_deferred_since &&
          std::ranges::all_of(table.streams, [](const Stream& stream) { return !stream.listing || stream.is_read; });
 }
 
@@ -21,6 +22,27 @@ bool World::CanCreateEntry(const Table& table) {
 bool World::HasTombstone(const Table& table, Value openers) {
   return std::ranges::any_of(
       table.streams, [&](const Stream& stream) { return !stream.deferred_by && (stream.stored_openers & openers); });
+}
+
+// A witness of a deferral has stored every override since. Until one is read, the deferred entry cannot be judged.
+bool World::HasUnreadWitness(const Table& table, Value deferred_since) {
+  return table.overrides_since > deferred_since && std::ranges::any_of(table.streams, [&](const Stream& stream) {
+           return stream.listing && stream.listing <= deferred_since && !stream.is_read &&
+                  (!stream.deferred_by || stream.deferred_since > deferred_since);
+         });
+}
+
+bool World::IsOverridden(const Partition& partition, Value deferred_since) const {
+  return partition.override_epoch >= deferred_since && variant_ != kNoDeferredTombstone;
+}
+
+void World::MergeOwnDeferredEntry(Partition& partition) const {
+  Table& table = partition.table;
+  if (!table.own_deferred_since || !table.placement_epoch || HasUnreadWitness(table, table.own_deferred_since)) return;
+  const Value since = std::exchange(table.own_deferred_since, 0);
+  const Entry entry = std::exchange(table.own_deferred_entry, {});
+  if (table.overrides_since <= since && !IsOverridden(partition, since) && entry.status > partition.entry.status)
+    partition.entry = entry;
 }
 
 // Whether `host` has been the port's host or holder ever since it last updated `partition`.
@@ -70,10 +92,18 @@ void World::ApplyPlacement(int host, int port, const Placement& placement) {
     partition = {variant_ == (table.binding ? kKeepTable : kKeepReplica) ? partition.entry : Entry{}};
   }
   if (table.binding != binding) {
-    partition = {variant_ == kSkipHandover && table.binding ? Entry{} : partition.entry, partition.listing, {binding}};
+    partition = {variant_ == kSkipHandover && table.binding ? Entry{} : partition.entry,
+                 partition.listing,
+                 partition.override_epoch,
+                 {binding}};
     if (variant_ == kImportFile && !hosts_[host].applied_epoch) partition.entry = hosts_[host].files[port];
     if (binding) table.writer = ++last_id_;
-    if (binding && is_tcp_ && placement.deferred_by[host] && variant_ != kKeepDeferredReplica) partition.entry = {};
+    if (binding && is_tcp_ && placement.deferred_by[host] && variant_ != kKeepDeferredReplica) {
+      if (variant_ != kDiscardOwnDeferredReplica) table.own_deferred_entry = partition.entry;
+      table.own_deferred_since = placement.deferred_since[host];
+      partition.entry = {};
+      partition.override_epoch = 0;
+    }
   }
   if (!binding) partition.listing = placement.listed_since[host];
   if (!binding || !IsInEffect(port, placement)) return;
@@ -86,7 +116,18 @@ void World::ApplyPlacement(int host, int port, const Placement& placement) {
     const bool had_other_writer = since < binding || since <= hosts_[host].start_epoch || variant_ == kStaleStartEpoch;
     if (table.streams[holder].listing != since) table.streams[holder] = {since, !had_other_writer};
     if (is_tcp_ || variant_ == kDeferUdp) table.streams[holder].deferred_by = placement.deferred_by[holder];
+    if (is_tcp_) table.streams[holder].deferred_since = placement.deferred_since[holder];
   }
+  table.deferral_epoch = is_tcp_ ? std::ranges::max(placement.deferred_since) : 0;
+  if (!placement.deferred_by[host]) {
+    table.own_deferred_since = 0;
+    table.own_deferred_entry = {};
+  }
+  if (placement.listed_since[host] && !placement.deferred_by[host]) {
+    table.overrides_since = std::min<Value>(table.overrides_since,
+                                            std::max<int>(placement.listed_since[host], hosts_[host].start_epoch + 1));
+  }
+  MergeOwnDeferredEntry(partition);
 }
 
 void World::SyncHolder(Value owner, Value port, Value holder) {
@@ -94,8 +135,9 @@ void World::SyncHolder(Value owner, Value port, Value holder) {
   Stream& stream = partition.table.streams[holder];
   if (!stream.listing) return;
   if (!stream.nonce) stream.nonce = ++last_id_;
-  if (stream.token && stream.pushed != partition.entry) {
+  if (stream.token && (stream.pushed != partition.entry || stream.pushed_override_epoch < partition.override_epoch)) {
     stream.pushed = partition.entry;
+    stream.pushed_override_epoch = partition.override_epoch;
     stream.stored_openers |= partition.entry.opener;
     stream.is_acknowledged = false;
     ++stream.sequence;
@@ -112,7 +154,8 @@ void World::SyncHolder(Value owner, Value port, Value holder) {
                .nonce = stream.nonce,
                .token = stream.token,
                .sequence = stream.sequence,
-               .entry = stream.pushed});
+               .entry = stream.pushed,
+               .override_epoch = stream.pushed_override_epoch});
 }
 
 void World::ReceiveAtHolder(Message message) {
@@ -124,6 +167,8 @@ void World::ReceiveAtHolder(Message message) {
   if (message.kind == kOpen) {
     message.kind = kSnapshot;
     message.entry = replica.entry;
+    message.override_epoch = replica.override_epoch;
+    message.start_epoch = variant_ == kWipedWitness ? 0 : host.start_epoch;
     message.token = replica.token = ++last_id_;
     replica.sequence = 0;
   } else if (message.token != replica.token && (variant_ != kNoToken || !replica.token)) {
@@ -132,6 +177,7 @@ void World::ReceiveAtHolder(Message message) {
     if (message.sequence < replica.sequence && variant_ != kNoSequence) return;
     message.kind = kPushAck;
     replica.entry = message.entry;
+    replica.override_epoch = message.override_epoch;
     replica.sequence = message.sequence;
   }
   SendMessage(message);
@@ -142,11 +188,19 @@ void World::ReceiveAtOwner(const Message& message) {
   Stream& stream = partition.table.streams[message.holder];
   if (message.kind == kSnapshot) {
     if (!stream.nonce || stream.token || (message.nonce != stream.nonce && variant_ != kNoNonce)) return;
-    const bool is_valid = !stream.deferred_by || !is_tcp_ ||
-                          (variant_ != kDeferralAbandons &&
-                           (stream.deferred_by == partition.table.writer || variant_ == kSharedDeferral) &&
-                           (!partition.table.has_created_entry || variant_ == kNoDeferredTombstone));
-    if (!stream.is_read && is_valid && message.entry.status > partition.entry.status) partition.entry = message.entry;
+    Table& table = partition.table;
+    const Value since = stream.deferred_since;
+    const bool is_inherited = since && stream.deferred_by != table.writer && variant_ != kSharedDeferral;
+    if (!stream.is_read && is_inherited && HasUnreadWitness(table, since)) return;
+    const bool is_usable = is_inherited ? table.overrides_since <= since && variant_ != kNoInheritedDeferral
+                                        : !since || variant_ != kDeferralAbandons;
+    if (!stream.is_read && is_usable) {
+      if (!(since && IsOverridden(partition, since)) && message.entry.status > partition.entry.status)
+        partition.entry = message.entry;
+      partition.override_epoch = std::max(partition.override_epoch, message.override_epoch);
+      table.overrides_since =
+          std::min<Value>(table.overrides_since, std::max<int>(stream.listing, message.start_epoch + 1));
+    }
     stream = {.listing = stream.listing,
               .is_read = true,
               .nonce = stream.nonce,
@@ -154,12 +208,17 @@ void World::ReceiveAtOwner(const Message& message) {
               .is_acknowledged = true,
               .stored_openers = message.entry.opener,
               .pushed = message.entry,
-              .deferred_by = stream.deferred_by};
+              .pushed_override_epoch = message.override_epoch,
+              .stored_override_epoch = message.override_epoch,
+              .deferred_by = stream.deferred_by,
+              .deferred_since = since};
+    MergeOwnDeferredEntry(partition);
   } else if (message.token == stream.token && message.kind == kRejection) {
     stream.token = stream.nonce = 0;
   } else if (message.token == stream.token && message.sequence == stream.sequence) {
     stream.is_acknowledged = true;
     stream.stored_openers = stream.pushed.opener;
+    stream.stored_override_epoch = stream.pushed_override_epoch;
   }
 }
 
@@ -179,12 +238,18 @@ World::Outcome World::CreateEntry(int host, int port, Entry entry) {
   if (!CanCreateEntry(partition.table) && variant_ != kSkipRestore && !peer_agrees) return Outcome::kWait;
   // Only a TCP handshake gets here with an entry.
   partition.entry = {};
-  partition.table.has_created_entry = true;
+  partition.override_epoch = std::max(partition.override_epoch, partition.table.deferral_epoch);
+  oracle_.override_epochs[port] = std::max(oracle_.override_epochs[port], partition.override_epoch);
   partition.table.adopted_stamp = 0;
   Retention& retention = oracle_.retentions[port];
   // Of connected VMs, only the second SYN-ACK of a simultaneous open may replace an entry.
   if (is_tcp_ && (!AreVmsConnected() || vms_[port].opener == kBothOpeners)) retention = {};
   if (HasTombstone(partition.table, opposite) && variant_ != kNoErase) return Outcome::kWait;
+  const auto lacks_override = [&](const Stream& stream) {
+    return stream.listing && !stream.deferred_by && stream.stored_override_epoch < partition.table.deferral_epoch;
+  };
+  if (std::ranges::any_of(partition.table.streams, lacks_override) && variant_ != kUnreplicatedOverride)
+    return Outcome::kWait;
   entry.id = ++last_id_;
   partition.entry = entry;
   partition.table.is_entry_unreplicated = true;

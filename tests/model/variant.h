@@ -16,6 +16,10 @@ enum class Variant {
   kNoChallenge,
   kNoAdoption,
   kDeferralAbandons,
+  kNoInheritedDeferral,
+  kDiscardOwnDeferredReplica,
+  kSynInRestore,
+  kEarlyReturn,
   kMissedBindingDiscardsUdp,
   // These count as caught only by a wrong verdict.
   kImportFile,
@@ -51,6 +55,9 @@ enum class Variant {
   kSharedDeferral,
   kKeepDeferredReplica,
   kNoDeferredTombstone,
+  kUnreplicatedOverride,
+  kWipedWitness,
+  kBackdatedWitness,
   kMissedBindingKeepsTcp,
   kDeferUdp,
 };
@@ -63,6 +70,10 @@ inline constexpr auto kVariantNames = std::to_array<std::string_view>({"correct"
                                                                        "no_challenge",
                                                                        "no_adoption",
                                                                        "deferral_abandons",
+                                                                       "no_inherited_deferral",
+                                                                       "discard_own_deferred_replica",
+                                                                       "syn_in_restore",
+                                                                       "early_return",
                                                                        "missed_binding_discards_udp",
                                                                        "import_file",
                                                                        "keep_table",
@@ -97,6 +108,9 @@ inline constexpr auto kVariantNames = std::to_array<std::string_view>({"correct"
                                                                        "shared_deferral",
                                                                        "keep_deferred_replica",
                                                                        "no_deferred_tombstone",
+                                                                       "unreplicated_override",
+                                                                       "wiped_witness",
+                                                                       "backdated_witness",
                                                                        "missed_binding_keeps_tcp",
                                                                        "defer_udp"});
 static_assert(kVariantNames.size() == static_cast<size_t>(Variant::kDeferUdp) + 1);

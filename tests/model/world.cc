@@ -42,12 +42,14 @@ void World::Migrate(int port, int host) {
   ByPort<Placement> placements = log_.back().placements;
   Placement& placement = placements[port];
   if (placement.host == host) return;
-  ExpireLeasesBefore(boot_epochs_[port]);  // No VM boots and then migrates within one lease.
+  // The controller delays the write, because a reboot has left the previous host's table unlisted.
+  if (variant_ != Variant::kEarlyReturn) ExpireLeasesBefore(boot_epochs_[port]);
   exceptions_[port] = placement.listed_since;
   placement.prepared_epoch = placement.listed_since[host] && !placement.deferred_by[host] ? placement.epoch : 0;
   const bool has_deferred_holder = placement.deferred_by != ByHost<Value>{};
   if (placement.deferred_by[placement.host] && !placement.udp_kept_since[placement.host])
     placement.udp_kept_since[placement.host] = placement.listed_since[placement.host];
+  placement.deferred_since[placement.host] = 0;
   if (std::exchange(placement.deferred_by[placement.host], 0) || !exceptions_[port][placement.host])
     exceptions_[port][placement.host] = placement.binding;
   placement.host = vms_[port].host = host;
@@ -80,6 +82,7 @@ void World::DeferHolder(int port, int holder) {
   const bool is_current = table.binding == placement.binding;
   exceptions_[port][holder] = placement.listed_since[holder];
   placement.deferred_by[holder] = is_current ? table.writer : ++last_id_;
+  placement.deferred_since[holder] = GetHead() + 1;
   AppendPlacements(placements);
   ObserveFault(/*may_lose_entries=*/is_tcp_ && !is_current);
 }
@@ -109,15 +112,84 @@ void World::MigrateWithoutCommit(int port, unsigned argument) {
     RunAction(kWipe, port, host);
     ApplyEpoch(host, committed_epoch_);
   }
-  // A SYN-ACK that still waits would replace the later connection. See
-  // journal/bugs/uncommitted-migration-stalls-port.md.
-  std::erase_if(held_packets_, [&](const Message& packet) { return packet.port == port && packet.kind == kSynAck; });
   RunAction(kMoveVm, port, previous_host);
   for (const int end : {0, 1}) RunAction(kClose, end);
   for (const Action step : {kConnect, kSend}) {
     SyncAllHolders();
     RunAction(step, 1 - opener);
   }
+}
+
+// Gives a handshake the round trip that each end with a deferred holder adds.
+void World::ReplicateOverrides(int opener) {
+  for (const int port : {1 - opener, opener}) {
+    if (!GetVmPartition(port).table.deferral_epoch) continue;
+    RunUntilIdle();
+    for (size_t count = held_packets_.size(); count > 0; --count) ReleasePacket(1 - opener);
+    RunUntilIdle();
+    RunAction(kSend, opener);
+  }
+}
+
+// The tuple may be reversed under a deferral, which one holder may miss. Then the port migrates or loses its table,
+// and one other holder is wiped or delisted.
+void World::ReplaceDeferringTable(int port, unsigned argument) {
+  const auto draw = [&](unsigned count) { return std::exchange(argument, argument / count) % count; };
+  const int opener = draw(2);
+  RunAction(kReuseTuple, opener);
+  RunUntilIdle();
+  RunAction(kEvacuate, port, draw(host_count_));
+  const int holder = draw(host_count_);
+  const Action fault = std::array{kToggleCut, kWipe, kToggleHolder, kSync}[draw(4)];
+  if (fault == kToggleCut) {
+    RunAction(kExpire, port);
+    RunUntilIdle();
+    RunAction(fault, port, holder);
+  }
+  if (draw(4) != 0) {
+    RunAction(kReuseTuple, 1 - opener);
+    ReplicateOverrides(1 - opener);
+    RunUntilIdle();
+  }
+  if (draw(2) != 0) RunAction(kExpire, port);
+  RunUntilIdle();
+  RunAction(fault, port, holder);
+  // Of the hosts that the override has reached, any may lose it.
+  const bool wipes_all = draw(2) != 0;
+  for (int host = 0; host < host_count_; ++host) {
+    if (!hosts_[host].is_cut_off && host != holder && (wipes_all || draw(2) != 0)) RunAction(kWipe, port, host);
+  }
+  Migrate(port, draw(host_count_));
+  for (Host& host : hosts_) host.is_cut_off &= draw(4) == 0;
+}
+
+// The VM boots away from its cut-off host and opens the tuple there. It returns, and the other VM opens it.
+void World::RebootAndReturn(int port, unsigned argument) {
+  const int previous_host = GetPlacement(port).host;
+  hosts_[previous_host].is_cut_off = true;
+  RebootVm(port, argument % host_count_);
+  RunAction(kReuseTuple, argument / 8 % 2);
+  RunUntilIdle();
+  Migrate(port, previous_host);
+  RunAction(kReuseTuple, argument / 16 % 2);
+}
+
+// A SYN-ACK may wait at the new host while the VM returns to the previous one, which has missed the binding, and takes
+// part in a later handshake there.
+void World::ReturnDuringRestore(int port, unsigned argument) {
+  const int previous_host = GetPlacement(port).host;
+  const auto reconnect = [&](int opener) {
+    for (const int end : {0, 1}) RunAction(kClose, end);
+    RunAction(kConnect, opener);
+    DeliverPending();
+  };
+  Migrate(port, argument % host_count_);
+  ApplyEpoch(GetPlacement(port).host, GetHead());
+  reconnect(1 - port);
+  RunAction(kMoveVm, port, previous_host);
+  reconnect(port);
+  RunUntilIdle();
+  ReleasePacket(port);
 }
 
 void World::SetHolder(int port, int holder, bool is_listed) {
@@ -127,9 +199,12 @@ void World::SetHolder(int port, int holder, bool is_listed) {
   Value& host_listing = host_holders_[placement.host][holder];
   // The host's own listing of that holder must not make a deferred replica valid again.
   const bool was_deferred = std::exchange(placement.deferred_by[holder], 0);
-  placement.udp_kept_since[holder] = 0;
+  placement.udp_kept_since[holder] = placement.deferred_since[holder] = 0;
+  // Nor may it make an empty replica count as a witness of a deferral.
+  const bool may_seem_witness =
+      exception && placement.deferred_since != ByHost<Value>{} && variant_ != Variant::kBackdatedWitness;
   const bool needs_new_listing =
-      host_listing && (was_deferred || std::max(host_listing, placement.binding) < exception);
+      host_listing && (was_deferred || may_seem_witness || std::max(host_listing, placement.binding) < exception);
   (exception ? exception : host_listing) = is_listed || needs_new_listing ? GetHead() + 1 : 0;
   AppendPlacements(placements);
 }
@@ -169,8 +244,12 @@ void World::RunUntilIdle() {
 
 void World::SyncAllHolders() {
   constexpr int kRoundCount = 3;  // A rejection, an open and a push.
+  // A deferred holder may be read only after another one.
+  int round_count = kRoundCount;
+  for (const Placement& placement : log_.back().placements)
+    round_count += std::ranges::count_if(placement.deferred_since, std::identity());
   DeliverPending();
-  for (int round = 0; round < kRoundCount; ++round) {
+  for (int round = 0; round < round_count; ++round) {
     for (int index = 0; index < 2 * host_count_ * host_count_; ++index) {
       SyncHolder(index / 2 / host_count_, index % 2, index / 2 % host_count_);
     }
@@ -250,13 +329,24 @@ void World::RunAction(Action action, int port, unsigned argument) {
       for (int holder = 0; holder < host_count_; ++holder) {
         if (hosts_[holder].is_cut_off) DeferHolder(port, holder);
       }
-      if (argument / 8 % 2 != 0) RunAction(kReuseTuple, argument / 16 % 2);
+      if (argument / 8 % 2 == 0) break;
+      RunAction(kReuseTuple, argument / 16 % 2);
+      ReplicateOverrides(argument / 16 % 2);
       break;
     case kMigrateThroughDeferredHolder:  // Another such sequence.
       MigrateThroughDeferredHolder(port, argument);
       break;
     case kMigrateWithoutCommit:
       MigrateWithoutCommit(port, argument);
+      break;
+    case kReplaceDeferringTable:
+      ReplaceDeferringTable(port, argument);
+      break;
+    case kRebootAndReturn:
+      RebootAndReturn(port, argument);
+      break;
+    case kReturnDuringRestore:
+      ReturnDuringRestore(port, argument);
       break;
     case kRebootVm:
       RebootVm(port, index);
@@ -294,6 +384,8 @@ void World::RunAction(Action action, int port, unsigned argument) {
       for (Stream& stream : host.partitions[port].table.streams) stream.token = stream.nonce = 0;
       host.partitions[port].token = 0;
       host.files[port] = host.partitions[port].entry;
+      if (std::exchange(host.partitions[port].table.own_deferred_entry, {}).status)
+        ObserveFault(/*may_lose_entries=*/true);
       std::erase_if(held_packets_, [&](const Message& packet) { return packet.owner == index; });
       break;
     case kToggleCut:

@@ -38,6 +38,9 @@ enum Action {
   kEvacuate,
   kMigrateThroughDeferredHolder,
   kMigrateWithoutCommit,
+  kReplaceDeferringTable,
+  kRebootAndReturn,
+  kReturnDuringRestore,
   kSendStraySynAck,
   kRefuse,
   kRestart,
@@ -84,6 +87,10 @@ class World {
   void DeferHolder(int port, int holder);
   void MigrateThroughDeferredHolder(int port, unsigned argument);
   void MigrateWithoutCommit(int port, unsigned argument);
+  void ReplicateOverrides(int opener);
+  void ReplaceDeferringTable(int port, unsigned argument);
+  void RebootAndReturn(int port, unsigned argument);
+  void ReturnDuringRestore(int port, unsigned argument);
   void SetHolder(int port, int holder, bool is_listed);
   void ExpireLeasesBefore(Value epoch);
   void SendMessage(const Message& message);
@@ -95,6 +102,9 @@ class World {
   static bool IsRestored(const Table& table);
   static bool CanCreateEntry(const Table& table);
   static bool HasTombstone(const Table& table, Value openers);
+  static bool HasUnreadWitness(const Table& table, Value deferred_since);
+  bool IsOverridden(const Partition& partition, Value deferred_since) const;
+  void MergeOwnDeferredEntry(Partition& partition) const;
   bool IsListed(const Partition& partition, const Placement& placement, int host) const;
   static bool IsReplicated(Partition& partition);
   bool IsInEffect(int port, const Placement& placement) const;
@@ -110,6 +120,7 @@ class World {
   void SendPacket(Message packet);
   void ReleasePacket(int port);
   Outcome ForwardPacket(Message packet);
+  bool CanRecordSyn(const Partition& partition, Value opener) const;
   Outcome PassSynAck(int host, int port, Value opener, bool matches_note);
   void ReceivePacket(const Message& packet);
   Requirement FindRequirement(const Message& packet, const Partition& partition) const;
@@ -124,6 +135,7 @@ class World {
   void ReceiveAtVm(int port, const Message& packet);
 
   // oracle.cc
+  bool AreOverridesKnown(int port, int holder) const;
   bool IsVoid(int port, int holder) const;
   std::vector<Entry> ListCopies(int port) const;
   EntryStatus GetCopyStatus(int port) const;

@@ -658,6 +658,43 @@ TEST_P(DeferralTest, HoldersThatMissTheirBindingsKeepUdpEntries) {
   ExpectOpener(flow, kClient);
 }
 
+// Both ends are on switch 0, so only the isolated switches have their entries. Switch 4 has deferred those.
+class InheritedDeferralTest : public DeferralTest {
+ protected:
+  size_t ConnectAndDeferHolders() {
+    const size_t flow = Connect(Protocol::kTcp, 3, 0);
+    EvacuateWithoutReplicas();
+    Migrate(3, 4, 100ms);
+    vms.Open(vms.AddFlow(kTenant, Protocol::kTcp, {3, 0}, {}), kClient);
+    world.RunFor(4s);
+    return flow;
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Seeds, InheritedDeferralTest, testing::Range<uint64_t>(0, 2));
+
+TEST_P(InheritedDeferralTest, TcpEntriesReturnAfterASecondMigration) {
+  const size_t flow = ConnectAndDeferHolders();
+  for (const size_t slot : {0, 3}) Migrate(slot, 1);
+  world.RunFor(kOutageLength);
+  ExpectOpener(flow, kClient);
+}
+
+TEST_P(InheritedDeferralTest, TcpEntriesReturnAfterAWipeOfTheNewHost) {
+  const size_t flow = ConnectAndDeferHolders();
+  DamageSwitches({4});
+  world.RunFor(kOutageLength);
+  ExpectOpener(flow, kClient);
+}
+
+TEST_P(InheritedDeferralTest, TcpEntriesReturnToTheDeferredHolderThatAloneHasThem) {
+  const size_t flow = ConnectAndDeferHolders();
+  DamageSwitches({3});
+  for (const size_t slot : {0, 3}) Migrate(slot, 0);
+  world.RunFor(kOutageLength);
+  ExpectOpener(flow, kClient);
+}
+
 // Reverses a connection of which the isolated switches keep the old entry.
 class DeferredReversalTest : public DeferralTest {
  protected:
@@ -668,6 +705,11 @@ class DeferredReversalTest : public DeferralTest {
     world.RunFor(2500ms);
     Reconnect(flow, kServer);
     return flow;
+  }
+  // Of the evacuated port.
+  size_t CountEntries() const {
+    const PortId port = editor.GetAttachment(kTenant, 0).port;
+    return fleet.switches[4].GetDatapath().GetTable().FindPartition(port)->usage.entry_count;
   }
 };
 
@@ -687,12 +729,19 @@ TEST_P(DeferredReversalTest, ReturningHoldersReviveNoEntryAfterTheReversedOneHas
   for (const size_t host : {0, 3}) Isolate(host, kExpiryTime);
   vms.Close(flow, kClient, Vms::CloseMode::kReset);
   world.RunFor(kExpiryTime + 5s);
-  EXPECT_EQ(fleet.switches[4]
-                .GetDatapath()
-                .GetTable()
-                .FindPartition(editor.GetAttachment(kTenant, 0).port)
-                ->usage.entry_count,
-            1);
+  EXPECT_EQ(CountEntries(), 1);
+}
+
+// The pin of the reversed connection outlasts its timeout and the table.
+TEST_P(DeferredReversalTest, LaterTableRevivesNoEntryAfterTheReversedOneHasExpired) {
+  constexpr Duration kPinExpiryTime = 4min;
+  const size_t flow = ReverseConnection();
+  for (const size_t host : {0, 3}) Isolate(host, kPinExpiryTime);
+  vms.Close(flow, kClient, Vms::CloseMode::kReset);
+  world.RunFor(kPinExpiryTime - 5s);
+  DamageSwitches({4});
+  world.RunFor(10s);
+  EXPECT_EQ(CountEntries(), 1);
 }
 
 TEST_P(DeferredReversalTest, LaterTableUsesNoDeferredCopy) {

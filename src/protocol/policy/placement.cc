@@ -109,13 +109,14 @@ bool ApplyDelisting(PlacementRecord& record, const HostPlacement& host_placement
   const Listing* const host_listing = FindListing(host_placement.holders, listing->host);
   if (delisting.deferring_writer != 0) {
     InsertIfAbsent(record.exceptions, {listing->host, listing->since, true, listing->kept_since,
-                                       delisting.deferring_writer, listing->non_tcp_kept_since});
+                                       delisting.deferring_writer, listing->non_tcp_kept_since, epoch});
   } else if (delisting.is_renewal) {
     InsertIfAbsent(record.exceptions, {listing->host, epoch, true, GetKeptSince(*listing), /*deferred_by=*/0,
                                        listing->non_tcp_kept_since});
-  } else if (host_listing &&
-             (std::max(host_listing->since, record.binding) < listing->since || listing->deferred_by != 0)) {
-    // The listing from before a renewal or a deferral must not return, because its replica would count again.
+  } else if (host_listing && (std::max(host_listing->since, record.binding) < listing->since ||
+                              std::ranges::any_of(placement.holders, &Listing::deferred_by))) {
+    // The listing from before a renewal or a deferral must not return, because its replica would count again. Nor may
+    // an empty replica seem to have witnessed another holder's deferral.
     InsertIfAbsent(record.exceptions, {listing->host, epoch, true});
   }
   record.epoch = epoch;

@@ -27,11 +27,13 @@ struct Listing {
   bool is_exception = false;
   // If nonzero, this listing renews those since that epoch: the holder keeps their replica, but as an incomplete one.
   Epoch kept_since = 0;
-  // If nonzero, the listing is deferred: the table with this PartitionHeader::writer completes TCP handshakes without
-  // this holder. Only that table knows which of the holder's TCP entries are outdated, so no other may use any.
+  // If nonzero, the listing is deferred at the request of the table with this PartitionHeader::writer: TCP handshakes
+  // complete without this holder, so some of its TCP entries may be outdated. See switch/replica/deferral.h.
   uint64_t deferred_by = 0;
   // If nonzero, the holder keeps a replica since that epoch that is otherwise invalid, without its TCP entries.
   Epoch non_tcp_kept_since = 0;
+  // The epoch of the deferral. If it is 0, as before cluster version 5, only the table `deferred_by` uses TCP entries.
+  Epoch deferred_since = 0;
 };
 
 struct HostPlacement {

@@ -15,6 +15,7 @@ void EncodeListing(const Listing& listing, proto::Listing& message) {
   message.set_kept_since(listing.kept_since);
   message.set_deferred_by(listing.deferred_by);
   message.set_non_tcp_kept_since(listing.non_tcp_kept_since);
+  message.set_deferred_since(listing.deferred_since);
 }
 
 std::vector<Listing> DecodeListings(std::string_view field, const ListingMessages& messages, bool is_exception) {
@@ -26,7 +27,7 @@ std::vector<Listing> DecodeListings(std::string_view field, const ListingMessage
     }
     previous_host = message.host();
     listings.push_back({HostNumber{message.host()}, message.since(), is_exception, message.kept_since(),
-                        message.deferred_by(), message.non_tcp_kept_since()});
+                        message.deferred_by(), message.non_tcp_kept_since(), message.deferred_since()});
   }
   return listings;
 }

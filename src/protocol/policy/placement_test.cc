@@ -95,11 +95,19 @@ TEST_F(PlacementTest, DeferredListingKeepsItsFirstWriterAndIsNeverUndone) {
   EXPECT_FALSE(defer(kB, 73));
   EXPECT_FALSE(ExecuteRequest(kA, {.delistings = {{kPort, 3, {kB, 3}, /*is_restored=*/true, /*is_renewal=*/true}}}));
   EXPECT_TRUE(ExecuteRequest(kA, {.delistings = {{kPort, 3, {kB, 3}}}}));
-  EXPECT_THAT(GetPlacement().holders, ElementsAre(Listing{kB, 8, true}, Listing{kC, 3, true, 0, 71}));
+  EXPECT_THAT(GetPlacement().holders, ElementsAre(Listing{kB, 8, true}, Listing{kC, 3, true, 0, 71, 0, 5}));
   SetHost(kC);
-  EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 3, true, 0, 71}));
+  EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 3, true, 0, 71, 0, 5}));
   SetHost(kD);
   EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 9, true, 0, 0, 3}));
+}
+
+TEST_F(PlacementTest, ListingThatReplacesAnExceptionIsLaterThanEachDeferral) {
+  SetHost(kB);
+  EXPECT_TRUE(
+      ExecuteRequest(kB, {.delistings = {{.port = kPort, .binding = 4, .listing = {kA, 3}, .deferring_writer = 71}}}));
+  EXPECT_TRUE(ExecuteRequest(kB, {.delistings = {{kPort, 4, {kC, 3}}}}));
+  EXPECT_EQ(GetPlacement().holders[2], (Listing{kC, 6, true}));
 }
 
 TEST_F(PlacementTest, DeferredHostKeepsNonTcpEntriesThroughRenewalsAndFurtherDeferrals) {
@@ -120,7 +128,7 @@ TEST_F(PlacementTest, DeferredHostKeepsNonTcpEntriesThroughRenewalsAndFurtherDef
   EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 6, true, 0, 0, 3}));
   change_listing(/*is_renewal=*/true);
   change_listing(/*is_renewal=*/false);
-  EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 8, true, 6, 71, 3}));
+  EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 8, true, 6, 71, 3, 9}));
   SetHost(kC);
   SetHost({});
   EXPECT_EQ(GetPlacement().holders.back(), (Listing{kC, 10, true, 0, 0, 3}));

@@ -45,6 +45,7 @@ class ThreadWorker final : public Output {
   }
 
   std::function<void()> on_delivery;  // Called once, with a shard locked.
+  std::atomic<Instant> round_start_time = Instant::max();
 
  private:
   static std::vector<Datagram> MakeInput(Endpoint source, std::vector<Bytes>& payloads) {
@@ -111,12 +112,18 @@ class DispatcherTest : public ::testing::Test {
     threads.reserve(workers.size());
     for (ThreadWorker& worker : workers) {
       threads.emplace_back([&] {
-        for (size_t round = next_round++; round < round_count; round = next_round++) run_round(worker, round);
+        for (size_t round = next_round++; round < round_count; round = next_round++) {
+          worker.round_start_time = now.load();
+          run_round(worker, round);
+        }
+        worker.round_start_time = Instant::max();
       });
     }
+    // The pushes of a descheduled thread would be late in virtual time, and opens would then wait for the holders.
+    const auto is_behind = [&](const ThreadWorker& worker) { return worker.round_start_time.load() < now.load(); };
     for (size_t step = 0; next_round < round_count; std::this_thread::yield()) {
-      if (next_round < 8 * step) continue;
-      fleet.Run(20ms);
+      if (next_round < 8 * step || std::ranges::any_of(workers, is_behind)) continue;
+      fleet.Run(10ms);
       now = fleet.now();
       between_steps(step++);
     }

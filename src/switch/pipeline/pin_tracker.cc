@@ -1,5 +1,7 @@
 #include "switch/pipeline/pin_tracker.h"
 
+#include <ranges>
+
 #include "switch/conntrack/pins.h"
 #include "switch/conntrack/tcp_handshake.h"
 #include "switch/pipeline/address_owners.h"
@@ -14,6 +16,18 @@ bool PinTracker::IsSoleOwner(const LocalPort& port, const HashedKey& key, const 
   if (!HasSharedAddresses(port) && entry.IsConnection() && entry.IsAllowed() && !entry.HasAny(Entry::kAdopted))
     return true;
   return datapath::IsSoleOwner(context_, port, key.key.ToTuple(), entry.remote_port);
+}
+
+bool PinTracker::OpensWithAddressPair(const HashedKey& key, const Entry& entry) const {
+  // Of TCP segments, only a SYN-ACK waits for its pin.
+  if (!entry.IsTcp() && !entry.HasAny(Entry::kUndelivered)) return false;
+  const policy::Port* const remote = context_.store.FindPort(entry.remote_port);
+  // A port without link settings has no pair.
+  if (remote == nullptr || remote->link == nullptr || remote->link->fixed_ip_count >= remote->addresses.size())
+    return false;
+  const IpAddress address = key.key.ToTuple().destination;
+  return std::ranges::none_of(remote->addresses | std::views::take(remote->link->fixed_ip_count),
+                              [&](const IpPrefix& prefix) { return prefix.Contains(address); });
 }
 
 void PinTracker::SetPin(LocalPort& port, Slot slot, const std::optional<Handshake>& handshake) {
@@ -80,7 +94,11 @@ PacketDisposition PinTracker::PollReplication(LocalPort& port, const HashedKey& 
   for (const Slot slot : table_.FindAll(*port.partition, key)) {
     Entry& entry = table_.GetEntry(slot);
     if (!entry.HasAny(Entry::kPinned | Entry::kReplacedPin)) continue;
-    if (entry.remote_port == remote_port && IsSoleOwner(port, key, entry)) continue;
+    if (entry.remote_port == remote_port && IsSoleOwner(port, key, entry)) {
+      if (entry.HasAny(Entry::kPinned) && OpensWithAddressPair(key, entry))
+        is_replicated &= port.replicas->PollRestoreQuorum(slot);
+      continue;
+    }
     if (entry.HasAny(Entry::kPinned) && !entry.HasAny(Entry::kPinReplicated)) {
       // An unread holder may store another pin.
       if (!port.replicas->PollRestore(key.key)) return kRestoreWait;

@@ -6,7 +6,8 @@
 //
 // A pin is overwritten before it is used: the packet that changes it waits until no holder may store another pin, and
 // until every restore would read this one. A sole owner's pin waits only for holders that were sent another port's,
-// because without it packets reach that owner anyway.
+// because without it packets reach that owner anyway. But an address pair may gain an owner, so there the packet that
+// opens a connection also waits until every restore would read the pin.
 #pragma once
 
 #include "switch/pipeline/tracker.h"
@@ -34,6 +35,8 @@ class PinTracker {
 
  private:
   bool IsSoleOwner(const LocalPort& port, const HashedKey& key, const Entry& entry) const;
+  // Whether `entry` is that of a new connection with a port that has the remote address as a pair.
+  bool OpensWithAddressPair(const HashedKey& key, const Entry& entry) const;
   void SetPin(LocalPort& port, Slot slot, const std::optional<conntrack::Handshake>& handshake);
 
   Context& context_;

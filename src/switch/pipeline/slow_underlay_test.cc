@@ -40,6 +40,15 @@ TEST_P(SlowUnderlayTest, ReplicasKeepUpDespiteReordering) {
 TEST_P(SlowUnderlayTest, ReplicasKeepUpDespiteRandomLoss) {
   fleet.Run(100ms);
   fleet.latency = 6ms;
+  fleet.filter = [this](const TunnelSend&) { return random_() % 50 != 0; };
+  OpenFlows();
+  fleet.Run(200ms);
+  for (const size_t holder : ListHolders(0)) EXPECT_EQ(CountClientEntries(holder), kFlowCount);
+}
+
+TEST_P(SlowUnderlayTest, ChangesIgnoreTheWindowDespiteHeavyRandomLoss) {
+  fleet.Run(100ms);
+  fleet.latency = 6ms;
   fleet.filter = [this](const TunnelSend&) { return random_() % 5 != 0; };
   fleet.has_controller = false;
   OpenFlows(/*flows_per_step=*/40);

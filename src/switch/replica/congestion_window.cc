@@ -11,7 +11,7 @@ constexpr size_t kMaxSize = 1024 * CongestionWindow::kMinSize;
 constexpr Duration kMinQueueingDelay = 10ms;
 // With a fifth of the datagrams lost in each direction, 36% of the attempts time out, with a deviation of 6%.
 constexpr double kHeavyTimeoutShare = 0.6;
-constexpr double kMinBatchingTimeoutShare = 0.1;
+constexpr double kFrequentTimeoutShare = 0.1;
 constexpr Duration kMinLongRoundTrip = 50ms;
 // A batch ends after this long without a request, and the next one starts this many round trips later.
 constexpr Duration kMaxBatchGap = 1ms;
@@ -56,7 +56,7 @@ void CongestionWindow::RecordAttempt(bool has_timed_out) {
 }
 
 Instant CongestionWindow::JoinBatch(Instant now) {
-  if (HasLongQueue() && timeout_share_ > kMinBatchingTimeoutShare && now > batch_time_ + kMaxBatchGap) {
+  if (HasLongQueue() && HasFrequentLoss() && now > batch_time_ + kMaxBatchGap) {
     const Instant next_time = batch_time_ + std::min(kBatchIntervalRoundTripCount * GetRoundTrip(), kMaxBatchInterval);
     if (now < next_time) return next_time;
   }
@@ -64,6 +64,8 @@ Instant CongestionWindow::JoinBatch(Instant now) {
 }
 
 bool CongestionWindow::HasLongQueue() const { return HasQueueingDelay() && GetRoundTrip() >= kMinLongRoundTrip; }
+
+bool CongestionWindow::HasFrequentLoss() const { return timeout_share_ > kFrequentTimeoutShare; }
 
 bool CongestionWindow::HasHeavyLoss() const { return timeout_share_ > kHeavyTimeoutShare; }
 

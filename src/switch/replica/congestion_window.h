@@ -44,6 +44,7 @@ class CongestionWindow {
   // if one may leave, and else the next batch's time.
   Instant JoinBatch(Instant now);
 
+  bool HasFrequentLoss() const;
   bool HasHeavyLoss() const;
   bool HasLongQueue() const;
   Duration GetRoundTrip() const;

@@ -279,7 +279,8 @@ bool Holder::HandleOpen(Endpoint peer, PortId port, Replica& replica, uint64_t n
   context_.outbox.Add(
       peer, MessageWriter(MessageType::kOpened, {ToNumber(port), nonce, replica.token, version, header.is_complete,
                                                  partition.usage.CountRows(), 0,
-                                                 conntrack::GetUpgradeWindowSeconds(context_.pages.progress())}));
+                                                 conntrack::GetUpgradeWindowSeconds(context_.pages.progress()),
+                                                 context_.pages.progress().start_epoch}));
   return true;
 }
 

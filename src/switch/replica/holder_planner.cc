@@ -150,6 +150,22 @@ bool HolderPlanner::NeedsDeferral(const ReplicatedPort& port, const Stream& stre
          context_.store.GetClusterVersion() >= policy::kClusterVersion4;
 }
 
+bool HolderPlanner::CanEndDeferral(const ReplicatedPort& port, const Stream& stream,
+                                   const std::vector<HostNumber>& holders) const {
+  if (stream.listing.deferred_by == 0 || !port.IsRestored()) return false;
+  if (CountOtherHolders(port, stream) > 0) return true;
+  // Only deferred holders answer, and none of them counts for a new connection. So the first is listed anew.
+  const Stream* first = nullptr;
+  size_t filled_count = 0;
+  for (const auto& [host, other] : port.streams()) {
+    if (other.listing.deferred_by == 0 && !other.IsUnreachable()) return false;
+    if (!other.IsFilled()) continue;
+    ++filled_count;
+    if (first == nullptr && std::ranges::count(holders, host) != 0) first = &other;
+  }
+  return first == &stream && filled_count > 1;
+}
+
 // Whether `port` can do without the holder of `stream`.
 bool HolderPlanner::IsDispensable(const ReplicatedPort& port, const Stream& stream) const {
   return CountsAsUnread(port, stream) ? port.CanAbandonHolder()
@@ -336,7 +352,7 @@ void HolderPlanner::PlanDelistings(const ReplicatedPort& port, const HolderState
       continue;
     }
     if (!stream.listing.is_exception) continue;
-    if (stream.listing.deferred_by != 0 && port.IsRestored() && CountOtherHolders(port, stream) > 0) {
+    if (CanEndDeferral(port, stream, *request.holders)) {
       request.delistings.push_back({header.port, header.binding, stream.listing, /*is_restored=*/true});
       continue;
     }

@@ -77,6 +77,8 @@ class HolderPlanner {
   void SelectProbingPort();
   bool NeedsDeferral(const ReplicatedPort& port, const Stream& stream) const;
   size_t CountOtherHolders(const ReplicatedPort& port, const Stream& stream) const;
+  // Whether the port can do without the replica that a deferred holder discards when it is listed anew.
+  bool CanEndDeferral(const ReplicatedPort& port, const Stream& stream, const std::vector<HostNumber>& holders) const;
   bool PrefersRenewal(const ReplicatedPort& port, const Stream& stream) const;
   bool IsDispensable(const ReplicatedPort& port, const Stream& stream) const;
   void PlanDelistings(const ReplicatedPort& port, const HolderStates& listed, policy::PlacementRequest& request) const;

@@ -1,10 +1,10 @@
 #include "switch/replica/replicated_port.h"
 
+#include "switch/replica/holder_ranking.h"
+
 namespace epochwall::replica {
 namespace {
 
-// How long a change for which no packet waits is batched with later ones. It must have left the host after 100 ms.
-constexpr Duration kFlushDelay = 90ms;
 // A holder that has been silent for this long is not merely slow.
 constexpr Duration kStallTimeout = 1500ms;
 // Longer than a stream's attempts take, so that repeated contact cannot keep dead holders listed.
@@ -17,6 +17,10 @@ constexpr Duration kMinBlockingWait = 1s;
 constexpr Duration kBlockingReportTime = 1min;
 // Tombstones stay until a deferred holder has answered, and must not take the capacity of other ports.
 constexpr size_t kMaxDeferredTombstoneCount = 1 << 16;
+
+bool IsLossy(const Stream& stream) { return stream.IsCongested() && !stream.IsUnresponsive(); }
+
+bool HasStalled(const Stream& stream) { return stream.GetLinkSilence() >= kStallTimeout; }
 
 }  // namespace
 
@@ -40,21 +44,31 @@ bool ReplicatedPort::PollRestoreForHandshake(const conntrack::Key& key) {
   return false;
 }
 
+bool ReplicatedPort::PollEarlierTables(const conntrack::Key& key) {
+  const auto may_have_table = [&](const Stream& stream) { return stream.listing.since < partition_.header->binding; };
+  return IsRestored() || (has_placement_ && CountStreams(Holders::kUndeferred, may_have_table) == 0) ||
+         PollRestoreForHandshake(key);
+}
+
 bool ReplicatedPort::PollLookup(const conntrack::Key& key, Holders holders) {
   if (lookups_.Add(key)) ScheduleRun(context_.now);
   const uint64_t number = *lookups_.FindNumber(key);
+  const auto has_unknown_validity = [](const Stream& stream) { return stream.validity() == Validity::kUnknown; };
+  if (holders == Holders::kAll && key.IsTcp() &&
+      (!own_deferred_records_.empty() || CountStreams(has_unknown_validity) > 0))
+    return false;
   return has_placement_ && imported_records_.empty() &&
          CountStreams(holders, [&](const Stream& stream) { return !stream.HasAnsweredLookup(number); }) == 0 &&
          PollCurrentAnswers(holders);
 }
 
-// No later table could use a deferred holder's copy of a TCP entry, so that holder does not count.
+// A later table skips a deferred holder's copy of an overriding entry, so that holder does not count.
 bool ReplicatedPort::PollReplication(Slot slot) {
   Entry& entry = context_.table.GetEntry(slot);
   const size_t ack_count =
       CountStreams(Holders::kUndeferred, [&](const Stream& stream) { return stream.HasVersion(entry.version); });
   if (entry.version <= partition_.header->replicated_version ||
-      ack_count >= (has_placement_ ? GetRequiredAckCount() : 2)) {
+      (ack_count >= (has_placement_ ? GetRequiredAckCount() : 2) && PollLateHolders(slot))) {
     entry.flags |= Entry::kReplicated;
   }
   if (entry.HasAny(Entry::kReplicated)) return true;
@@ -64,6 +78,51 @@ bool ReplicatedPort::PollReplication(Slot slot) {
     if (!stream.HasVersion(entry.version) && !stream.is_suspended) MarkAwaited(stream);
   }
   return false;
+}
+
+bool ReplicatedPort::PollLateHolders(Slot slot, Endpoint peer) {
+  const Entry& entry = context_.table.GetEntry(slot);
+  const Shortfall shortfall = CountLateHolders(entry.version, peer);
+  if (shortfall.count == 0 || entry.HasAny(Entry::kReplicated)) return true;
+  // Unbatched pushes would keep this host's link congested.
+  CountStreams(IsLossy) > 0 ? LogEntryAgain(slot) : ExpediteEntry(slot);
+  if (shortfall.answering_count >= shortfall.count) return false;
+  if (peer != Endpoint{} && CountStreams(&Stream::IsUnresponsive) == streams_.size()) HandleContact();
+  // If no holder is timely, the cause may be this host's own link, and the fills of other holders would add to it.
+  const bool is_any_timely = CountStreams(&Stream::IsLate) < streams_.size();
+  for (auto& [host, stream] : streams_) {
+    if (!stream.HasVersion(entry.version) && !stream.is_suspended && (is_any_timely || HasStalled(stream)))
+      MarkAwaited(stream);
+  }
+  return false;
+}
+
+// One failed holder is not awaited, so that no single failure stops new connections. If several are late, the cause may
+// be this host's own link, which makes each of them silent now and then.
+ReplicatedPort::Shortfall ReplicatedPort::CountLateHolders(uint64_t version, Endpoint peer) const {
+  // The port's own run may be overdue too.
+  const bool is_flush_late = flush_time_ <= context_.now - Stream::kMaxTimelyDelay;
+  const size_t late_count = is_flush_late ? streams_.size() : CountStreams(&Stream::IsLate);
+  if (late_count == 0) return {};
+  size_t holder_count = 0;
+  size_t timely_count = 0;
+  size_t answering_count = 0;
+  bool has_failed_holder = false;
+  for (const auto& [host, stream] : streams_) {
+    if (!IsAmong(Holders::kUndeferred, stream) || stream.is_suspended || context_.FindTunnel(host) == peer) continue;
+    ++holder_count;
+    if (stream.HasVersion(version) || (!is_flush_late && !stream.IsLate())) {
+      ++timely_count;
+      continue;
+    }
+    answering_count += stream.IsUnreachable() ? 0 : 1;
+    const bool is_other_link_lossy = CountStreams(IsLossy) > (IsLossy(stream) ? 1U : 0U);
+    has_failed_holder |= stream.IsUnreachable() ? stream.IsUnresponsive() || !is_other_link_lossy || HasStalled(stream)
+                                                : stream.IsUnresponsive() && late_count == 1;
+  }
+  const size_t required_count =
+      std::min(peer == Endpoint{} ? kHolderCount : kHolderCount - 1, holder_count - (has_failed_holder ? 1 : 0));
+  return {required_count - std::min(timely_count, required_count), answering_count};
 }
 
 size_t ReplicatedPort::CountAnsweringHolders() const {
@@ -101,6 +160,12 @@ bool ReplicatedPort::PollDeletion(Slot slot) {
   }
   if (CountStreams(holders, [&](const Stream& stream) { return !stream.HasDeletion(version); }) == 0)
     PollCurrentAnswers(holders);
+  return false;
+}
+
+bool ReplicatedPort::PollOverride(Slot slot) {
+  if (PollDeletion(slot)) return true;
+  handshake_awaited_until_ = context_.now + 4 * kPollInterval;
   return false;
 }
 
@@ -165,11 +230,15 @@ void ReplicatedPort::MarkNeeded(Stream& stream, Duration duration) {
   stream.needed_until = std::max(stream.needed_until, context_.now + duration);
 }
 
-void ReplicatedPort::ExpediteEntry(Slot slot) {
-  const Entry& entry = context_.table.GetEntry(slot);
-  if (CountStreams([&](const Stream& stream) { return stream.IsLeftToScan(entry.version); }) > 0) {
+void ReplicatedPort::LogEntryAgain(Slot slot) {
+  const uint64_t version = context_.table.GetEntry(slot).version;
+  if (CountStreams([&](const Stream& stream) { return stream.IsLeftToScan(version); }) > 0)
     context_.table.MarkChanged(partition_, slot);
-  }
+}
+
+void ReplicatedPort::ExpediteEntry(Slot slot) {
+  LogEntryAgain(slot);
+  const Entry& entry = context_.table.GetEntry(slot);
   for (auto& [host, stream] : streams_) stream.expedited_until = context_.now + 4 * kPollInterval;
   // Each poll of a held packet gets here, and running the port every time would take the CPU that its answers need.
   const auto is_delayed = [&](const Stream& stream) {
@@ -179,7 +248,7 @@ void ReplicatedPort::ExpediteEntry(Slot slot) {
 }
 
 void ReplicatedPort::Flush() {
-  flush_time_ = context_.now;
+  flush_time_ = std::min(flush_time_, context_.now);
   ScheduleRun(context_.now);
 }
 
@@ -220,7 +289,9 @@ void ReplicatedPort::SetPlacement(const policy::Placement& placement) {
   if (delisted_count > 0) delisting_time_ = context_.now;
   const auto own_listing = std::ranges::find(placement.holders, context_.host, &policy::Listing::host);
   own_listing_ = own_listing != placement.holders.end() ? std::optional(*own_listing) : std::nullopt;
+  override_epoch_ = 0;
   for (const policy::Listing& listing : placement.holders) {
+    override_epoch_ = std::max(override_epoch_, listing.deferred_since);
     if (listing.host == context_.host || !context_.IsCommitted(listing.since)) continue;
     // Otherwise only this table can have written to the replica. A new generation may have discarded a later binding.
     const bool had_other_writer = listing.kept_since != 0 || listing.since < placement.binding ||
@@ -256,7 +327,7 @@ void ReplicatedPort::AnnounceListings() {
 }
 
 void ReplicatedPort::HandleChange() {
-  if (scheduler_.next_flush <= context_.now) scheduler_.next_flush = context_.now + kFlushDelay;
+  if (scheduler_.next_flush <= context_.now) scheduler_.next_flush = context_.now + Stream::kFlushDelay;
   flush_time_ = std::min(flush_time_, scheduler_.next_flush);
   ScheduleRun(partition_.log.size() >= Stream::kFullRoundChangeCount ? context_.now : flush_time_);
 }
@@ -319,8 +390,40 @@ bool ReplicatedPort::CanAbandonReadHolder(const Stream& stream) const {
   return CountCompleteReplicas() - silent_count >= GetRequiredCompleteCount();
 }
 
+Validity ReplicatedPort::GetValidity(const policy::Listing& listing) const {
+  if (listing.deferred_by == 0 || listing.deferred_by == partition_.header->writer ||
+      witnessed_since_ <= listing.deferred_since)
+    return Validity::kValid;
+  const auto is_pending_witness = [&](const Stream& other) {
+    return MayBeWitness(other.listing, listing) &&
+           (!other.IsRead() || GetValidity(other.listing) == Validity::kUnknown);
+  };
+  return CountStreams(is_pending_witness) > 0 ? Validity::kUnknown : Validity::kVoid;
+}
+
+void ReplicatedPort::UpdateValidities() {
+  const conntrack::PageStore::Progress& progress = context_.pages.progress();
+  if (own_listing_ && own_listing_->deferred_by == 0)
+    witnessed_since_ = std::min(witnessed_since_, GetWitnessedSince(*own_listing_, progress.start_epoch));
+  for (const auto& [host, stream] : streams_)
+    witnessed_since_ = std::min(witnessed_since_, stream.FindWitnessedSince().value_or(witnessed_since_));
+  // Valid ones first, because they become unread.
+  for (auto& [host, stream] : streams_) {
+    if (GetValidity(stream.listing) == Validity::kValid) stream.SetValidity(Validity::kValid);
+  }
+  for (auto& [host, stream] : streams_) stream.SetValidity(GetValidity(stream.listing));
+  if (own_deferred_records_.empty() || !has_placement_) return;
+  const Validity validity = own_listing_ ? GetValidity(*own_listing_) : Validity::kVoid;
+  if (validity == Validity::kUnknown) return;
+  for (const Record& record : std::exchange(own_deferred_records_, {})) {
+    if (validity == Validity::kValid && own_listing_->deferred_by != 0)
+      MergeDeferredRecord(context_.table, partition_, *own_listing_, record, progress.clock);
+  }
+}
+
 void ReplicatedPort::HandleReadProgress() {
   if (IsRestored()) return;
+  UpdateValidities();
   for (auto& [host, stream] : streams_) stream.RestartScan();
   FinishRestoreIfRead();
 }
@@ -346,7 +449,8 @@ void ReplicatedPort::FinishRestoreIfRead() {
 void ReplicatedPort::Run() {
   scheduler_.due_ports.erase({std::exchange(due_time_, Instant::max()), id_});
   if (!IsRestored() && CountStreams(&Stream::IsSilent) > 0 && !AreAnswersCurrent()) FinishRestoreIfRead();
-  const bool flushes = flush_time_ <= context_.now;
+  const Instant flush_time = flush_time_;
+  const bool flushes = flush_time <= context_.now;
   if (flushes) flush_time_ = Instant::max();
   conntrack::PartitionHeader& header = *partition_.header;
   Instant deadline = flush_time_;
@@ -356,7 +460,7 @@ void ReplicatedPort::Run() {
   // A restore may wait long for a silent holder. What it has read meanwhile must not depend on this switch alone.
   const bool may_scan = !IsReading();
   for (auto& [host, stream] : streams_) {
-    if (flushes) stream.RequestFlush();
+    if (flushes) stream.RequestFlush(flush_time);
     if (!stream.Run(may_scan, probe_interval_) && !std::exchange(awaits_window_, true))
       scheduler_.window_waiters.push_back(id_);
     scheduler_.needs_plan |= stream.IsSilent();
@@ -369,7 +473,7 @@ void ReplicatedPort::Run() {
   partition_.log.erase(partition_.log.begin(),
                        partition_.log.end() - static_cast<ptrdiff_t>(header.version - sent_version));
   std::ranges::sort(filled_versions, std::greater<>());
-  if (has_placement_)
+  if (has_placement_ && CountLateHolders(filled_versions[GetRequiredAckCount()], {}).count == 0)
     header.replicated_version = std::max(header.replicated_version, filled_versions[GetRequiredAckCount()]);
   if (has_placement_ && AreAnswersCurrent()) deleted_version_ = std::max(deleted_version_, deleted_version);
   ScheduleRun(deadline);

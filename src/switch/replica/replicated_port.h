@@ -33,16 +33,27 @@ class ReplicatedPort {
   bool PollRestore(const conntrack::Key& key);
   // The same for a TCP handshake, which replaces any entry of its key, and so needs no deferred holder's answer.
   bool PollRestoreForHandshake(const conntrack::Key& key);
-  // For two other switches to store the connection in `slot`.
+  // For a SYN that would reverse an entry, until no table of an earlier binding can record a later handshake, which the
+  // answer to that SYN would replace.
+  bool PollEarlierTables(const conntrack::Key& key);
+  // For two other switches to store the connection in `slot`, and then as PollLateHolders.
   bool PollReplication(Slot slot);
+  // For a new connection, while holders are late: until so many have its entry, or will within 100 ms, that it survives
+  // three wipes. `peer` is the switch that has the other end's entry, if that is another one.
+  bool PollLateHolders(Slot slot, Endpoint peer = {});
   // For so many holders to store the entry in `slot` that every restore reads it: all but one, and at least two.
   bool PollRestoreQuorum(Slot slot);
   // For every holder to overwrite or delete its earlier copy of the entry in `slot`.
   bool PollDeletion(Slot slot);
+  // For every undeferred holder to store the override in `slot`. A silent one may be deferred too.
+  bool PollOverride(Slot slot);
   // For every holder to delete each connection that the table had deleted by `version`.
   bool PollDeletions(uint64_t version);
   // Lets the planner replace the holders that are silent within `duration`, as if a packet waited for them.
   void MarkAllHoldersAwaited(Duration duration);
+  // The admission epoch that makes a TCP key's pin an override, or 0 if handshakes need none. See deferral.h.
+  Epoch override_epoch() const { return override_epoch_; }
+  bool MayNeedOverrides() const { return override_epoch_ != 0 || !has_placement_; }
   bool IsDeletedEverywhere(const Entry& tombstone) const;
   // Pushes every change so far without waiting for more.
   void Flush();
@@ -57,6 +68,8 @@ class ReplicatedPort {
   // `records` are installed at the end of the restore, unless a holder had a complete replica.
   void SetImportedRecords(std::vector<Record> records) { imported_records_ = std::move(records); }
   std::vector<Record> TakeImportedRecords() { return std::exchange(imported_records_, {}); }
+  // The TCP entries that this switch had as a deferred holder. They are merged once they prove valid.
+  void SetOwnDeferredRecords(std::vector<Record> records) { own_deferred_records_ = std::move(records); }
   // A holder that has not been replaced during a long, recent wait is still silent.
   bool HasBlockingHolder() const;
   void HandleChange();
@@ -103,6 +116,12 @@ class ReplicatedPort {
   // Those whose acknowledgements count.
   size_t CountAnsweringHolders() const;
   size_t GetRequiredAckCount() const;
+  // The holders that PollLateHolders still needs for the change with `version`.
+  struct Shortfall {
+    size_t count = 0;
+    size_t answering_count = 0;  // Of the late holders that lack the change.
+  };
+  Shortfall CountLateHolders(uint64_t version, Endpoint peer) const;
   // Only this table can allow copies by a holder that it need not read, and it does so only once it is restored.
   bool MayCopy(const Stream& stream) const { return IsRestored() || stream.needs_read(); }
   // No holder has copied entries since its last answer, or can copy those of a delisted holder.
@@ -114,8 +133,12 @@ class ReplicatedPort {
   void MarkAwaited(Stream& stream, Duration duration = 4 * kPollInterval);
   // Like MarkAwaited, for a wait that only the holder's answer or its delisting ends.
   void MarkNeeded(Stream& stream, Duration duration = 4 * kPollInterval);
+  // If a holder would get the entry only from the scan.
+  void LogEntryAgain(Slot slot);
   void ExpediteEntry(Slot slot);
   void AnnounceListings();
+  Validity GetValidity(const policy::Listing& listing) const;
+  void UpdateValidities();
   void HandleReadProgress();
   void FinishRestoreIfRead();
   void ScheduleRun(Instant time);
@@ -125,6 +148,9 @@ class ReplicatedPort {
   Partition& partition_;
   const PortId id_;
   std::vector<Record> imported_records_;
+  std::vector<Record> own_deferred_records_;
+  Epoch override_epoch_ = 0;
+  Epoch witnessed_since_ = lease::kInfiniteEpoch;  // The table has every override from this epoch on.
   LookupQueue lookups_;
   std::map<HostNumber, Stream> streams_;  // One for each holder but this switch.
   bool has_placement_ = false;

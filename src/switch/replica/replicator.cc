@@ -23,15 +23,19 @@ KeptEntries GetKeptEntries(const policy::Placement& placement, HostNumber host, 
                                                                               : KeptEntries::kNone;
 }
 
-// Makes `partition` an incomplete replica under `listing`, without TCP entries.
-void DiscardTcpEntries(Table& table, Partition& partition, Epoch listing) {
+// Makes `partition` an incomplete replica under `listing`, without TCP entries. Appends those to `records`, if it is
+// set.
+void DiscardTcpEntries(Table& table, Partition& partition, Epoch listing, std::vector<Record>* records = nullptr) {
   partition.header->is_complete = false;
   partition.header->listing = listing;
   conntrack::OrderStores();
   partition.header->binding = 0;  // A table would keep tombstones, which would delete the other holders' entries.
   table.AttachPartition(partition);
   table.Scan(partition, 0, SIZE_MAX, [&](Slot slot) {
-    if (table.GetEntry(slot).IsTcp()) table.Delete(partition, slot);
+    if (!table.GetEntry(slot).IsTcp()) return true;
+    if (records != nullptr && table.GetEntry(slot).IsConnectionOrPin())
+      records->push_back(Record::FromTable(table, slot));
+    table.Delete(partition, slot);
     return true;
   });
 }
@@ -269,10 +273,11 @@ void Replicator::ErasePort(PortId id) {
 // What `partition` holds as a replica is the start of the new table.
 void Replicator::BindPort(Partition& partition, const policy::Placement& placement) {
   conntrack::PartitionHeader& header = *partition.header;
+  std::vector<Record> deferred_records;
   if (header.binding != placement.binding) {
     for (const policy::Listing& listing : placement.holders) {
       if (listing.host == context_.host && listing.deferred_by != 0)
-        DiscardTcpEntries(context_.table, partition, listing.since);
+        DiscardTcpEntries(context_.table, partition, listing.since, &deferred_records);
     }
     // The table continues, and needs no second restore, if no other host has had the port since.
     if (placement.first_binding == 0 || header.binding < placement.first_binding) {
@@ -292,6 +297,7 @@ void Replicator::BindPort(Partition& partition, const policy::Placement& placeme
   const bool imports =
       imported && !header.is_restored && (own_listing != 0 ? own_listing : header.binding) <= import_epoch_;
   ReplicatedPort& port = AddPort(partition);
+  if (!deferred_records.empty()) port.SetOwnDeferredRecords(std::move(deferred_records));
   if (imports) port.SetImportedRecords(std::move(imported.mapped()));
   if (context_.IsCommitted(placement.epoch)) {
     saved_placements_.PutPlacement(header.port, placement);

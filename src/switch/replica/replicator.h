@@ -8,7 +8,7 @@
 //     A delisted holder serves its replica until the commit, because the port's host awaits it until then.
 //   - A new table creates no entry for a key until every holder has answered for it or is delisted.
 //   - A key changes its orientation only after every holder has deleted the old entry or is delisted.
-// TCP handshakes are exempt from the last two for a deferred holder, whose TCP entries only that table may merge.
+// TCP handshakes are exempt from the last two for a deferred holder, whose TCP entries they override (deferral.h).
 // replica_refill.h says why these still suffice when holders copy from each other.
 #pragma once
 

@@ -21,6 +21,11 @@ constexpr size_t kBusyLinkStreamCount = 1024;
 constexpr Duration kBusyLinkSilenceTime = 1500ms;
 // With this many rounds outstanding, one is not repeated while the holder still answers earlier ones.
 constexpr size_t kMinQueuedRoundCount = 16;
+// A link counts as late for this long after its last late push, so that the pushes between random losses do not end
+// that.
+constexpr Duration kMinLateDuration = 5s;
+// For the first part of that, it may count as congested too.
+constexpr Duration kCongestionDuration = 2s;
 // About four rounds.
 constexpr uint64_t kMaxBacklogChangeCount = 4096;
 // A round of this size needs no room in the window.
@@ -60,7 +65,8 @@ Stream::Stream(Context& context, StreamWindow& window, Partition& partition, con
       binding_(binding),
       needs_read_(needs_read),
       deadline_(context.now),
-      read_cursor_(needs_read ? 0 : Table::kScanEnd) {
+      read_cursor_(needs_read ? 0 : Table::kScanEnd),
+      validity_(listing.deferred_by == 0 ? Validity::kValid : Validity::kVoid) {
   ++link_.stream_count;
 }
 
@@ -87,6 +93,30 @@ Duration Stream::GetSilence() const {
 }
 
 bool Stream::IsLagging() const { return partition_.header->version - sent_version_ > kMaxBacklogChangeCount; }
+
+bool Stream::IsCongested() const {
+  return link_.late_until > context_.now + kMinLateDuration - kCongestionDuration &&
+         (link_.congestion.HasFrequentLoss() || link_.congestion.HasLongQueue());
+}
+
+void Stream::RequestFlush(Instant due_time) {
+  flush_version_ = partition_.header->version;
+  if (flush_version_ > GetSentVersion()) flush_due_time_ = std::min(flush_due_time_, due_time);
+}
+
+std::optional<Epoch> Stream::FindWitnessedSince() const {
+  if (!needs_read_ || !IsRead() || validity_ != Validity::kValid || holder_start_epoch_ == 0) return std::nullopt;
+  return GetWitnessedSince(listing, holder_start_epoch_);
+}
+
+void Stream::SetValidity(Validity validity) {
+  if (std::exchange(validity_, validity) == Validity::kValid || validity != Validity::kValid || !needs_read_) return;
+  Close();
+  deadline_ = context_.now;
+  read_cursor_ = 0;
+  answered_lookup_end_ = 0;
+  has_read_complete_replica_ = false;
+}
 
 void Stream::RestartAttempts() {
   recent_attempt_count_ = 0;
@@ -131,6 +161,16 @@ void Stream::EndAttempt() { link_.congestion.RemoveInFlight(std::exchange(in_fli
 
 void Stream::RecordOutcome(bool has_timed_out) {
   if (std::exchange(awaits_outcome_, false)) link_.congestion.RecordAttempt(has_timed_out);
+}
+
+bool Stream::RecordLateness() {
+  if (round_due_time_ > context_.now - kMaxTimelyDelay) return false;
+  if (!link_.late_until) link_.late_since = context_.now;
+  // A round that is unanswered so far, or has been silent, may be due to an outage, whose end leaves the link as it
+  // was.
+  const Instant end_time = context_.now + (is_round_answered_ && attempt_count_ == 0 ? kMinLateDuration : Duration());
+  link_.late_until = std::max(link_.late_until.value_or(end_time), end_time);
+  return true;
 }
 
 void Stream::StopWaiting() {
@@ -180,6 +220,7 @@ bool Stream::AwaitBatch() {
 
 bool Stream::RepeatRound() {
   RecordOutcome(/*has_timed_out=*/true);
+  if (round_ == Round::kPush) RecordLateness();
   if (in_flight_size_ > 0) {
     if (IsTimeoutCongestion()) link_.congestion.Reduce(context_.now, last_attempt_time_);
     EndAttempt();
@@ -226,7 +267,7 @@ bool Stream::Advance(bool may_scan, Duration probe_interval) {
   const bool skips_lookups = !link_.waiters.empty() && replica_entry_count_ <= kSmallRoundRecordCount;
   const bool has_lookups = !IsRead() && can_look_up_ && !skips_lookups && answered_lookup_end_ < lookups_.GetEnd();
   const bool can_read = !IsRead() && (window_.HasRoomForLargeRound() || replica_entry_count_ <= kSmallRoundRecordCount);
-  const bool needs_scan = may_scan && IsRead() && scan_cursor_ != Table::kScanEnd;
+  const bool needs_scan = may_scan && IsRead() && validity_ != Validity::kUnknown && scan_cursor_ != Table::kScanEnd;
   bool can_scan = needs_scan && (window_.HasRoomForLargeRound() || partition_.pages.size() <= 1);
   const bool is_exempt = partition_.IsTable() && (has_lookups || can_read ||
                                                   ((has_changes || needs_probe_) && !link_.congestion.HasHeavyLoss()));
@@ -309,6 +350,8 @@ void Stream::StartPush(bool scans) {
     AddRequest(request);
   }
   BeginRound(Round::kPush, requests_.size() > kSmallRoundMessageCount);
+  round_due_time_ = std::min(round_due_time_, flush_due_time_);
+  if (sent_version_ >= flush_version_) flush_due_time_ = Instant::max();
 }
 
 void Stream::WriteChanges(MessageWriter& message, bool scans) {
@@ -340,7 +383,7 @@ void Stream::AddRequest(const MessageWriter& message) {
 
 void Stream::BeginRound(Round round, bool uses_window) {
   round_ = round;
-  round_time_ = context_.now;
+  round_time_ = round_due_time_ = context_.now;
   is_round_answered_ = false;
   uses_window_ = uses_window;
   if (uses_window) ++window_.large_round_count;
@@ -414,6 +457,7 @@ void Stream::ReleaseWindow() {
 
 void Stream::EndRound() {
   round_ = Round::kNone;
+  round_due_time_ = Instant::max();
   requests_.clear();
   EndAttempt();
   ReleaseWindow();
@@ -468,8 +512,10 @@ bool Stream::HandleOpened(packet::Reader body) {
   is_absent_ = false;
   source_known_listing_ = body.rest().empty() ? 0 : body.Read<uint64_t>();
   if (!body.rest().empty()) conntrack::MergeUpgradeWindow(context_.pages.progress(), body.Read<uint64_t>());
+  holder_start_epoch_ = body.rest().empty() ? 0 : body.Read<uint64_t>();
   next_sequence_ = 0;
   needs_probe_ = false;
+  flush_due_time_ = Instant::max();
   filled_version_ = version;
   open_version_ = acknowledged_version_ = sent_version_ = partition_.header->version;
   is_filled_ = version == open_version_;
@@ -502,12 +548,15 @@ void Stream::HandleAbsence(packet::Reader body) {
 bool Stream::HandlePushAck(packet::Reader body) {
   const uint64_t missing_count = next_sequence_ - body.Read<uint64_t>();
   if (!body.is_valid() || missing_count >= requests_.size()) return body.is_valid();
+  const bool was_silent = IsSilent();
   RecordAnswer();
+  const bool is_late = was_silent || RecordLateness();
   if (missing_count > 0) {
     requests_.erase(requests_.begin(), requests_.end() - static_cast<ptrdiff_t>(missing_count));
     RepeatRest();
     return true;
   }
+  if (!is_late && link_.late_until <= round_time_) link_.late_until.reset();
   EndAnsweredRound();
   ++progress_count_;
   acknowledged_version_ = sent_version_;
@@ -516,28 +565,14 @@ bool Stream::HandlePushAck(packet::Reader body) {
   return true;
 }
 
-// A handshake may have replaced the entry or the pin of a TCP key. It then has left a changed entry or tombstone, which
-// stays until this holder has acknowledged it.
-bool Stream::MergeDeferredRecord(Record record, uint32_t clock) {
-  Table& table = context_.table;
-  if (record.key.IsTcp()) {
-    if (IsDeferredByOtherTable()) return true;
-    for (const Slot slot : table.FindAll(partition_, table.Hash(partition_, record.key))) {
-      const Entry& entry = table.GetEntry(slot);
-      if (entry.IsSynEntry() || entry.version == conntrack::kInitialVersion) continue;
-      if (entry.remote_port == record.remote_port || record.Has(Record::kTombstone)) return true;
-      record.flags &= ~Record::kPinned;
-    }
-  }
-  return MergeRecord(table, partition_, record, clock);
-}
-
 bool Stream::MergeRecords(packet::Reader& body) {
   const uint32_t clock = context_.pages.progress().clock;
   if (listing.deferred_by == 0) return conntrack::MergeRecords(context_.table, partition_, body, clock);
   const conntrack::RecordList records = ReadRecords(context_.table, partition_, body);
-  return body.is_valid() &&
-         std::ranges::all_of(records, [&](const Record& record) { return MergeDeferredRecord(record, clock); });
+  return body.is_valid() && std::ranges::all_of(records, [&](const Record& record) {
+           return (record.key.IsTcp() && validity_ != Validity::kValid) ||
+                  MergeDeferredRecord(context_.table, partition_, listing, record, clock);
+         });
 }
 
 bool Stream::HandleReadAnswer(packet::Reader body) {

@@ -19,6 +19,7 @@
 #include <vector>
 
 #include "switch/replica/context.h"
+#include "switch/replica/deferral.h"
 #include "switch/replica/lookup_queue.h"
 #include "switch/replica/stream_window.h"
 
@@ -29,6 +30,11 @@ class Stream {
   // This many changes are pushed without waiting for more. All ports flush at once, and packets wait meanwhile, so each
   // must have little left by then. See journal/packet-costs.md.
   static constexpr size_t kFullRoundChangeCount = 64;
+
+  // A change for which no packet waits is batched with later ones for kFlushDelay, and must be acknowledged within
+  // kMaxTimelyDelay after that. Together they are the promised 100 ms, which leave time for one repetition.
+  static constexpr Duration kFlushDelay = 65ms;
+  static constexpr Duration kMaxTimelyDelay = 100ms - kFlushDelay;
 
   // An idle stream sends an empty push this often, to notice a silent holder.
   static constexpr Duration kProbeInterval = 10s;
@@ -46,8 +52,8 @@ class Stream {
   bool HandleMessage(MessageType type, packet::Reader body);
   // The table has gained entries from a holder, which are not in the log.
   void RestartScan() { scan_cursor_ = 0; }
-  // Makes Run push every change so far.
-  void RequestFlush() { flush_version_ = partition_.header->version; }
+  // Makes Run push every change so far. That has been due since `due_time`.
+  void RequestFlush(Instant due_time);
 
   // Makes Run get an answer to a round that starts now or later.
   void RequestAnswer() { min_answered_round_time_ = context_.now; }
@@ -73,10 +79,31 @@ class Stream {
   bool IsFlushRequested(uint64_t version) const { return version <= flush_version_; }
   bool IsOpen() const { return token_ != 0; }
   bool IsRead() const { return read_cursor_ == Table::kScanEnd; }
-  bool HasReadCompleteReplica() const { return needs_read_ && has_read_complete_replica_ && !IsDeferredByOtherTable(); }
+  bool HasReadCompleteReplica() const {
+    return needs_read_ && has_read_complete_replica_ && validity_ == Validity::kValid;
+  }
+  // If the table has every override since some epoch from this holder, that epoch.
+  std::optional<Epoch> FindWitnessedSince() const;
+  Validity validity() const { return validity_; }
+  // Reads the replica again if its TCP entries were skipped, and have turned out to be valid.
+  void SetValidity(Validity validity);
   bool IsFilled() const { return is_filled_ && !IsSilent(); }
   // The table changes faster than this holder acknowledges.
   bool IsLagging() const;
+  // A change that is made now may take over 100 ms to reach the holder, because earlier ones do or recently did.
+  bool IsLate() const {
+    return link_.late_until || std::min(flush_due_time_, round_due_time_) <= context_.now - kMaxTimelyDelay;
+  }
+  // The link loses or queues datagrams, and has made a push late just now.
+  bool IsCongested() const;
+  // Late, and the holder has answered nothing since that began.
+  bool IsUnresponsive() const {
+    const Instant since =
+        std::min({link_.late_until ? link_.late_since : Instant::max(), flush_due_time_, round_due_time_});
+    return IsLate() && link_.answer_time <= since;
+  }
+  // Silent, or idle while the holder answers no other stream.
+  bool IsUnreachable() const { return IsSilent() || link_.silence_start; }
   // The partition's entries must not move meanwhile.
   bool IsScanning() const { return token_ != 0 && scan_cursor_ != 0 && scan_cursor_ != Table::kScanEnd; }
   bool IsSilent() const;
@@ -85,6 +112,8 @@ class Stream {
   // Makes Run repeat the round at once, from the shortest timeout on.
   void RestartAttempts();
   Duration GetSilence() const;
+  // Also for an idle stream.
+  Duration GetLinkSilence() const { return link_.silence_start ? context_.now - *link_.silence_start : Duration(); }
   // Rises with each answer that may release a held packet.
   uint64_t progress_count() const { return progress_count_; }
   bool needs_read() const { return needs_read_; }
@@ -121,6 +150,8 @@ class Stream {
   bool NeedsRoom() const;
   void EndAttempt();
   void RecordOutcome(bool has_timed_out);
+  // For a push. Returns true if it has made the link late.
+  bool RecordLateness();
   bool AwaitsSilentLink() const { return wait_start_ && link_.silence_start; }
   void StopWaiting();
   void SetLinkState(bool is_active, bool is_silent);
@@ -151,11 +182,6 @@ class Stream {
   bool HandleReadAnswer(packet::Reader body);
   bool HandleLookupAnswer(packet::Reader body);
   bool HandleProbeAnswer(packet::Reader body);
-  bool IsDeferredByOtherTable() const {
-    return listing.deferred_by != 0 && (!partition_.IsTable() || listing.deferred_by != partition_.header->writer);
-  }
-  // Skips what may be outdated. Returns false if the table has no room.
-  bool MergeDeferredRecord(Record record, uint32_t clock);
   bool MergeRecords(packet::Reader& body);
   uint64_t GetPortNumber() const { return ToNumber(partition_.header->port); }
 
@@ -185,6 +211,8 @@ class Stream {
   Instant first_attempt_time_;
   Instant last_attempt_time_;
   Instant round_time_;
+  Instant round_due_time_ = Instant::max();  // Of the outstanding round: `round_time_`, or its earliest flush's.
+  Instant flush_due_time_ = Instant::max();  // Of the earliest flush that has unsent changes.
   Instant answered_round_time_ = Instant::min();
   Instant min_answered_round_time_ = Instant::min();
   bool is_absent_ = false;  // Since the last open that succeeded.
@@ -198,7 +226,9 @@ class Stream {
   uint64_t round_end_cursor_ = 0;               // 0 until the last answer of the read round has arrived.
   uint64_t replica_entry_count_ = 0;
   Epoch source_known_listing_ = 0;
-  bool was_complete_ = false;  // At the last open.
+  Validity validity_;
+  Epoch holder_start_epoch_ = 0;  // At the last open. Release 0.4.0 sends none.
+  bool was_complete_ = false;     // At the last open.
   bool has_read_complete_replica_ = false;
   uint64_t answered_lookup_end_ = 0;
   bool can_look_up_ = true;  // False once a key's entries did not fit one answer.

@@ -41,6 +41,9 @@ struct HolderLink {
   // After Stream::RestartAttempts, the waiters have failed only once the link has had this many further attempts.
   int owed_attempt_count = 0;
   Instant next_owed_attempt = Instant::min();  // Earlier ones, by other streams, do not count.
+  // Set by a push that takes too long. A later one that does not resets it, if it began at this time or after it.
+  std::optional<Instant> late_until;
+  Instant late_since = Instant::min();  // Without interruption.
 };
 
 struct StreamWindow {
@@ -57,8 +60,15 @@ struct StreamWindow {
   // If every link is congested, this switch's machine probably is, so a new link starts no faster than the others.
   HolderLink& GetOrAddLink(HostNumber host) {
     size_t window_size = links.empty() ? CongestionWindow::kInitialSize : 0;
-    for (const auto& [other_host, link] : links) window_size = std::max(window_size, link.congestion.size());
-    return links.try_emplace(host, std::min(window_size, CongestionWindow::kInitialSize), min_round_trip).first->second;
+    std::optional<Instant> late_until = links.empty() ? std::nullopt : links.begin()->second.late_until;
+    for (const auto& [other_host, link] : links) {
+      window_size = std::max(window_size, link.congestion.size());
+      late_until = std::min(late_until, link.late_until);
+    }
+    const auto [position, is_new] =
+        links.try_emplace(host, std::min(window_size, CongestionWindow::kInitialSize), min_round_trip);
+    if (is_new) position->second.late_until = late_until;
+    return position->second;
   }
   // A waiting port that would be admitted now.
   std::optional<PortId> FindAdmissiblePort(Instant now) const {

@@ -69,12 +69,12 @@ TEST_P(CombinedFaultTest, ConnectionThatALaggingPreviousHostOpensContinuesAtTheN
   CutTunnels({2, 3, 4});  // Or the new hosts would announce their bindings.
   Migrate(client, 2);
   Migrate(server, 3);
-  fleet.Run(1s);
   client.host_index = 0;
   server.host_index = first_server_host;
-  // Within one host an open waits for two holders.
+  // Within one host an open waits for two holders. Between hosts it does so only once they are late.
   ASSERT_EQ(Connect(), !GetParam().is_same_host);
   if (GetParam().is_same_host) return;
+  fleet.Run(1s);
   for (const size_t index : {0, 1}) fleet.SetRelay(index, true);
   CutTunnels({});
   client.host_index = 2;
@@ -146,7 +146,7 @@ TEST_P(TwoHostFaultTest, CutOffEndReceivesFromAnEndWithoutAnEntry) {
 TEST_P(TwoHostFaultTest, CutOffEndWithoutAnEntryKeepsItsConnection) {
   for (const Vm* const wiped : {&client, &server}) {
     DeleteConnections({0, 1});
-    fleet.Run(1s);
+    fleet.Run(10s);  // Until no holder is late.
     LoseMessages(IsPush);
     ASSERT_TRUE(Connect());
     fleet.Wipe(wiped->host_index);

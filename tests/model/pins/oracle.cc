@@ -9,7 +9,9 @@
 namespace epochwall::model::pins {
 
 void World::RecordExemption(int port) {
-  exemption_ = IsSoleOwner(port) ? std::optional(Exemption{port, epoch_, IsRestoring()}) : std::nullopt;
+  exemption_ = IsSoleOwner(port) && (port == kFixedIpOwner || IsRestoring())
+                   ? std::optional(Exemption{port, epoch_, IsRestoring()})
+                   : std::nullopt;
 }
 
 void World::RecordLimit(Limit limit) {

@@ -9,6 +9,8 @@
 namespace epochwall::model::pins {
 
 // Ports below kAppliance may have the address as a pair, and a lower one is older. The appliance has 0.0.0.0/0.
+// For kFixedIpOwner it is a fixed IP.
+inline constexpr int kFixedIpOwner = 0;
 inline constexpr int kAppliance = 3;
 inline constexpr int kPortCount = 4;
 inline constexpr int kNoPort = kPortCount;

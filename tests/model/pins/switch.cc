@@ -46,7 +46,9 @@ bool World::IsReplicated(bool allows_exemption) const {
   }
   const size_t required_count =
       variant_ == Variant::kTwoAcknowledgements ? 2 : std::max<size_t>(2, holders_.size() - 1);
-  return !pin_.IsSet() || is_exempt || acknowledged_count >= required_count;
+  const bool skips_quorum = is_exempt && (pin_.port == kFixedIpOwner || variant_ == Variant::kExemptActiveOwner ||
+                                          variant_ == Variant::kExemptAddressPair);
+  return !pin_.IsSet() || skips_quorum || acknowledged_count >= required_count;
 }
 
 // One change at a time. Returns false while the previous change, or its packet, waits.

@@ -29,6 +29,7 @@ struct TrackedCopy : Copy {
   // Of the packets that this table has seen.
   RealTime active_at{};
   bool is_replied = false;
+  bool has_delivered = false;
   bool has_delivered_locally = false;
   Openers syn_ack_openers = 0;
 };
@@ -77,7 +78,8 @@ struct End {
 
   std::vector<size_t> syn_ack_inputs;  // The VM's SYN-ACKs that its switches got.
 
-  uint64_t last_writer = 0;  // Of the last listed table that had an entry.
+  uint64_t last_writer = 0;    // Of the last listed table that had an entry.
+  Epoch last_table_epoch = 0;  // Of the last placement under which one had.
 
   // Since `retained_since`.
   SwitchSet confirmed_copy_history;

@@ -161,6 +161,10 @@ LivenessChecker::EndCondition LivenessChecker::GetEndCondition(const SentPacket&
   condition.needs_relay = side == sent.side && sent.time < start_time + kMaxHoldTime &&
                           (!end.HasTableEntry(host) || end.syn_ack_sent_at > start_time - kMaxHoldTime);
   condition.needs_two_holders = is_same_host && !(end.HasTableEntry(host) && end.copies[host]->has_delivered_locally);
+  const bool is_opening =
+      is_tcp ? sent.segment.kind == kSynAck
+             : !end.HasTableEntry(host) || (!end.copies[host]->is_opener && !end.copies[host]->has_delivered);
+  condition.needs_timely_holders = side != sent.side && is_opening;
   return condition;
 }
 
@@ -236,6 +240,10 @@ bool LivenessChecker::IsEndReady(const SentPacket& sent, const Conditions& condi
   const bool needs_all_holders = condition.needs_all_holders || routes_.MayAwaitPin(sent, side, port);
   // A wait that began after the packet was sent can outlast the interval that is judged here.
   if (needs_all_holders && !conditions.may_wait && sent.delivered_at == RealTime::max()) return false;
+  if (condition.needs_timely_holders && sent.delivered_at == RealTime::max()) {
+    const std::optional<SwitchSet> timely = replicas_.FindAvailableHolders(port, {sent.time, context_.world.now()});
+    if (!timely || (context_.placements.GetPlacement(port).GetOtherHolders() & ~*timely).count() > 1) return false;
+  }
   if (!needs_entry && !needs_all_holders && !condition.needs_two_holders) return true;
   if (!needs_entry && replicas_.AreCommittedHoldersAvailable(port, {sent.time, context_.world.now()})) return true;
   const std::optional<SwitchSet> available = replicas_.FindAvailableHolders(port, {sent.time, context_.world.now()});

@@ -5,6 +5,7 @@
 //   live  An allowed connection opens, or is refused by the VM, while both switches are connected.
 //
 // A packet that waits for a restore, a deletion or replication must arrive if the holders that it needs are available.
+// One that opens a connection between hosts needs all of its receiver's holders but one.
 #pragma once
 
 #include "route_checker.h"
@@ -36,6 +37,7 @@ class LivenessChecker {
     SwitchSet entry_sources;  // While restoring: one of these switches must be the host or answer it.
     bool needs_all_holders = false;
     bool needs_two_holders = false;
+    bool needs_timely_holders = false;  // All but one.
     bool needs_relay = false;
   };
   // What must hold until the deadline for the packet to be required.

@@ -136,6 +136,7 @@ Openers Oracle::ObserveDelivery(size_t packet, const SwitchNode& node, PortId po
     return openers;
   RecordActivity(end, node.index(), sent);
   TrackedCopy& copy = *end.copies[node.index()];
+  copy.has_delivered = true;
   copy.has_delivered_locally |= sent.host == node.index() && copy.is_confirmed;
   return openers;
 }

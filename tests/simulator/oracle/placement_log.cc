@@ -91,6 +91,7 @@ void PlacementLog::UpdatePlacement(PortId port) {
         listing.non_tcp_kept_since != 0 ? listing.non_tcp_kept_since : listing.since;
     placement.deferred_holders[GetSwitchIndex(listing.host)] = listing.deferred_by != 0;
     placement.deferred_by[GetSwitchIndex(listing.host)] = listing.deferred_by;
+    placement.deferred_since[GetSwitchIndex(listing.host)] = listing.deferred_since;
   }
   bindings_[port].insert(placement.binding);
   placement.changed_at = world_.now();

@@ -23,6 +23,7 @@ struct PortPlacement {
   std::array<Epoch, kSwitchCount> non_tcp_listed_since{};  // The same for copies of other protocols than TCP.
   SwitchSet deferred_holders;
   std::array<uint64_t, kSwitchCount> deferred_by{};  // As policy::Listing.
+  std::array<Epoch, kSwitchCount> deferred_since{};  // Likewise.
   bool is_deleted = false;                           // The rest is then the port's last placement.
 };
 

@@ -24,6 +24,7 @@ std::string DescribeCopy(const std::optional<Copy>& copy) {
 
 void RetentionTracker::ScanSwitch(const SwitchNode& node) {
   if (node.is_running()) {
+    start_epochs_[node.index()] = node.GetDatapath().GetTable().pages().progress().start_epoch;
     for (const auto& [port, partition] : node.GetDatapath().GetTable().partitions()) {
       const conntrack::PartitionHeader& header = *partition.header;
       if (header.binding == 0 || header.binding != context_.placements.GetPlacement(port).binding) continue;
@@ -73,14 +74,15 @@ void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& c
 }
 
 void RetentionTracker::HandleWipe(const SwitchNode& node) {
+  start_epochs_[node.index()] = 0;
   for (const auto& [connection, side, copy] : scanners_[node.index()].ScanTable(context_, node)) {
     connection->ends[side].copies[node.index()].reset();
     UpdateListedCopies(*connection, side);
   }
   for (const auto& [port, vm] : context_.editor.ports()) {
     const PortPlacement& placement = context_.placements.GetPlacement(port);
-    if (placement.host == node.index() && writers_.erase(port) != 0 && placement.deferred_holders.any())
-      UpdatePortCopies(port);
+    if (placement.host == node.index()) writers_.erase(port);
+    if (placement.deferred_holders.any()) UpdatePortCopies(port);
   }
 }
 
@@ -89,6 +91,21 @@ uint64_t RetentionTracker::GetWriter(PortId port) const {
   const bool is_current =
       found != writers_.end() && found->second.first == context_.placements.GetPlacement(port).binding;
   return is_current ? found->second.second : 0;
+}
+
+bool RetentionTracker::AreOverridesKnown(PortId port, size_t holder) const {
+  const PortPlacement& placement = context_.placements.GetPlacement(port);
+  if (placement.deferred_by[holder] == GetWriter(port)) return true;
+  const Epoch since = placement.deferred_since[holder];
+  for (size_t other = 0; other < kSwitchCount; ++other) {
+    const bool has_witnessed = placement.holders[other] && placement.listed_since[other] <= since &&
+                               start_epochs_[other] != 0 && start_epochs_[other] < since;
+    if (has_witnessed &&
+        (!placement.deferred_holders[other] ||
+         (placement.host != other && placement.deferred_since[other] > since && AreOverridesKnown(port, other))))
+      return true;
+  }
+  return false;
 }
 
 void RetentionTracker::UpdatePortCopies(PortId port) {
@@ -113,10 +130,10 @@ SwitchSet RetentionTracker::HandlePlacementChange(PortId port, const PortPlaceme
       if (key.ports[side] != port) continue;
       End& end = connection.ends[side];
       SwitchSet previous_copies = end.is_retained ? end.listed_copies : SwitchSet();
-      // The table that deferred a holder has ended.
+      // The table that deferred a holder has ended, and no witness of the deferral is left.
       const PortPlacement& placement = context_.placements.GetPlacement(port);
       for (size_t holder = 0; holder < kSwitchCount && connection.protocol == Protocol::kTcp; ++holder) {
-        if (placement.deferred_holders[holder] && placement.deferred_by[holder] != GetWriter(port))
+        if (placement.deferred_holders[holder] && (placement.host == holder || !AreOverridesKnown(port, holder)))
           previous_copies.reset(holder);
       }
       const bool must_remain = (previous_copies & responsive).any();
@@ -147,7 +164,13 @@ void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_
     const bool was_table = tracked->IsTable();
     const Openers opposite = GetOpener(tracked->is_opener ? 1 - side : side);
     const Openers established = context_.vms.GetEstablishedOpeners(connection.flow, connection.ports);
-    const bool is_replaced = (end.GetHandshakeOpeners() & opposite) != 0 && established != (kBothOpeners ^ opposite);
+    // A SYN-ACK of either orientation overrides a deferred holder's copy before it creates an entry.
+    const PortPlacement& placement = context_.placements.GetPlacement(connection.ports[side]);
+    const bool is_overridden = placement.deferred_holders[host] && connection.protocol == Protocol::kTcp &&
+                               std::ranges::max(end.syn_ack_seen_at) >
+                                   context_.placements.GetCommitTime(placement.deferred_since[host]) - kMaxHoldTime;
+    const bool is_replaced =
+        is_overridden || ((end.GetHandshakeOpeners() & opposite) != 0 && established != (kBothOpeners ^ opposite));
     // A previous host that is unaware of a migration cannot know that a later handshake has superseded the one it got.
     const bool is_replaced_at_previous_host =
         was_table && (tracked->syn_ack_openers & opposite) != 0 &&
@@ -289,12 +312,17 @@ void RetentionTracker::UpdateListedCopies(Connection& connection, Side side) {
   End& end = connection.ends[side];
   const PortPlacement& placement = context_.placements.GetPlacement(connection.ports[side]);
   const uint64_t writer = GetWriter(connection.ports[side]);
-  if (placement.host && end.copies[*placement.host] && end.copies[*placement.host]->binding == placement.binding)
+  if (placement.host && end.copies[*placement.host] && end.copies[*placement.host]->binding == placement.binding) {
     end.last_writer = writer;
+    end.last_table_epoch = placement.epoch;
+  }
   for (size_t host = 0; host < kSwitchCount; ++host) {
     const std::optional<TrackedCopy>& copy = end.copies[host];
-    const bool is_void = placement.deferred_holders[host] && connection.protocol == Protocol::kTcp &&
-                         (placement.deferred_by[host] != writer || end.last_writer == writer);
+    // A deferred holder that becomes the port's host keeps its TCP entries outside the table until they prove valid.
+    const bool is_void =
+        placement.deferred_holders[host] && connection.protocol == Protocol::kTcp &&
+        (placement.host == host || !AreOverridesKnown(connection.ports[side], host) ||
+         (writer != 0 && end.last_writer == writer) || end.last_table_epoch >= placement.deferred_since[host]);
     const Epoch since =
         connection.protocol == Protocol::kTcp ? placement.listed_since[host] : placement.non_tcp_listed_since[host];
     end.listed_copies[host] =

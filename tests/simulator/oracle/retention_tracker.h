@@ -35,6 +35,8 @@ class RetentionTracker {
   void CheckInvariant(const Connection& connection, Side side) const;
   void UpdateListedCopies(Connection& connection, Side side);
   void UpdatePortCopies(PortId port);
+  // Whether the port's table can tell which of the deferred holder's TCP entries are outdated.
+  bool AreOverridesKnown(PortId port, size_t holder) const;
   // Of the table of the port's current binding, or 0.
   uint64_t GetWriter(PortId port) const;
   void UpdateDatagramFlow(Connection& connection);
@@ -47,6 +49,7 @@ class RetentionTracker {
   const OracleContext& context_;
   std::array<CopyScanner, kSwitchCount> scanners_;
   std::map<PortId, std::pair<Epoch, uint64_t>> writers_;  // The binding and the writer of each port's last table.
+  std::array<Epoch, kSwitchCount> start_epochs_{};        // 0 after a wipe.
   // By flow and port: the packets that the VM sent, less the IDs that they created.
   absl::flat_hash_map<std::pair<size_t, PortId>, int> unused_datagram_counts_;
 };

@@ -60,6 +60,10 @@ void ApplyRequest(Edit& edit, const PlacementBatch::Request& item, Epoch fenced_
     if (!delisting.is_restored && delisting.binding > fenced_epoch) continue;
     std::optional<PlacementRecord> record = edit.GetStore().GetPlacements().FindRecord(delisting.port);
     if (record && policy::ApplyDelisting(*record, host_placement, host, delisting, edit.GetEpoch())) {
+      // A switch of release 0.4.0 leaves no overrides.
+      if (ReadClusterVersion(edit.GetStore()) < policy::kClusterVersion) {
+        for (policy::Listing& listing : record->exceptions) listing.deferred_since = 0;
+      }
       PutPlacementRecord(edit, delisting.port, record);
     }
   }

@@ -1,0 +1,179 @@
+// A connection survives three wipes once it is 100 ms old, whatever the links to its holders do.
+#include <random>
+
+#include "tests/fixtures/pipeline/test_fixture.h"
+
+namespace epochwall::datapath::testing {
+namespace {
+
+constexpr Duration kPromisedAge = 100ms;
+constexpr size_t kPromisedCopyCount = 4;
+
+class LateReplicationTest : public FleetTest {
+ protected:
+  LateReplicationTest() {
+    fleet.Run(100ms);
+    fleet.has_controller = false;
+  }
+
+  // The VMs' packets still pass at once.
+  void ImpairPushes(int loss_percent, Duration delay) {
+    LoseMessages([=, this](MessageType type, const TunnelSend&) {
+      if (type != MessageType::kPush) return false;
+      next_delay_ = delay;
+      return static_cast<int>(random_() % 100) < loss_percent;
+    });
+    fleet.get_extra_delay = [this] { return std::exchange(next_delay_, Duration()); };
+  }
+  // Returns false if the packet that opens the connection has not arrived after `timeout`.
+  bool Open(uint16_t client_port, Duration timeout = 5s) {
+    Send(client, Build(client, server, {client_port, kServerPort, packet::kTcpSyn, 0, 0}));
+    if (!WaitForDelivery(timeout)) return false;
+    if (!GetParam().is_tcp) return true;
+    Send(server, Build(server, client, {kServerPort, client_port, kTcpSynAck, 0, 1}));
+    return WaitForDelivery(timeout);
+  }
+  bool WaitForDelivery(Duration timeout) {
+    for (const Instant deadline = fleet.now() + timeout; fleet.now() < deadline;) {
+      fleet.Run(1ms);
+      if (!fleet.TakeDeliveries().empty()) return true;
+    }
+    return false;
+  }
+  // The switches that have the entry of either end.
+  size_t CountCopies(uint16_t client_port) {
+    size_t count = 0;
+    for (size_t index = 0; index < kHostCount; ++index) {
+      const conntrack::Table& table = fleet.GetDatapath(index).GetTable();
+      const auto lacks_connection = [&](conntrack::Slot slot) {
+        const auto ports = table.GetKey(slot).ToTuple().ports;
+        return !table.GetEntry(slot).IsConnection() || (ports.src_port != client_port && ports.dst_port != client_port);
+      };
+      count += std::ranges::any_of(table.partitions(), [&](const auto& item) {
+        return table.Scan(item.second, 0, SIZE_MAX, lacks_connection) != conntrack::Table::kScanEnd;
+      });
+    }
+    return count;
+  }
+  void ExpectTimelyCopies() {
+    // The switch learns of the link's state from the first connections.
+    for (uint16_t port = 1000; port < 1010; ++port) {
+      ASSERT_TRUE(Open(port));
+      fleet.Run(kPromisedAge);
+    }
+    for (uint16_t port = 2000; port < 2100; ++port) {
+      ASSERT_TRUE(Open(port));
+      fleet.Run(kPromisedAge);
+      ASSERT_GE(CountCopies(port), kPromisedCopyCount) << port;
+    }
+  }
+
+ private:
+  std::mt19937_64 random_{1};
+  Duration next_delay_{};
+};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(LateReplicationTest, !scenario.is_ipv6 && scenario.worker_count == 1);
+
+TEST_P(LateReplicationTest, OpensWaitWhilePushesAreLost) {
+  ImpairPushes(/*loss_percent=*/35, 0ms);
+  ExpectTimelyCopies();
+}
+
+TEST_P(LateReplicationTest, OpensWaitWhilePushesAreDelayed) {
+  ImpairPushes(/*loss_percent=*/0, 150ms);
+  ExpectTimelyCopies();
+}
+
+TEST_P(LateReplicationTest, LostPushesAreRepeatedInTime) {
+  std::set<std::pair<size_t, size_t>> links;
+  LoseMessages([&](MessageType type, const TunnelSend& send) {
+    return type == MessageType::kPush && links.emplace(send.source, send.destination).second;
+  });
+  ASSERT_TRUE(Open(kClientPort));
+  fleet.Run(kPromisedAge);
+  EXPECT_GE(CountCopies(kClientPort), kPromisedCopyCount);
+}
+
+TEST_P(LateReplicationTest, OnlyNewConnectionsWaitWhileNoPushArrives) {
+  ASSERT_TRUE(Connect());
+  ImpairPushes(/*loss_percent=*/100, 0ms);
+  Open(1000, 10ms);
+  fleet.Run(kPromisedAge + 50ms);
+  EXPECT_FALSE(Open(1001, 1s));
+  EXPECT_TRUE(PassesToServer());
+  EXPECT_TRUE(PassesToClient());
+  fleet.filter = nullptr;
+  EXPECT_TRUE(WaitForDelivery(1s));
+}
+
+TEST_P(LateReplicationTest, OneDeadHolderDelaysNoOpen) {
+  for (size_t index = 2; index < kHostCount; ++index) {
+    fleet.Kill(index);
+    for (uint16_t port = 0; port < 20; ++port) {
+      EXPECT_TRUE(Open(1000 * index + port, 10ms));
+      fleet.Run(20ms);
+    }
+    fleet.Start(index);
+    fleet.Run(20s);
+  }
+}
+
+// The server's switch is wiped at once, and a second port then becomes the active owner of the client's address pair.
+TEST_P(LateReplicationTest, PinOfAnAddressPairSurvivesAWipeAtAnyTime) {
+  Vm pair = client;
+  pair.address = "10.0.9.9";
+  const auto put_port_with_pair = [&](const Vm& vm) {
+    proto::Change change = vm.PutPort();
+    change.mutable_put_port()->add_addresses(IpPrefix::Parse(pair.address + "/32").value().Encode());
+    change.mutable_put_port()->set_mac_address(std::string(5, '\2') + static_cast<char>(vm.port));
+    change.mutable_put_port()->mutable_link()->set_fixed_ip_count(1);
+    return change;
+  };
+  fleet.Commit(1, {put_port_with_pair(client)});
+  ASSERT_TRUE(Passes(client, server, Build(pair, server, {kClientPort, kServerPort, packet::kTcpSyn, 0, 0}), 10ms));
+  if (GetParam().is_tcp) {
+    ASSERT_TRUE(Passes(server, client, Build(server, pair, {kServerPort, kClientPort, kTcpSynAck, 0, 1}), 10ms));
+  }
+  WipeAndStart({server.host_index});
+  const Vm other{5, 2, MakeAddress(3)};
+  fleet.Commit(1, {put_port_with_pair(other), other.PutRule(kIngress), other.PutRule(kEgress)});
+  fleet.Run(200ms);
+  EXPECT_TRUE(Passes(server, client, Build(server, pair, {kServerPort, kClientPort, packet::kTcpAck, 1, 1})));
+}
+
+// The client's previous host misses the migration. Its table could record a later handshake, if the VM returned.
+TEST_P(LateReplicationTest, SynThatWouldReverseAnEntryWaitsForThePreviousHost) {
+  if (!GetParam().is_tcp || GetParam().is_same_host) return;
+  AllowReverse();
+  ASSERT_TRUE(Connect());
+  fleet.Run(200ms);
+  const std::vector<size_t> holders = ListHolders(0);
+  fleet.SetRelay(0, false);
+  Migrate(client, std::ranges::max(holders));
+  fleet.Run(30ms);
+  EXPECT_TRUE(PassesToServer());
+  EXPECT_FALSE(PassesToClient(packet::kTcpSyn));
+  fleet.SetRelay(0, true);
+  EXPECT_TRUE(WaitForDelivery(500ms));
+}
+
+TEST_P(LateReplicationTest, DeferredHoldersThatAloneAnswerAreListedAnew) {
+  if (!GetParam().is_tcp || !GetParam().is_same_host) return;
+  fleet.has_controller = true;
+  const std::vector<size_t> holders = ListHolders(0);
+  const std::set<size_t> deferred{holders[0], holders[1]};
+  CutTunnels(deferred);
+  WipeAndStart({0});
+  ASSERT_TRUE(Open(1000));
+  std::set<size_t> others;
+  for (size_t index = 1; index < kHostCount; ++index) {
+    if (!deferred.contains(index)) others.insert(index);
+  }
+  CutTunnels(others);
+  fleet.Run(10s);
+  EXPECT_TRUE(Open(1001, 1s));
+}
+
+}  // namespace
+}  // namespace epochwall::datapath::testing

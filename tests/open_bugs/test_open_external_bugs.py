@@ -1,0 +1,26 @@
+"""Open bugs of routers, gateways and public or shared addresses."""
+
+from open_bug_runner import make_test
+
+test_open_bug = make_test(
+    deterministic_names=[
+        "known-floating-ip-diverts-connection",
+        "known-floating-ip-tuple-in-use",
+        "known-new-owner-syn-times-out",
+        "known-snat-fragments-mix",
+        "reports-gateway-exceeds-underlay-mtu",
+        "reports-half-range-pairs-cut-off-network",
+        "reports-router-ignores-echo-to-some-addresses",
+        "reports-unicast-to-dhcp-port-never-leaves",
+    ],
+    timing_dependent_names=[
+        "edge-one-way-cut-gateway-keeps-routes",
+        "edge-reset-after-fin-holds-snat-port",
+        "fix1-snat-scan-drops-replies-at-restart",
+        "history-paused-gateway-reorders",
+        "known-paused-gateway-worker",
+        "reports-snat-growth-loses-replies",
+        "user-migration-forgets-fin-and-holds-snat-port",
+        "user-migration-revives-closed-connections",
+    ],
+)

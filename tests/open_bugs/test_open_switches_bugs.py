@@ -1,0 +1,16 @@
+"""Open bugs of switches and the control plane under faults and load."""
+
+from open_bug_runner import make_test
+
+test_open_bug = make_test(
+    deterministic_names=[
+        "core-reset-after-retransmission-keeps-entry",
+    ],
+    timing_dependent_names=[
+        "core-503-takes-almost-8-seconds",
+        "core-migration-establishes-half-open-connections",
+        "core-unreachable-active-controller-keeps-role",
+        "limits-many-ports-input-starved",
+        "switch-restart-waits-for-paused-worker",
+    ],
+)

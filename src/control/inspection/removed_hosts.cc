@@ -59,8 +59,6 @@ class HostRemoval : public std::enable_shared_from_this<HostRemoval> {
     query.set_tenant(project);
     query.mutable_usage()->set_last_number(UINT64_MAX);
     SendQuery(query, &HostRemoval::StoreUsage);
-    query.mutable_rule_hits();
-    SendQuery(query, &HostRemoval::StoreRuleHits);
     if (inspection_.catalog().GetClusterVersion() < policy::kClusterVersion4) return;  // No log exists.
     query.mutable_flows()->set_project_id(resource->id());
     query.mutable_flows()->set_limit(1);
@@ -117,7 +115,16 @@ class HostRemoval : public std::enable_shared_from_this<HostRemoval> {
   }
 
   void StoreUsage(uint64_t project, const proto::SwitchAnswer* answer) {
-    if (answer == nullptr) return AddLoss(project, ShareKind::kProjectUsage);
+    if (answer == nullptr) {
+      AddLoss(project, ShareKind::kProjectUsage);
+      return AddLoss(project, ShareKind::kRuleHits);
+    }
+    // A switch of 0.4.0 gives this time only with its usage, so the rule hits come second.
+    counting_starts_[project] = answer->usage().counting_since_unix_ns();
+    proto::SwitchQuery query;
+    query.set_tenant(project);
+    query.mutable_rule_hits();
+    SendQuery(query, &HostRemoval::StoreRuleHits);
     if (answer->usage().tenants().empty()) return;
     proto::SwitchAnswer share;
     share.mutable_usage()->set_counting_since_unix_ns(answer->usage().counting_since_unix_ns());
@@ -136,7 +143,8 @@ class HostRemoval : public std::enable_shared_from_this<HostRemoval> {
   void StoreRuleHits(uint64_t project, const proto::SwitchAnswer* answer) {
     if (answer == nullptr) return AddLoss(project, ShareKind::kRuleHits);
     proto::SwitchAnswer share;
-    share.mutable_rule_hits()->set_counting_since_unix_ns(answer->rule_hits().counting_since_unix_ns());
+    const int64_t start = answer->rule_hits().counting_since_unix_ns();
+    share.mutable_rule_hits()->set_counting_since_unix_ns(start != 0 ? start : counting_starts_[project]);
     const auto& counts = answer->rule_hits().hit_counts();
     auto count = counts.begin();
     AddDetailRows(project, ShareKind::kRuleHits, share, [&](proto::SwitchAnswer& row) {
@@ -176,7 +184,8 @@ class HostRemoval : public std::enable_shared_from_this<HostRemoval> {
   const std::string host_id_;
   std::vector<uint64_t> projects_;  // Not queried yet.
   size_t pending_count_ = 0;
-  bool has_answer_ = false;  // In this batch.
+  std::map<uint64_t, int64_t> counting_starts_;  // By project.
+  bool has_answer_ = false;                      // In this batch.
   bool is_silent_ = false;
   std::vector<api::ShareRow> rows_;
   size_t detail_byte_count_ = 0;

@@ -1,11 +1,13 @@
 """A removed host's usage and rule hits stay in the sums, and an answer names what was lost with it."""
 
 from collections.abc import Callable
+from pathlib import Path
 
 from support.api import Json
 from support.cluster import Cluster
 from support.connection import Connection
 from support.flow_logs import create_log, search_flows, wait_for_flows
+from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -67,3 +69,20 @@ def test_answers_name_a_host_that_was_removed_while_it_was_down(start_cluster: C
     for path in ("/v1/usage", "/v1/rule-hits", "/v1/flows"):
         assert list_unanswered_hosts(tenant.api.call("GET", path)) == ["host-0"], path
         assert not list_unanswered_hosts(neighbour.api.call("GET", path)), path
+
+
+def test_a_host_of_0_4_0_that_is_registered_again_counts_its_rule_hits_once(
+        start_cluster: Callable[..., Cluster], release_0_4_0_directory: Path) -> None:
+    cluster = start_cluster(4, build_directory=release_0_4_0_directory)
+    tenant = Tenant(cluster)
+    group_id = tenant.create_open_security_group()
+    connection = Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id]), "udp").open()
+    tenant.migrate_vm(connection.client, 2)
+    expected_counts = tenant.api.call("GET", "/v1/rule-hits")["hit_counts"]
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.run_command("node", "restart", *cluster.get_node_names("etcd", "relay", "controller"))
+    cluster.run_command("host", "remove", "host-0")
+    cluster.run_command("up")
+    cluster.run_command("node", "restart", "--role", "switch")
+    tenant.migrate_vm(connection.client, 0)
+    assert tenant.api.call("GET", "/v1/rule-hits")["hit_counts"] == expected_counts

@@ -373,6 +373,23 @@ TEST_P(FlowLogTest, DeletionOfTheRespondersPortDefersItsCutsToo) {
   EXPECT_EQ(account.scan_count, 0);
 }
 
+TEST_P(FlowLogTest, DeferredCutsGiveWayToOpensAtTheQuota) {
+  constexpr uint16_t kCount = 400;
+  const Vm new_server{23, 2, GetParam().is_ipv6 ? "fd00::23" : "10.0.0.23"};
+  proto::Change quota;
+  quota.mutable_put_quota()->set_connections_per_host(GetParam().is_same_host ? 2 * kCount : kCount);
+  fleet.Commit(1, {quota, new_server.PutPort(), new_server.PutRule(kIngress)});
+  SetRate(10);
+  ConnectMany(kCount);
+  fleet.Commit(1, {DeletePort(server)});
+  fleet.Run(5s);
+  fleet.TakeDeliveries();
+  for (uint16_t port = 1; port <= kCount; ++port)
+    Send(client, Build(client, new_server, {port, kServerPort, packet::kTcpSyn}));
+  fleet.Run(2s);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), kCount);
+}
+
 TEST_P(FlowLogTest, DeferredCutThatIsUndoneCountsAsOmitted) {
   constexpr uint16_t kCount = 100;
   SetRate(10);

@@ -30,24 +30,28 @@ class FrameTranslations {
     if (std::has_single_bit(entries_.size()))
       absl::erase_if(entries_,
                      [&](const auto& each) { return each.second.use_time + kIdleTranslationRetention < now; });
-    if (flow && flow->destination != address) {
-      entries_[address] = {*flow, now};
-    } else {
-      entries_.erase(address);
-    }
+    Entry& entry = entries_[address];
+    entry.flow = flow;
+    entry.use_time = now;
+  }
+  // The status can follow this address's rule by itself, and so also its deletion.
+  void MarkProbed(Instant now, Endpoint address) {
+    const std::lock_guard lock(mutex_);
+    entries_[address] = {std::nullopt, now, true};
   }
   std::optional<UdpFlow> FindFlow(Instant now, Endpoint address) {
     const std::lock_guard lock(mutex_);
     const auto found = entries_.find(address);
     if (found == entries_.end()) return std::nullopt;
     found->second.use_time = now;
-    return found->second.flow;
+    return found->second.is_probed ? std::nullopt : found->second.flow;
   }
 
  private:
   struct Entry {
-    UdpFlow flow;
+    std::optional<UdpFlow> flow;
     Instant use_time;
+    bool is_probed = false;
   };
 
   std::mutex mutex_;
@@ -110,7 +114,11 @@ bool ListenerProbe::HasTranslatedListener(Endpoint address) {
     const auto is_translated = [&] { return translation.flow && translation.flow->destination != address; };
     translation.flow = FindNatTranslation({{source_.address, 0}, address});
     if (!is_translated()) translation.flow = FindNatTranslation({{0, source_.port}, address});
-    if (!is_translated()) translation.flow = GetFrameTranslations().FindFlow(now, address);
+    if (is_translated()) {
+      GetFrameTranslations().MarkProbed(now, address);
+    } else {
+      translation.flow = GetFrameTranslations().FindFlow(now, address);
+    }
   }
   return translation.flow && translation.flow->destination != address && MayHaveTranslatedListener(translation.flow);
 }

@@ -1,5 +1,6 @@
 """A port's `status` follows its device and its host."""
 
+import functools
 import subprocess
 from collections.abc import Callable
 
@@ -72,10 +73,15 @@ def test_a_port_behind_a_nat_rule_for_the_vm_link_is_active(
     subprocess.run(["nft", "-f", "-"], text=True, check=True, input=(
         "add table ip vm\nadd chain ip vm output { type nat hook output priority 0; }\n"
         f"add rule ip vm output ip daddr 127.0.0.9 {match} dnat to %s:%d\n" % vm.socket.getsockname()))
+    send_frame = functools.partial(send_until_delivered, peer, vm, build_udp(peer.address, vm.address, 700, 80))
     if matches_address:
-        send_until_delivered(peer, vm, build_udp(peer.address, vm.address, 700, 80))
+        send_frame()
     wait_for_status(cluster.admin, vm.id, "ACTIVE")
-    vm.socket.close()
+    if matches_address:
+        vm.socket.close()
+    else:
+        send_frame()
+        subprocess.run(["nft", "flush chain ip vm output"], check=True)
     wait_for_status(cluster.admin, vm.id, "DOWN")
 
 

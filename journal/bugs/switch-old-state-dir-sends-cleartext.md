@@ -5,7 +5,7 @@
 **Cause.** The format followed the policy cache's cluster version. What the previous process had known was in private memory, and sending needs no lease.
 
 **Fix.** The table records a version with an encrypted tunnel as soon as any worker learns of it, from the policy or a peer, and a new process starts from it.
-A wiped switch needs no record: it sends nothing before it has applied a relay's epoch. The field was zero in earlier tables, so their version stays 4.
+A wiped switch needs no record: before it has applied a relay's epoch it sends only lease requests, which have nothing of a tenant. The field was zero in earlier tables, so their version stays 4.
 
 **Rejected.** Waiting for a relay before any cleartext would stop a restarted switch during an upgrade, when connections must survive without the control plane.
 

@@ -39,23 +39,45 @@ class OldPolicyTest : public FleetTest {
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(OldPolicyTest, !scenario.is_ipv6);
 
 TEST_P(OldPolicyTest, ACacheFromBeforeTheUpgradeDoesNotSelectCleartext) {
-  cached_epoch = fleet.Commit(0, {PutClusterVersion(policy::kPreviousClusterVersion)});
-  fleet.Commit(0, {PutClusterVersion()});
+  const auto restart_without_version = [&] {
+    fleet.Kill(0);
+    policy::Store& store = fleet.GetHost(0).store;
+    policy::Deltas deltas;
+    for (const ScopeId id : store.ListScopes()) *deltas.Add() = store.ExportScope(id);
+    for (proto::ScopeDelta& delta : deltas) {
+      for (proto::Change& change : *delta.mutable_changes()) {
+        if (change.has_put_cluster_version()) change.set_put_cluster_version(policy::kPreviousClusterVersion);
+      }
+    }
+    store = policy::Store();
+    store.Apply(cached_epoch, deltas);
+    ASSERT_NE(store.FindHostById("host-0"), nullptr);
+    ASSERT_EQ(store.GetClusterVersion(), policy::kPreviousClusterVersion);
+    fleet.GetHost(0).has_relay = false;
+    fleet.Start(0);
+    PassesToServer(packet::kTcpAck);
+    fleet.Run(1s);
+  };
   size_t datagram_count = 0;
   fleet.filter = [&](const TunnelSend& send) {
     if (send.source == 0) ++datagram_count;
     EXPECT_FALSE(packet::HasPreviousFormat(send.bytes));
     return send.destination != 0;
   };
-  RestartWithoutRelay(0);
-  PassesToServer(packet::kTcpAck);
-  fleet.Run(1s);
+  restart_without_version();
   EXPECT_GT(datagram_count, 0);
 
+  // Without its table, the switch has nothing of a tenant to send before a relay answers.
+  fleet.filter = [&](const TunnelSend& send) {
+    if (send.source != 0) return send.destination != 0;
+    const packet::TunnelDatagram datagram = fleet.OpenDatagram(send);
+    const auto is_lease_request = [](MessageType type, packet::Reader) { return type == MessageType::kLeaseRequest; };
+    EXPECT_TRUE(datagram.kind == packet::TunnelDatagram::Kind::kMessage &&
+                replica::ForEachMessage(datagram.payload, is_lease_request));
+    return true;
+  };
   fleet.Wipe(0);
-  RestartWithoutRelay(0);
-  PassesToServer(packet::kTcpAck);
-  fleet.Run(1s);
+  restart_without_version();
 }
 
 TEST_P(OldPolicyTest, AppliedDenialStaysEnforcedUnderAnOlderLease) {

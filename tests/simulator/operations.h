@@ -9,7 +9,7 @@ namespace epochwall::simulator {
 
 template <typename Kind>
 std::string MakeId(Kind kind, size_t tenant = 0, size_t slot = 0, size_t detail = 0) {
-  return fmt::format("{:08x}-{:04x}-4000-8{:03x}-{:012x}", static_cast<int>(kind), tenant, slot, detail);
+  return fmt::format("{:04x}{:04x}-0000-4000-8{:03x}-{:012x}", static_cast<int>(kind), tenant, slot, detail);
 }
 
 inline boost::json::value MakeOperation(const char* method, const std::string& path,

@@ -31,7 +31,8 @@ bool FragmentPorts::AddPort(Instant now, Key key, uint16_t l4_port) {
   return true;
 }
 
-void FragmentPorts::ExportState(proto::GatewayState::FragmentPorts& state) {
+void FragmentPorts::ExportState(proto::GatewayState& gateway_state) {
+  proto::GatewayState::FragmentPorts& state = *gateway_state.mutable_fragment_ports();
   const std::lock_guard lock(mutex_);
   const auto export_records = [](const PortMap& ports, auto& numbers) {
     for (const auto& [key, l4_port] : ports) {
@@ -43,7 +44,8 @@ void FragmentPorts::ExportState(proto::GatewayState::FragmentPorts& state) {
   state.set_period_end(period_end_.time_since_epoch().count());
 }
 
-void FragmentPorts::ImportState(const proto::GatewayState::FragmentPorts& state) {
+void FragmentPorts::ImportState(const proto::GatewayState& gateway_state) {
+  const proto::GatewayState::FragmentPorts& state = gateway_state.fragment_ports();
   const std::lock_guard lock(mutex_);
   const auto import_records = [](const auto& numbers, PortMap& ports) {
     for (int index = 0; index + 2 < numbers.size(); index += 3)

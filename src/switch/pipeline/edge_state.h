@@ -11,7 +11,7 @@
 #include "switch/packet/ip_packet.h"
 
 namespace epochwall::proto {
-class GatewayState_FragmentPorts;
+class GatewayState;
 }
 
 namespace epochwall::datapath {
@@ -51,8 +51,8 @@ class FragmentPorts {
   // Returns false, and records nothing, if the destination address has had too many in the current period.
   bool AddPort(Instant now, Key key, uint16_t l4_port);
   std::optional<uint16_t> FindPort(Instant now, Key key);
-  void ExportState(proto::GatewayState_FragmentPorts& state);
-  void ImportState(const proto::GatewayState_FragmentPorts& state);
+  void ExportState(proto::GatewayState& gateway_state);
+  void ImportState(const proto::GatewayState& gateway_state);
 
  private:
   using PortMap = absl::flat_hash_map<std::pair<uint64_t, uint64_t>, uint16_t>;

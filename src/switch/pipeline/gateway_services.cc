@@ -54,13 +54,13 @@ bool GatewayServices::HandlePing(Endpoint peer, packet::Reader body) {
 }
 
 void GatewayServices::ExportState(proto::GatewayState& state) const {
-  shared_.edge->fragment_ports.ExportState(*state.mutable_fragment_ports());
+  shared_.edge->fragment_ports.ExportState(state);
   state.set_ping_time(ping_time_.time_since_epoch().count());
   if (fault_time_) state.set_fault_time(fault_time_->time_since_epoch().count());
 }
 
 void GatewayServices::ImportState(const proto::GatewayState& state) {
-  shared_.edge->fragment_ports.ImportState(state.fragment_ports());
+  shared_.edge->fragment_ports.ImportState(state);
   ping_time_ = Instant(Duration(state.ping_time()));
   if (state.has_fault_time()) fault_time_ = Instant(Duration(state.fault_time()));
 }

@@ -60,6 +60,7 @@ void TunReader::ProbeExternalQueues() {
     if (queue.device->port != datapath::kExternalPort) continue;
     pollfd request{queue.device->queues[queue.index].get(), POLLIN};
     if (queue.pending_packets.empty() && poll(&request, 1, 0) == 0) queue.arrivals().RecordEmptyQueue(now);
+    queue.state().progress.HasReadUntil(queue.device->queues[queue.index], now);
     probe_timer_.StartAt(now + kProbeInterval, [this] { ProbeExternalQueues(); });
   }
 }

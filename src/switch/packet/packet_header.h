@@ -35,6 +35,8 @@ struct PacketHeader {
     kHairpinDestinationOpened = 0x2000,
     kHairpinJudged =
         0x4000,  // The stamp is that epoch, and an orientation without its "may open" flag is denied at it.
+    // An external datagram has waited at a switch or gateway. From the outside, `entry_id` bounds that in milliseconds.
+    kDelayed = 0x8000,
   };
   static constexpr uint16_t kConnectionFlags =
       kHasEntry | kConfirmed | kFromInitiator | kSourceMayOpen | kDestinationMayOpen;

@@ -1,6 +1,7 @@
 #include "switch/pipeline/edge.h"
 
 #include "protocol/policy/cluster_version.h"
+#include "switch/pipeline/arrival_time.h"
 #include "switch/pipeline/flow_message.h"
 #include "switch/pipeline/send_time.h"
 
@@ -66,7 +67,19 @@ void Edge::ProcessFrame(const Datagram& frame) {
   // Such a packet would evade the rules of the tenant whose address it has.
   if (addresses.Contains(ip.tuple.source) || (ip.is_icmp_error && addresses.Contains(packet::GetSourceAddress(ip))))
     return RecordDrop({DropReason::kSpoofedSource}, {.tenant = entry->tenant}, &ip);
-  SendToHost(*entry, ip, frame.gso_size, /*hairpin=*/{});
+  SendToHost(*entry, ip, frame.gso_size, /*hairpin=*/{},
+             ip.tuple.protocol != IPPROTO_TCP ? GetDelay(frame) : Duration());
+}
+
+Duration Edge::GetDelay(const Datagram& frame) const {
+  // Without any wait, the device's bound is up to 200 ms old.
+  constexpr Duration kMinRestartDelay = 150ms;
+  const Instant time = FindMinArrivalTime(core_, kExternalPort, {});
+  if (time + kMaxInputSkew >= context_.now ||
+      (time < context_.start_time && !MayBeOlderThan(kMinRestartDelay, frame.min_arrival_time)))
+    return {};
+  const bool has_bound = frame.min_arrival_time != CoarseInstant::max();
+  return context_.now - (has_bound ? std::max<Instant>(time, frame.min_arrival_time) : time);
 }
 
 bool Edge::ResolveFragment(const Datagram& frame, IpPacket& ip) {
@@ -96,7 +109,7 @@ bool Edge::ResolveFragment(const Datagram& frame, IpPacket& ip) {
 }
 
 void Edge::SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacket& ip, uint16_t gso_size,
-                      const HairpinSource& hairpin) {
+                      const HairpinSource& hairpin, Duration delay) {
   Subject subject{context_.store.FindScope(entry.tenant)};
   subject.assignment = subject.tenant->assignment_table().Find(entry.assignment);
   const IpAddress address = GetPrivateAddress(*subject.assignment, ip.tuple.destination);
@@ -122,6 +135,10 @@ void Edge::SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacke
   header.destination_binding = port->binding;
   if (ip.IsSyn() && !AdmitSyn(port->id)) return RecordDrop({DropReason::kOutsideOpenLimit}, header, &ip);
   if (core_.locations.HasUnsavedLocation(port->id, port->binding)) header.flags |= PacketHeader::kUnsavedLocation;
+  if (delay > Duration::zero()) [[unlikely]] {
+    header.flags |= PacketHeader::kDelayed;
+    if (hairpin.epoch == 0) header.entry_id = static_cast<uint32_t>(delay / 1ms);
+  }
   StampPacket(subject, ip, host, header);
   // The fragments of one packet stay in order.
   header.flow_hash = packet::ComputeFlowHash(
@@ -231,10 +248,13 @@ void Edge::SendHairpin(const PacketHeader& header, const IpPacket& ip, Epoch epo
   if (is_replay) copy.bytes = context_.worker->CopyBytes(ip.bytes);
   // A switch of release 0.4.0 would reject the layout that has the source port.
   const bool names_port = context_.store.GetClusterVersion() >= policy::kClusterVersion;
+  const bool is_delayed = header.Has(PacketHeader::kDelayed) ||
+                          (ip.tuple.protocol != IPPROTO_TCP && MayBeOlderThan(kMaxInputSkew, min_arrival_time));
   SendToHost(*entry, copy, /*gso_size=*/0,
              {.epoch = epoch,
               .port = names_port ? header.source_port : PortId{},
-              .orientations = static_cast<Orientations>(header.flags & (kSourceOpened | kDestinationOpened))});
+              .orientations = static_cast<Orientations>(header.flags & (kSourceOpened | kDestinationOpened))},
+             is_delayed ? kMaxInputSkew : Duration());
 }
 
 void Edge::SendToOutside(const PacketHeader& header, const IpPacket& ip, lease::Lease lease) {

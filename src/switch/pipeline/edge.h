@@ -45,9 +45,11 @@ class Edge {
   void ProcessFrame(const Datagram& frame);
   // Returns false, after disposing of the packet, if it is a later fragment whose L4 port is needed and unknown.
   bool ResolveFragment(const Datagram& frame, IpPacket& ip);
-  // `hairpin` is empty for a packet from the outside.
+  // How long a frame from the outside may have waited through a pause or a restart, or zero.
+  Duration GetDelay(const Datagram& frame) const;
+  // `hairpin` is empty for a packet from the outside. With a `delay`, the packet gets kDelayed.
   void SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacket& ip, uint16_t gso_size,
-                  const HairpinSource& hairpin);
+                  const HairpinSource& hairpin, Duration delay);
   // Sets the "may open" flags, if the receiver needs them.
   void StampPacket(const Subject& subject, const IpPacket& ip, Endpoint host, PacketHeader& header);
 

@@ -2,6 +2,7 @@
 
 #include "switch/packet/hop_limit.h"
 #include "switch/packet/translation.h"
+#include "switch/pipeline/arrival_time.h"
 #include "switch/pipeline/outbound_plan.h"
 #include "switch/pipeline/outside_opens.h"
 #include "switch/pipeline/send_time.h"
@@ -36,7 +37,7 @@ PacketDisposition PollExternalReplication(Core& core, LocalPort& port, const Has
 }
 
 void SendToGateway(const Context& context, const LocalPort& port, const Entry& entry, Epoch stamp, Endpoint gateway,
-                   const IpPacket& ip, uint32_t flow_hash, uint16_t gso_size) {
+                   const IpPacket& ip, uint32_t flow_hash, uint16_t gso_size, bool is_delayed) {
   PacketHeader header{.stamp = stamp,
                       .source_port = port.id,
                       .destination_port = entry.remote_port,
@@ -47,6 +48,7 @@ void SendToGateway(const Context& context, const LocalPort& port, const Entry& e
                       .send_time = EncodeSendTime(context.now),
                       .flags = static_cast<uint16_t>(PacketHeader::kExternal |
                                                      (entry.IsInitiator() ? kSourceOpened : kDestinationOpened))};
+  if (is_delayed) header.flags |= PacketHeader::kDelayed;
   CopyFlowToHeader(ip, header);
   context.worker->QueueTunnelPacket(port.tenant->id, gateway, header, ip.bytes, flow_hash, gso_size);
 }
@@ -120,6 +122,7 @@ PacketDisposition ExternalOutbound::OpenConnection(const OutboundPacket& packet,
     return plan.slot != kNoSlot ? kForward : PacketDisposition{DropReason::kNoConnection};
   }
   entry.flags |= Entry::kConfirmed;
+  entry.flow_id = EncodeOpenTime(core_.context.now);
   // An older packet cannot know the SNAT port.
   if (end.l4_port == 0) result = core_.reply_order.PollExternalOpen(packet, end.assignment);
   if (result.is_forward) result = core_.tracker.CreateConnection(port, packet.key, plan.flow, entry);
@@ -170,8 +173,11 @@ PacketDisposition ExternalOutbound::SendPacket(const OutboundPacket& packet, con
     if (assignment->IsBlock()) translation.l4_port = ip.tuple.ports.src_port = entry.GetPublicL4Port();
     packet::TranslatePacket(translation, ip, bytes, packet.frame.gso_size != 0);
   }
+  const bool is_delayed =
+      !entry.IsTcp() && entry.IsInitiator() &&
+      FindMinArrivalTime(core_, port.id, {port.tenant->id, port.udp_address}) + kMaxInputSkew < core_.context.now;
   SendToGateway(core_.context, port, entry, core_.tracker.GetEffectiveEpoch(port, entry), gateway, ip, packet.key.hash,
-                packet.frame.gso_size);
+                packet.frame.gso_size, is_delayed);
   return kForward;
 }
 

@@ -38,6 +38,6 @@ PacketDisposition PollExternalReplication(Core& core, LocalPort& port, const Has
 
 // `ip` has the public tuple, and its bytes stay valid until the Datapath call returns.
 void SendToGateway(const Context& context, const LocalPort& port, const Entry& entry, Epoch stamp, Endpoint gateway,
-                   const IpPacket& ip, uint32_t flow_hash, uint16_t gso_size = 0);
+                   const IpPacket& ip, uint32_t flow_hash, uint16_t gso_size = 0, bool is_delayed = false);
 
 }  // namespace epochwall::datapath

@@ -13,6 +13,21 @@ constexpr Duration kRenewalLeadTime = 500ms;
 constexpr PacketDisposition kAnswerWait{
     .reason = DropReason::kLeaseExpired, .timeout = kMaxWait, .retry_interval = 10ms};
 
+std::optional<HairpinQuery> MakeQuery(const LocalPort& port, const DeliveryRecord& record) {
+  const HairpinSource& source = record.hairpin;
+  const policy::Assignment* const assignment = FindAssignment(port, record.remote_port);
+  if (source.port == PortId{} || assignment == nullptr) return std::nullopt;
+  packet::Tuple tuple = record.key.ToTuple().Reverse();
+  if (assignment->IsTranslated()) tuple.destination = assignment->public_address;
+  if (assignment->IsBlock()) tuple.ports.dst_port = source.destination_l4_port;
+  return HairpinQuery{port.id,
+                      record.remote_port,
+                      source.port,
+                      record.orientations,
+                      source.orientations,
+                      conntrack::Key::FromTuple(tuple)};
+}
+
 }  // namespace
 
 HairpinQuery HairpinQuery::Read(packet::Reader& reader) {
@@ -42,8 +57,8 @@ void HairpinAnswer::Write(packet::Writer& writer) const {
 bool HairpinGate::HasCommonEpoch(const InboundPacket& packet, Orientations orientations, Epoch verdict_epoch) const {
   const PacketHeader& header = packet.header;
   if (header.Has(PacketHeader::kHairpinJudged)) return (header.flags & orientations) == orientations;
-  // A gateway of release 0.4.0 states nothing, and answers no query.
-  if (GetHairpinSource(packet).orientations == 0 || header.hairpin_epoch == verdict_epoch) return true;
+  // Before cluster version 5, no query could admit an allowed packet that has crossed an edit.
+  if (header.hairpin_source_port == PortId{} || header.hairpin_epoch == verdict_epoch) return true;
   return verdict_epoch == packet.port->GetAppliedEpoch(context_) && packet.port->last_change <= header.hairpin_epoch &&
          header.hairpin_epoch < verdict_epoch;
 }
@@ -52,19 +67,23 @@ PacketDisposition HairpinGate::CheckPacket(const InboundPacket& packet, Orientat
                                            lease::Lease& lease) {
   const HairpinSource source = GetHairpinSource(packet);
   const bool has_common_epoch = HasCommonEpoch(packet, orientations, lease.epoch);
+  const DeliveryRecord record{
+      .remote_port = packet.header.source_port, .key = packet.key.key, .orientations = orientations, .hairpin = source};
   std::optional<Epoch> epoch = source.epoch;
-  if (!has_common_epoch || !context_.HasLease(source.epoch)) {
-    epoch = PollAnswer(*packet.port,
-                       {.remote_port = packet.header.source_port,
-                        .key = packet.key.key,
-                        .orientations = orientations,
-                        .hairpin = source},
-                       context_.now);
+  if (!has_common_epoch && source.port == PortId{}) {
+    epoch.reset();
+  } else if (!has_common_epoch || !context_.HasLease(source.epoch)) {
+    epoch = PollAnswer(*packet.port, record, context_.now);
+  } else if (held_.HasPackets(packet.port->id)) {
+    // This packet answers the query of its flow's earlier ones, which a cut-off gateway cannot.
+    if (const std::optional<HairpinQuery> query = MakeQuery(*packet.port, record))
+      AddAnswer(*query, {.epoch = source.epoch, .is_allowed = true});
   }
   if (!epoch) return {has_common_epoch ? DropReason::kConnectionBlocked : DropReason::kPolicyDenied};
   if (*epoch == 0 || !context_.HasLease(*epoch)) {
     if (!context_.HasLease(source.epoch)) context_.worker->host_inbox.lease_senders.push_back(packet.header.sender);
-    return kAnswerWait;
+    return source.port != PortId{} ? kAnswerWait
+                                   : PacketDisposition{.reason = DropReason::kLeaseExpired, .timeout = kAnswerTimeout};
   }
   if (*epoch < lease.epoch) lease = {*epoch, context_.leases.GetDeliveryExpiry(*epoch)};
   return kForward;
@@ -79,26 +98,17 @@ std::optional<Epoch> HairpinGate::RenewEpoch(Instant now, const LocalPort& port,
 
 std::optional<Epoch> HairpinGate::PollAnswer(const LocalPort& port, const DeliveryRecord& record, Instant needed_time) {
   const HairpinSource& source = record.hairpin;
-  const policy::Assignment* const assignment = FindAssignment(port, record.remote_port);
-  if (source.port == PortId{} || assignment == nullptr) return 0;
-  packet::Tuple tuple = record.key.ToTuple().Reverse();
-  if (assignment->IsTranslated()) tuple.destination = assignment->public_address;
-  if (assignment->IsBlock()) tuple.ports.dst_port = source.destination_l4_port;
-  const HairpinQuery query{port.id,
-                           record.remote_port,
-                           source.port,
-                           record.orientations,
-                           source.orientations,
-                           conntrack::Key::FromTuple(tuple)};
+  const std::optional<HairpinQuery> query = MakeQuery(port, record);
+  if (!query) return 0;
   Epoch epoch = 0;
-  if (const auto found = answers_.find(query); found != answers_.end() && found->second.epoch >= source.epoch) {
+  if (const auto found = answers_.find(*query); found != answers_.end() && found->second.epoch >= source.epoch) {
     // The entry of a host that the source port has left may have the wrong orientation.
     if (!found->second.is_allowed || found->second.source_binding > source.epoch) return std::nullopt;
     epoch = found->second.epoch;
   }
   const bool is_queued = !unsent_queries_.empty() && unsent_queries_.back() == query;
   if (!is_queued && (epoch == 0 || context_.leases.GetDeliveryExpiry(epoch) <= needed_time))
-    unsent_queries_.push_back(query);
+    unsent_queries_.push_back(*query);
   return epoch;
 }
 
@@ -113,15 +123,18 @@ void HairpinGate::SendQueries() {
 bool HairpinGate::HandleAnswer(packet::Reader body) {
   const HairpinQuery query = HairpinQuery::Read(body);
   const HairpinAnswer answer = HairpinAnswer::Read(body);
-  if (!body.is_valid()) return false;
+  if (body.is_valid()) AddAnswer(query, answer);
+  return body.is_valid();
+}
+
+void HairpinGate::AddAnswer(const HairpinQuery& query, const HairpinAnswer& answer) {
   const bool are_unused = std::exchange(answer_time_, context_.now) + kMaxDeliveryRecordAge < context_.now;
   if (are_unused || answers_.size() == kMaxAnswerCount) answers_.clear();
   // A replay repeats the query, so one without progress would never end.
   HairpinAnswer& newest = answers_[query];
-  if (answer.epoch <= newest.epoch) return true;
+  if (answer.epoch <= newest.epoch) return;
   newest = answer;
   held_.RequestReplay(query.port);
-  return true;
 }
 
 }  // namespace epochwall::datapath

@@ -4,6 +4,7 @@
 //   the gateway's verdict    it has judged the receiver's half at the sender's epoch, as for nearly every packet
 //   the receiver's verdict   its port has not changed since the sender's epoch
 //   a query                  a gateway judges both halves again, at its current epoch
+//   a later packet           of the same flow and source port has such an epoch
 //
 // The query also serves a packet that has waited until the lease for its epoch has expired.
 #pragma once
@@ -79,6 +80,7 @@ class HairpinGate {
   bool HasCommonEpoch(const InboundPacket& packet, Orientations orientations, Epoch verdict_epoch) const;
   // As RenewEpoch, but returns 0 without an answer. Queues a query unless a lease covers the result at `needed_time`.
   std::optional<Epoch> PollAnswer(const LocalPort& port, const DeliveryRecord& record, Instant needed_time);
+  void AddAnswer(const HairpinQuery& query, const HairpinAnswer& answer);
 
   Context& context_;
   const GatewaySelector& gateways_;

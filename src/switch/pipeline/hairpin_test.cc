@@ -101,6 +101,42 @@ TEST_P(HairpinTest, AllowedFlowLosesNothingWhicheverNodeLags) {
   }
 }
 
+TEST_P(HairpinTest, LaterPacketAdmitsOneThatCrossedAnEditBehindACutOffGateway) {
+  SetGatewayRelays(false);
+  fleet.Commit(1, {sender.PutRule(kIngress)});
+  const Bytes delayed = CaptureDatagram();
+  fleet.Commit(1, {vm.DeleteRule(kEgress)});
+  fleet.SendTunnel(vm.host_index, delayed);
+  SendDatagram();
+  EXPECT_EQ(CountDeliveries(), 2);
+}
+
+TEST_P(HairpinTest, DatagramThatWaitedAtItsSendersSwitchIsNoReply) {
+  fleet.Commit(1, {vm.DeleteRule(kIngress)});
+  SendFromVm(PacketBuilder(vm.GetAddress(), policy::testing::ParseAddress("203.0.113.11")).BuildUdp(2, 1));
+  fleet.Run(300ms);
+  Fleet::Host& host = fleet.GetHost(sender.host_index);
+  host.last_pause = {fleet.now() - 1s, fleet.now()};
+  host.has_unread_frames = true;
+  SendDatagram();
+  host.has_unread_frames = false;
+  EXPECT_EQ(CountDeliveries(), 0);
+  SendDatagram();  // Both VMs may open a flow to each other.
+  EXPECT_EQ(CountDeliveries(), 1);
+}
+
+TEST_P(HairpinTest, PacketThatCrossesAnEditPassesWithoutASourcePort) {
+  const Bytes bytes = CaptureDatagram();
+  const size_t gateway = fleet.FindSource(bytes) == GetTunnelAddress(kGateway) ? kGateway : kOtherGateway;
+  packet::TunnelDatagram datagram = fleet.OpenDatagram({gateway, vm.host_index, bytes});
+  // As a later fragment before cluster version 5.
+  datagram.header.hairpin_source_port = {};
+  datagram.header.flags &= ~(PacketHeader::kHairpinJudged | PacketHeader::kConnectionFlags);
+  fleet.Commit(1, {vm.DeleteRule(kEgress)});
+  fleet.SendTunnel(vm.host_index, fleet.SealDatagram(gateway, vm.host_index, datagram).bytes);
+  EXPECT_EQ(CountDeliveries(), 1);
+}
+
 TEST_P(HairpinTest, BacklogOfAKilledSwitchSurvivesAnEdit) {
   const std::array backlog{CaptureDatagram(1), CaptureDatagram(1), CaptureDatagram(2)};
   fleet.Kill(vm.host_index);

@@ -31,6 +31,8 @@ PacketDisposition ReplyOrder::PollReceivedOpen(const InboundPacket& packet) cons
       (!held_.empty() &&
        (has_held_frame(HashSource(port.udp_address)) || has_held_frame(HashSource(kEthernetSource)) ||
         has_held_frame(packet.key.hash) || HasHeldPacket(held_, port.id, Stage::kOutbound, packet.key.hash)));
+  // This host cannot tell whether the other half of a hairpin allows the opposite direction.
+  if (has_older_input && packet.header.hairpin_epoch != 0) return kInputWait;
   return has_older_input ? WaitIfReverseIsDenied(port, packet.key, packet.header.source_port, /*is_reverse_local=*/true)
                          : kForward;
 }
@@ -86,6 +88,21 @@ bool ReplyOrder::MaySendConfirmation(const LocalPort& port, const HashedKey& key
 void ReplyOrder::RecordConfirmation(const LocalPort& port, const HashedKey& key) {
   if (!HasReadTunnel(port, context_.now) || held_.HasPackets(port.id))
     UpdateTimes(port.id).confirmations[key.hash % std::tuple_size_v<Times>] = context_.now;
+}
+
+bool ReplyOrder::IsStaleExternalDatagram(const InboundPacket& packet) const {
+  const PacketHeader& header = packet.header;
+  const Slot slot =
+      context_.table.FindFlow(*packet.port->partition, packet.key, header.source_port)[EntryType::kConnection];
+  if (slot == kNoSlot) return false;
+  const Entry& entry = context_.table.GetEntry(slot);
+  if (entry.IsTcp() || packet.ip.is_icmp_error || !entry.IsInitiator()) return false;
+  // A hairpin's real reply is from a responder's entry. Two openers' datagrams may cross only without a delay.
+  const bool may_be_older = header.hairpin_epoch != 0
+                                ? header.Has(PacketHeader::kHairpinSourceOpened) && !entry.HasAny(Entry::kEstablished)
+                                : EncodeOpenTime(held_.GetArrivalTime()) - entry.GetFlowId() < header.entry_id;
+  return may_be_older &&
+         !WaitIfReverseIsDenied(*packet.port, packet.key, header.source_port, /*is_reverse_local=*/false).is_forward;
 }
 
 bool ReplyOrder::MayPrecedeFlow(const InboundPacket& packet, const Entry& entry) const {

@@ -7,6 +7,8 @@
 //   2. The switch of the stale datagram's sender then has no entry for it, and sends it without one. Such a datagram
 //      passes only by an opener's entry that was confirmed before it arrived.
 //   3. That switch sends no confirmation that could overtake the datagram. Its replies confirm the entry in order.
+//
+// An external entry needs no confirmation. So a switch or gateway marks the datagrams that have waited there instead.
 #pragma once
 
 #include <array>
@@ -15,6 +17,9 @@
 #include "switch/pipeline/shard_backlog.h"
 
 namespace epochwall::datapath {
+
+// The `flow_id` of an external entry that its VM has opened, which no other end needs: the time of the open.
+inline uint32_t EncodeOpenTime(Instant time) { return static_cast<uint32_t>(time.time_since_epoch() / 1ms); }
 
 class ReplyOrder {
  public:
@@ -32,6 +37,8 @@ class ReplyOrder {
   void RecordConfirmation(const LocalPort& port, const HashedKey& key);
   // Whether `packet` may have been sent before its sender's switch accepted the flow of `entry`.
   bool MayPrecedeFlow(const InboundPacket& packet, const Entry& entry) const;
+  // Whether a packet with kDelayed may be older than its flow, and could not open one itself.
+  bool IsStaleExternalDatagram(const InboundPacket& packet) const;
 
  private:
   // By the key's hash. A collision withholds a confirmation, or drops a datagram that has no entry, of the same port.

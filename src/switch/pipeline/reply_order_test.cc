@@ -93,6 +93,22 @@ TEST_P(ExternalReplyOrderTest, OpenFromTheVmWaitsForUnreadPackets) {
   EXPECT_TRUE(PassesInbound(flow));
 }
 
+TEST_P(ExternalReplyOrderTest, DatagramThatWaitedAtAGatewayPassesOnlyByAnOlderEntry) {
+  AddFloatingIp();
+  fleet.Commit(1, {vm.DeleteRule(kIngress)});
+  ExternalFlow older = MakeFlow(1), newer = MakeFlow(2);
+  ASSERT_TRUE(PassesOutbound(older));
+  const Instant pause_time = fleet.now();
+  fleet.Run(300ms);
+  ASSERT_TRUE(PassesOutbound(newer));
+  fleet.GetHost(kGateway).last_pause = {pause_time, fleet.now()};
+  fleet.GetHost(kGateway).has_unread_frames = true;
+  EXPECT_FALSE(PassesInbound(newer));
+  EXPECT_TRUE(PassesInbound(older));
+  fleet.GetHost(kGateway).has_unread_frames = false;
+  EXPECT_TRUE(PassesInbound(newer));
+}
+
 TEST_P(ExternalReplyOrderTest, OpenFromTheOutsideWaitsForUnreadFrames) {
   AddFloatingIp();
   fleet.Commit(1, {vm.DeleteRule(kEgress)});

@@ -96,6 +96,21 @@ TEST_F(LinkWindowTest, ManyLargeEditsOnALongLinkFenceNoTenant) {
   EXPECT_TRUE(WaitForConvergence(1300ms));
 }
 
+TEST_F(LinkWindowTest, EditsBelowTheLagSizeCrossALinkThatHasBecomeLongOnce) {
+  constexpr size_t kTenantCount = 20;
+  constexpr size_t kEditSize = 63'000;
+  StartHosts(1, 0, kTenantCount);
+  AddBytes(kTenant, 5000);  // Measures the short round trip.
+  ASSERT_TRUE(WaitForConvergence(1s));
+  LimitLink({}, 60ms);
+  network.bottleneck_byte_count = 0;
+  for (size_t index = 0; index < kTenantCount; ++index) AddBytes(kTenant + index, kEditSize);
+  const Instant start_time = now();
+  ASSERT_TRUE(WaitForConvergence(2s));
+  EXPECT_LT((now() - start_time) / 1ms, 650);
+  EXPECT_LT(network.bottleneck_byte_count, (kTenantCount + 1) * kEditSize);
+}
+
 TEST_F(LinkWindowTest, BurstOnALongLinkIsNearTcpsInitialWindow) {
   StartHosts(1, 0, 1);
   AddBytes(kTenant, 1'000'000);  // Opens the window while the link is short.

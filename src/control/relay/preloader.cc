@@ -171,8 +171,12 @@ Preloader::LaggingTenants Preloader::SelectLaggingTenants(const std::vector<Scop
   for (const ScopeChange* const change : candidates) {
     const size_t size = change->byte_count;
     // Building a large edit inside an update delays the other tenants. But transfers take a round trip each.
-    const bool skips_transfer = size < min_lag_size_ || (has_transfer && size <= kMaxInlineLagFactor * min_lag_size_ &&
-                                                         !transfers_.contains(change->scope));
+    const bool is_small = size < min_lag_size_ || (has_transfer && size <= kMaxInlineLagFactor * min_lag_size_);
+    // An update would repeat what the tenant's own transfer has sent, unless a small snapshot has replaced that.
+    const auto transfer = transfers_.find(change->scope);
+    const bool skips_transfer = transfer == transfers_.end() || transfer->second.is_built
+                                    ? is_small
+                                    : size < min_lag_size_ && size <= transfer->second.unsent.size();
     // A transfer would wait for the build of a new tenant, which may take seconds.
     const bool passes_build =
         is_building && !lagging_tenants_.contains(change->scope) && size <= budget.max_inline_size;

@@ -84,8 +84,10 @@ bool LinkWindow::HandleAck(Instant now) {
 }
 
 void LinkWindow::DecayIfUnused(Instant now, LinkTransport& transport, LinkId link) {
-  if (size_ <= kInitialBytes || now < next_decay_) return;
+  if (now < next_decay_) return;
   next_decay_ = now + kDecayDelay;
+  min_round_trip_ = Duration::max();  // The path may have become longer.
+  if (size_ <= kInitialBytes) return;
   // What slow start delivers within kMaxQueueDelay.
   const double round_trip_count =
       ToSeconds(kMaxQueueDelay) / ToSeconds(std::max<Duration>(transport.GetRoundTripTime(link), 10ms));

@@ -1,5 +1,7 @@
 #include "cli/backup/restored_catalog.h"
 
+#include <set>
+
 #include "cli/backup/catalog_rows.h"
 #include "cli/backup/restored_assignments.h"
 #include "cli/backup/restored_fleet.h"
@@ -240,12 +242,23 @@ class CatalogBuilder {
     return IsFleetCurrent() ? source : source + " They may be outdated: later epochs may have been lost." + advice;
   }
 
+  void AddRemovedNodes(const proto::RelaySet& relays) {
+    removed_nodes_.insert(relays.removed_nodes().begin(), relays.removed_nodes().end());
+  }
+  void ReadSavedRemovedNodes(const proto::RowChange& row) {
+    if (api::GetRowType(row.key()) == RowType::kRelays) AddRemovedNodes(api::ParseRow<proto::RelaySet>(row.value()));
+  }
+
   // No edit can correct a set whose majority is gone. So a recovery uses the directory's, and so does its repetition.
   void ChooseRelays() {
     const bool repeats_recovery = backup_.epoch() < record_.fleet_recovery().epoch();
     const bool keeps_relays = live_.has_relay_quorum || (IsFleetCurrent() && !repeats_recovery);
-    const proto::RelaySet relays =
+    proto::RelaySet relays =
         keeps_relays ? live_.fleet.relays.value_or(live_.configured_relays) : live_.configured_relays;
+    if (!IsForeign()) VisitBackupRows(&CatalogBuilder::ReadSavedRemovedNodes);
+    if (live_.fleet.relays) AddRemovedNodes(*live_.fleet.relays);
+    for (const proto::Relay& relay : relays.relays()) removed_nodes_.erase(relay.name());
+    relays.mutable_removed_nodes()->Assign(removed_nodes_.begin(), removed_nodes_.end());
     result_.catalog.LoadRow(MakeKey(RowType::kRelays), relays.SerializeAsString());
     std::vector<std::string> names;
     for (const proto::Relay& relay : relays.relays()) names.push_back(relay.name());
@@ -346,6 +359,7 @@ class CatalogBuilder {
   std::vector<Resource> projects_;
   std::vector<Resource> saved_hosts_and_ports_;
   std::vector<Resource> logs_;
+  std::set<std::string> removed_nodes_;
   proto::RestoreRecord record_;
 };
 

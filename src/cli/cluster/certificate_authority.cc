@@ -132,4 +132,13 @@ std::string CertificateAuthority::IssueIdentity(const CertificateSubject& subjec
   return FormatPem(raw, key.get());
 }
 
+std::optional<std::string> ReadInstanceId(const std::string& identity) {
+  const auto input = TakeOwnership(BIO_new_mem_buf(identity.data(), identity.size()), BIO_free, "allocate a buffer");
+  const std::shared_ptr<X509> certificate(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
+  if (!certificate) return std::nullopt;
+  char text[64] = "";
+  X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()), NID_serialNumber, text, sizeof text);
+  return text;
+}
+
 }  // namespace epochwall::cluster

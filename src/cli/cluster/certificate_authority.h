@@ -4,6 +4,7 @@
 #include <openssl/types.h>
 
 #include <memory>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -37,5 +38,8 @@ class CertificateAuthority {
   std::shared_ptr<X509> certificate_;
   std::shared_ptr<EVP_PKEY> key_;
 };
+
+// Returns nothing unless `identity` starts with a certificate.
+std::optional<std::string> ReadInstanceId(const std::string& identity);
 
 }  // namespace epochwall::cluster

@@ -119,8 +119,11 @@ std::vector<std::string> AddNodes(const ClusterDirectory& operator_directory, co
   std::vector<std::string> names(count);
   for (std::string& name : names) name = builder.AddNode(role, machine, host_id);
   if (host_id) {
+    // An interrupted removal may have left the previous holder's certificate.
+    fs::remove(ClusterDirectory(GetMachinePath(operator_directory, machine.name), {})
+                   .GetIdentityFile(builder.manifest().nodes(operator_directory.manifest().nodes_size())));
     RemovedNodes removed_nodes(operator_directory);
-    if (removed_nodes.GetInstanceId(*host_id).empty()) {
+    if (!removed_nodes.HasRemoval(*host_id)) {
       removed_nodes.AddNode(*host_id);  // Release 0.4.0 kept no record of the names that it removed.
     } else if (!RegistrationClient(operator_directory, BootClock::now() + timeout).RegisterRemovedNodes()) {
       throw CommandError(ExitCode::kFailure,

@@ -29,7 +29,7 @@ CertificateSubject GetSubject(const Node& node, const proto::ClusterSettings& se
   CertificateSubject subject{node.name(),
                              RunsSwitch(node) ? kSwitchRole : node.role(),
                              {"IP:" + node.address()},
-                             removed_nodes.GetInstanceId(node.name())};
+                             removed_nodes.GetInstanceId(node)};
   if (node.role() == kEtcdRole) subject.alternative_names.push_back(fmt::format("DNS:{}", etcd::kPeerCertificateName));
   if (node.role() == kEtcdRole || node.role() == kControllerRole) {
     subject.alternative_names.push_back(fmt::format("DNS:{}", etcd::kClientCertificateName));

@@ -137,8 +137,7 @@ bool RegistrationClient::RegisterHosts(const NodeList& switches) {
       host["machine"] = node->machine();
       if (accepts_labels && !node->zone().empty()) host["zone"] = node->zone();
       if (accepts_labels && !node->rack().empty()) host["rack"] = node->rack();
-    } else if (address->second != node->tunnel_address() &&
-               !RemovedNodes(directory_).GetInstanceId(node->name()).empty()) {
+    } else if (address->second != node->tunnel_address() && RemovedNodes(directory_).HasRemoval(node->name())) {
       // A disaster recovery has brought back an earlier holder of the name.
       UpdateHost(node->host_id(), {{"tunnel_address", node->tunnel_address()}, {"machine", node->machine()}});
     }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "absl/strings/str_split.h"
+#include "cli/cluster/provisioning.h"
 #include "common/atomic_file.h"
 #include "common/files.h"
 #include "common/roles.h"
@@ -30,9 +31,12 @@ void RemovedNodes::AddNode(const std::string& name) {
   WriteFileAtomically(GetFile(), text);
 }
 
-std::string RemovedNodes::GetInstanceId(const std::string& name) const {
-  const auto found = removal_counts_.find(name);
-  return FormatInstanceId(found == removal_counts_.end() ? 0 : found->second);
+std::string RemovedNodes::GetInstanceId(const Node& node) const {
+  const auto found = removal_counts_.find(node.name());
+  if (found == removal_counts_.end()) return "";
+  const std::filesystem::path file =
+      ClusterDirectory(GetMachinePath(directory_, node.machine()), {}).GetIdentityFile(node);
+  return ReadInstanceId(std::filesystem::exists(file) ? ReadFile(file) : "").value_or(FormatInstanceId(found->second));
 }
 
 std::set<std::string> RemovedNodes::ListNames() const {
@@ -53,6 +57,7 @@ std::set<std::string> RemovedNodes::ListInstanceNames() const {
     for (size_t index = 0; index < removal_count; ++index)
       names.insert(FormatInstanceName(name, FormatInstanceId(index)));
   }
+  for (const Node* node : directory_.GetNodes()) names.erase(FormatInstanceName(node->name(), GetInstanceId(*node)));
   return names;
 }
 

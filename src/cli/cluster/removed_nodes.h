@@ -18,10 +18,12 @@ class RemovedNodes {
 
   // Also writes the file.
   void AddNode(const std::string& name);
-  // Of the current or next holder of `name`.
-  std::string GetInstanceId(const std::string& name) const;
+  bool HasRemoval(const std::string& name) const { return removal_counts_.contains(name); }
+  // A node keeps the one in its certificate. The file may count a removal of that very node, if the removal was
+  // interrupted or an older copy of the directory has been unpacked over it.
+  std::string GetInstanceId(const Node& node) const;
   std::set<std::string> ListNames() const;
-  // As FormatInstanceName gives them.
+  // As FormatInstanceName gives them. Never one of a node in the manifest.
   std::set<std::string> ListInstanceNames() const;
 
  private:

@@ -45,3 +45,28 @@ def test_removed_nodes_outlast_changes_of_the_relays(start_cluster: Callable[...
     cluster.run_command("node", "remove", "relay-0")
     assert cluster.admin.call("GET", "/v1/removed-nodes") == {"removed_nodes": ["leaf-0", "relay-0"]}
     assert cluster.admin.request("POST", "/v1/removed-nodes", {"removed_nodes": ["relay-1"]}).status == 409
+
+
+def test_a_listed_node_is_not_refused_after_an_interrupted_removal(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    (cluster.directory / "secrets/removed-nodes").write_text("switch-0\nrelay-0\n")
+    for command in (["up"], ["rotate", "certificates"], ["up"]):
+        cluster.run_command(*command)
+        assert cluster.admin.call("GET", "/v1/removed-nodes") == {"removed_nodes": []}
+
+
+def test_a_disaster_recovery_keeps_the_removed_nodes(start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
+    cluster = start_cluster(1, "--leaves", 1)
+    cluster.run_command("node", "remove", "leaf-0")
+    cluster.run_command("backup", tmp_path / "backup")
+    members, controllers = cluster.get_node_names("etcd"), cluster.get_node_names("controller")
+    cluster.kill_nodes(*members, *controllers)
+    cluster.restart_nodes(*cluster.get_node_names("relay"))
+    cluster.wipe_nodes(*members)
+    for name in members:
+        (cluster.directory / "nodes" / name / "bootstrap").touch()
+    cluster.run_command("node", "start", *members)
+    cluster.run_command("restore", tmp_path / "backup")
+    cluster.start_nodes(*controllers)
+    cluster.wait_until_healthy(*controllers)
+    assert cluster.admin.call("GET", "/v1/removed-nodes") == {"removed_nodes": ["leaf-0"]}

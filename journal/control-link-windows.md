@@ -30,6 +30,16 @@ others of up to 256 KiB return in updates as acknowledgements make room, since a
 
 - **A fixed limit for a pending tenant's uncommitted edits** broke the loading from relays that lack them, which must work for any size on a fast link. The limit is now 600 ms of the measured rate.
 - **Counting all of a leaf's traffic** would let its switches' grants fill the window of an overloaded leaf, and starve their snapshots. Only bulk bytes count there.
+- **A tenant below the lag size went into an update as soon as it fitted,** although its transfer had begun. Twenty edits of 63 kB then took 1.70 MB, and once fenced two tenants at 60 ms on busy cores.
+
+## Cost
+
+`fan_out_bench` beside 0.4.0, in three alternating runs on four cores of a busy machine, shows no difference beyond its noise. `slow-machine` passed its one run without a lapse.
+
+| Median latency, ms | 0.4.0 | Now |
+| --- | --- | --- |
+| `fleet` | 3.2, 3.3, 3.5 | 2.9, 6.1, 3.5 |
+| `wide` | 3.8, 6.7, 8.2 | 4.2, 7.0, 4.9 |
 
 ## What remains
 

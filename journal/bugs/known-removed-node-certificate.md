@@ -13,7 +13,7 @@ because 0.4.0 kept no record; the names of its removed relays, leaves, gateways 
 **Rejected.** An instance ID in the host's record: it covers no relay or leaf, and no host that is not replaced. To refuse every unregistered name: new switches and relays start before they are registered.
 A field in `cluster.json`, which 0.4.0 could no longer read during an upgrade.
 
-**Two faults of the first fix,** both found by a tester. The file outlived a return to 0.4.0, so the next `up` refused a live switch; a listed node's own certificate now decides its number, and is never refused.
+**Two faults of the first fix,** found by testers (fix3-stale-removal-refuses-live-switch, also as fix4-return-revokes-running-host, and fix3-recovery-forgets-removed-nodes). The file outlived a return to 0.4.0, so the next `up` refused a live switch; a listed node's own certificate now decides its number, and is never refused.
 A disaster recovery dropped the list; a restore now stores the live one together with that of the same cluster's backup.
 
 **What remains.** etcd checks only the authority, so a stolen controller's or member's key still needs `rotate ca`; an unmodified one stops by itself. The list is stored only once the cluster version is 5,

@@ -12,6 +12,9 @@ A switch that lagged or was down had the same effect without any deletion, and `
 - A device whose name several ports have is marked in its alias, and never adopted. That covers one project's ports, and collisions that 0.4.0 stored.
 - `port attach --host` asks the API for the whole ID, which also refuses a port with a `udp_address`.
 
+**A hole in that fix,** found by another tester (a model): a VM-link port's name is not reserved, yet a switch still reported it while it was migrating, so another project could get a device
+marked as ambiguous. Switches now skip every port with a `udp_address`. A port that migrates from the VM link to a TAP device is therefore adopted only at its activation.
+
 **Rejected.** Refusing the ID at the port's creation: the simulator, the benchmark and the unit tests all number their IDs, so users' programs do too, and their VM-link ports
 cannot be confused. A name for each host: one machine can run several hosts, whose devices share a namespace. The mark alone: a lagging switch sees no ambiguity,
 and any project could keep another's VM from starting.

@@ -10,6 +10,10 @@ Its inbound limit also replaced `noqueue`, so a frame could wait in a qdisc beyo
 and installs it again after `nft flush ruleset`. It exempts other names than Nova's, and devices with an IPv4 route. The `tc` filter stays, as a second layer.
 The holder watches its device's qdisc. It makes frames bypass a new one at once, and removes it a second after its last change.
 
+**A hole in that fix,** found by another tester (a model): without `port adopt`, a flushed ruleset and then a bandwidth limit removed both layers for good. A holder that finds its `tc` filter
+gone now installs the rules at once, and the filter a second later. The adopter checks for its rules, not only their tables. Frames still pass for the milliseconds in which it reacts,
+or for the rest of that second if the flush falls in it. `test_each_filter_replaces_the_other` shows it.
+
 **Rejected.** Restoring the `tc` filter at each event leaves a window, also at every boot. nft cannot match the `-` in a name's middle. `fib saddr . iif` as the exemption
 accepts 0.0.0.0 and link-local sources. Removing the qdisc at once fails libvirt's next command, and so the VM's start. A permanent bypass drops bursts. `tcx` needs Linux 6.6.
 

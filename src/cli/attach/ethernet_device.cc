@@ -91,8 +91,11 @@ FileDescriptor SubscribeToQdiscEvents(uint32_t index) {
   return events;
 }
 
-// A frame must not wait in a qdisc after its lease has expired.
-void RemoveQdisc(const std::string& name) {
+void ConfigureQdiscs(const std::string& name) {
+  RunNetworkCommand("tc", {}, fmt::format("qdisc replace dev {} ingress", name));
+  RunNetworkCommand("tc", {}, fmt::format("filter replace dev {} ingress pref 1 handle 1 bpf da bytecode", name),
+                    kDropProgram);
+  // A frame must not wait in a qdisc after its lease has expired.
   RunNetworkCommand("tc", {}, fmt::format("qdisc replace dev {} root noqueue", name));
 }
 
@@ -136,11 +139,8 @@ void EthernetDevice::MarkAmbiguous() {
 }
 
 void EthernetDevice::Configure(uint64_t port_fingerprint, size_t queue_count) {
-  RunNetworkCommand("tc", {}, fmt::format("qdisc replace dev {} ingress", name_));
-  RunNetworkCommand("tc", {}, fmt::format("filter replace dev {} ingress pref 1 handle 1 bpf da bytecode", name_),
-                    kDropProgram);
   events_ = SubscribeToQdiscEvents(index_);
-  RemoveQdisc(name_);
+  ConfigureQdiscs(name_);
   // The machine would send its own router solicitations from a link-local address.
   if (const std::string path = fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", name_);
       std::filesystem::exists(path))
@@ -156,13 +156,17 @@ void EthernetDevice::Configure(uint64_t port_fingerprint, size_t queue_count) {
 void EthernetDevice::RestoreSettings() try {
   const Instant now = BootClock::now();
   if (DiscardEvents(events_)) {
-    const json::value link = ListNetworkObjects({}, "link show dev " + vswitch::GetBoundDeviceName(queues_[0])).at(0);
-    const bool has_qdisc = GetText(link, "qdisc") != "noqueue";
+    const std::string name = vswitch::GetBoundDeviceName(queues_[0]);
+    const bool has_qdisc = GetText(ListNetworkObjects({}, "link show dev " + name).at(0), "qdisc") != "noqueue";
     SetQdiscBypass(has_qdisc);
-    qdisc_removal_time_ = has_qdisc ? std::optional(now + kQdiscRemovalDelay) : std::nullopt;
+    const bool has_filter =
+        RunNetworkCommand("tc", {}, fmt::format("filter show dev {} ingress", name)).find(kDropProgram) !=
+        std::string::npos;
+    if (!has_filter) FilterAttachedDevices();  // A reload of the machine's firewall may have deleted the rules.
+    qdisc_removal_time_ = has_qdisc || !has_filter ? std::optional(now + kQdiscRemovalDelay) : std::nullopt;
   } else if (qdisc_removal_time_ && now >= *qdisc_removal_time_) {
     qdisc_removal_time_ = now + kQdiscRemovalDelay;
-    RemoveQdisc(vswitch::GetBoundDeviceName(queues_[0]));
+    ConfigureQdiscs(vswitch::GetBoundDeviceName(queues_[0]));
   }
 } catch (const CommandError&) {
   // The device was deleted, or the machine cannot start a process now.

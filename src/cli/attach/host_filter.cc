@@ -36,10 +36,12 @@ void ReplaceTables(std::string_view table, std::string_view condition) {
   RunNetworkCommand("nft", {}, "--numeric", script);
 }
 
-bool HasTables(std::string_view table) {
+bool HasRules(std::string_view table) {
   const std::string tables = RunNetworkCommand("nft", {}, "list tables");
   return std::ranges::all_of(kHooks, [&](const Hook& hook) {
-    return absl::StrContains(tables, fmt::format("table {} {}\n", hook.family, table));
+    return absl::StrContains(tables, fmt::format("table {} {}\n", hook.family, table)) &&
+           absl::StrContains(RunNetworkCommand("nft", {}, fmt::format("list table {} {}", hook.family, table)),
+                             " drop");
   });
 }
 
@@ -47,7 +49,7 @@ bool HasTables(std::string_view table) {
 
 void FilterAttachedDevices() {
   constexpr std::string_view kTable = "epochwall_attach";
-  if (!HasTables(kTable)) ReplaceTables(kTable, {});
+  if (!HasRules(kTable)) ReplaceTables(kTable, {});
 }
 
 TapFilter::TapFilter() : events_(SubscribeToEvents(NETLINK_NETFILTER, NFNLGRP_NFTABLES)) {}
@@ -55,7 +57,7 @@ TapFilter::TapFilter() : events_(SubscribeToEvents(NETLINK_NETFILTER, NFNLGRP_NF
 void TapFilter::Update(const std::set<uint32_t>& exempt_indexes) {
   const bool is_current = std::exchange(exempt_indexes_, std::nullopt) == exempt_indexes;
   const bool has_events = DiscardEvents(events_);
-  if (!is_current || (has_events && !HasTables(kTapTable))) {
+  if (!is_current || (has_events && !HasRules(kTapTable))) {
     std::string condition = fmt::format(R"(iifname "tap*" iifname != {{ {} }})", kDefaultTapNames);
     if (!exempt_indexes.empty()) condition += fmt::format(" iif != {{ {} }}", fmt::join(exempt_indexes, ", "));
     ReplaceTables(kTapTable, condition);

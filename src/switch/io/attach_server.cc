@@ -108,14 +108,14 @@ proto::TunStatus::PortList AttachServer::FindPorts(const proto::PortQuery& query
   proto::TunStatus::PortList list;
   const auto add_port = [&](const policy::Port* port) {
     if (port == nullptr || !IsBoundOrArriving(*port)) return;
-    const bool is_arriving = port->host->tunnel != tunnel_address_;
-    if (!is_arriving && port->udp_address != Endpoint{}) return;
+    // A VM-link port's name is not reserved, so another project may have it.
+    if (port->udp_address != Endpoint{}) return;
     proto::TunStatus::FoundPort& found = *list.add_ports();
     found.set_port(ToNumber(port->id));
     found.set_port_fingerprint(port->fingerprint);
     found.set_epoch(store_.applied_epoch());
     if (port->link) found.set_device_name(port->link->device_name);
-    found.set_is_arriving(is_arriving);
+    found.set_is_arriving(port->host->tunnel != tunnel_address_);
     found.set_has_device(ports_.ShareDevice(port->id) != nullptr);
   };
   for (const uint64_t number : query.ports()) add_port(store_.FindPort(PortId{number}));

@@ -46,7 +46,8 @@ def limit_bandwidth(device: str) -> None:
 
 
 def wait_for_tap_filter() -> None:
-    wait_until(lambda: b"epochwall_adopt" in subprocess.check_output(["nft", "list", "tables"]), "the rules exist")
+    command = ["nft", "list", "table", "inet", "epochwall_adopt"]
+    wait_until(lambda: b"drop" in subprocess.run(command, capture_output=True).stdout, "the rules exist")
 
 
 class HostSocket:
@@ -206,8 +207,9 @@ def test_only_the_devices_of_guests_are_filtered(tenant: Tenant, host_socket: Ho
         for other in (vpn_peer, routed_guest):
             wait_until(lambda: host_socket.is_reachable_from(other), f"{other.host_device} is exempt")
         assert not host_socket.is_reachable_from(early_guest)
-        subprocess.run(["nft", "flush", "ruleset"], check=True)
-        wait_for_tap_filter()
+        for target in ("ruleset", "table inet epochwall_adopt"):
+            subprocess.run(["nft", "flush", *target.split()], check=True)
+            wait_for_tap_filter()
     late_guest = boot_unbound()
     assert not host_socket.is_reachable_from(late_guest)
     arping = late_guest.run("busybox", "arping", "-c", 1, "-w", 1, "-I", "eth0", HOST_ADDRESS, check=False)
@@ -222,6 +224,25 @@ def test_a_bandwidth_limit_neither_removes_the_filter_nor_queues_frames(tenant: 
     assert not host_socket.is_reachable_from(guest)
     wait_until(lambda: "htb" not in run_tc(f"qdisc show dev {guest.host_device}"), "the qdisc is removed")
     wait_for_ping(peer, guest.address)
+
+
+def test_each_filter_replaces_the_other(tenant: Tenant, host_socket: HostSocket, attach_guest: AttachGuest) -> None:
+    guest = attach_guest(tenant, 0, [])
+    for _ in range(2):
+        subprocess.run(["nft", "flush", "ruleset"], check=True)
+        assert not host_socket.is_reachable_from(guest)
+        limit_bandwidth(guest.host_device)
+        wait_until(lambda: "bpf" in run_tc(f"filter show dev {guest.host_device} ingress"), "the filter is restored")
+        assert b"drop" in subprocess.check_output(["nft", "list", "ruleset"])
+
+
+def test_a_migrating_vm_link_port_has_no_device_name(tenant: Tenant, boot: Callable[[Json], EthernetGuest]) -> None:
+    port = create_bound_port(tenant, 0, [])
+    fields: dict[str, Any] = {"binding:profile": {"udp_address": "127.0.0.1:9", "migrating_to": "host-0"}}
+    create_bound_port(Tenant(tenant.cluster), 1, [], id=make_colliding_id(port["id"]),
+                      allowed_address_pairs=[{"ip_address": "10.0.200.1"}], **fields)
+    with run_adopter(tenant.cluster):
+        wait_for_status(tenant, boot(port).id, "ACTIVE")
 
 
 def test_a_device_whose_name_two_ports_had_joins_neither(tenant: Tenant, boot: Callable[[Json], EthernetGuest]) -> None:

@@ -34,3 +34,14 @@ waits for a step.
 - A project keeps suspended assignments on its gateways, and its hosts keep pinging them.
 - A router's edit still writes each of its floating IPs, so one with over about 8,000 gets 413. The default quota is 50.
 - Before cluster version 5, an assignment that is off loses its number as in 0.4.0.
+
+Three alternating runs beside 0.4.0, on a busy machine and with other fixes in the build, show no cost above the noise:
+
+| Benchmark | 0.4.0 | After |
+| --- | --- | --- |
+| `OpenSnatConnections`, opens a second | 172k, 140k, 148k | 135k, 142k, 141k |
+| `ForwardSnat/50000/24`, best packets a second | 3.1M, 2.9M, 3.3M | 2.6M, 2.7M, 2.6M |
+| the same, ten minutes later | 2.3M, 2.2M, 3.5M | 2.2M, 3.4M, 3.4M |
+| `CreateOrDeletePort`, without a router | 31, 22, 31 µs | 32, 22, 31 µs |
+
+That noise is about 30%. The path of an established packet is unchanged.

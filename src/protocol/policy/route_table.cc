@@ -235,8 +235,7 @@ int RouteTable::GetDisabledRouteLength(NetworkId network, const IpAddress& sourc
     if (const Router::Interface* const attached = find_interface(destination))
       length = std::max<int>(length, attached->subnet.length);
     router.VisitRoutes(destination, [&](const Router::ExtraRoute& route) {
-      if (route.destination.length > 0 ||
-          (router.FindInterface(source_address) != nullptr && router.FindInterface(route.next_hop) == nullptr))
+      if (route.destination.length > 0 || route.next_hop != source_address)
         length = std::max<int>(length, route.destination.length);
       return false;
     });

@@ -86,8 +86,7 @@ class RouteTable {
   bool HasRouteToNetwork(const Port& source, const IpAddress& source_address, const IpAddress& destination,
                          absl::FunctionRef<bool(NetworkId)> matches) const;
   // Among the routers of the source's subnet that have a disabled interface: the longest subnet or route that would
-  // lead to `destination`, or -1. A default route counts only if the source's own interface is enabled and its next
-  // hop's not.
+  // lead to `destination`, or -1. A default route does not count for its own next hop.
   int GetDisabledRouteLength(NetworkId network, const IpAddress& source_address, const IpAddress& destination) const;
   // Whether a router has `public_address`, and does not translate `private_address` of `network` to it now.
   bool SuspendsSnat(const IpAddress& public_address, NetworkId network, const IpAddress& private_address) const;

@@ -77,6 +77,11 @@ PacketDisposition CheckLease(Core& core, const InboundPacket& packet, Orientatio
   return packet.header.hairpin_epoch != 0 ? core.hairpins.CheckPacket(packet, orientations, lease) : kForward;
 }
 
+bool HasOutsideSource(Core& core, const InboundPacket& packet) {
+  const VisitCharge charge(core.context, *packet.port);
+  return IsOutsideAddress(MakeReceiverQuery(*packet.port, packet.ip.tuple.Reverse()));
+}
+
 // Only the SYN's real source knows the number of the SYN-ACK.
 bool MayBeForged(const Entry& entry, const IpPacket& ip) {
   if (!IsUnacknowledgedHandshake(entry) || ip.is_icmp_error || ip.fragment == FragmentKind::kLater ||
@@ -122,6 +127,9 @@ void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
   const bool is_open = packet.ip.IsSyn() || (connection == kNoSlot && CanOpenFlow(packet.ip));
   lease::Lease lease;
   PacketDisposition result = plan.disposition;
+  // The verdict refuses a datagram from a private address before AdmitOutsideOpen can name the reason.
+  if (is_open && result.reason == DropReason::kNoRoute && !HasOutsideSource(core_, packet))
+    result.reason = DropReason::kSpoofedSource;
   if (result.is_forward) result = CheckLease(core_, packet, plan.orientations, plan.gate_epoch, lease);
   if (result.is_forward) result = is_open ? AdmitOutsideOpen(packet, plan) : TrackExternalPacket(packet, plan, slots);
   // A packet that has used its SYN entry could not be judged again.
@@ -148,8 +156,7 @@ void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
 PacketDisposition Inbound::AdmitOutsideOpen(const InboundPacket& packet, InboundPlan& plan) {
   LocalPort& port = *packet.port;
   const PortId assignment = packet.header.source_port;
-  const VisitCharge charge(core_.context, port);
-  if (!IsOutsideAddress(MakeReceiverQuery(port, packet.ip.tuple.Reverse()))) return {DropReason::kSpoofedSource};
+  if (!HasOutsideSource(core_, packet)) return {DropReason::kSpoofedSource};
   const bool is_new = plan.flow[EntryType::kReceivedSyn] == kNoSlot && packet.ip.fragment != FragmentKind::kLater;
   const bool is_charged = is_new || !packet.ip.IsSyn();
   PacketDisposition result = is_charged ? CheckOutsideOpen(core_, port) : kForward;

@@ -25,6 +25,14 @@ proto::Change PutSnatRouter(const std::vector<InterfaceFields>& interfaces, int 
   return change;
 }
 
+proto::Change PutBlock(const Vm& vm, uint64_t number, const char* address, bool is_draining) {
+  proto::Change change = policy::testing::PutAssignment(number, vm.network, vm.address, address);
+  change.mutable_put_assignment()->set_first_l4_port(kFirstSnatPort);
+  change.mutable_put_assignment()->set_l4_port_count(1024);
+  change.mutable_put_assignment()->set_is_draining(is_draining);
+  return change;
+}
+
 TEST_P(ExternalRoutesTest, SnatConnectionResumesWithItsInterface) {
   AddBlock();
   ExternalFlow flow = MakeFlow();
@@ -58,14 +66,7 @@ TEST_P(ExternalRoutesTest, DrainingBlockGetsNoNewConnection) {
   AddBlock();
   ExternalFlow flow = MakeFlow();
   ASSERT_TRUE(ConnectOutbound(flow));
-  const auto put_block = [&](uint64_t number, const char* address, bool is_draining) {
-    proto::Change change = policy::testing::PutAssignment(number, vm.network, vm.address, address);
-    change.mutable_put_assignment()->set_first_l4_port(kFirstSnatPort);
-    change.mutable_put_assignment()->set_l4_port_count(1024);
-    change.mutable_put_assignment()->set_is_draining(is_draining);
-    return change;
-  };
-  fleet.Commit(1, {put_block(kBlock, "203.0.113.2", true), put_block(kBlock + 1, "203.0.113.3", false)});
+  fleet.Commit(1, {PutBlock(vm, kBlock, "203.0.113.2", true), PutBlock(vm, kBlock + 1, "203.0.113.3", false)});
   ExpectUnchanged(flow);
   for (uint16_t l4_port = 1; l4_port <= 20; ++l4_port) {
     ExternalFlow new_flow = MakeFlow(l4_port);
@@ -83,12 +84,35 @@ TEST_P(ExternalRoutesTest, SubnetAndRoutesOfADisabledInterfaceAreNotTheOutside) 
     EXPECT_FALSE(PassesOutbound(flow, kTcpSyn)) << peer;
     EXPECT_FALSE(PassesInbound(flow, kTcpSyn)) << peer;
   }
+  EXPECT_EQ(CountDrops(DropReason::kSpoofedSource), 2);
   ExternalFlow flow = MakeFlow(2);
   EXPECT_TRUE(ConnectOutbound(flow));
   // Nothing bypasses an appliance that is behind the interface.
   fleet.Commit(1, {PutSnatRouter(interfaces, 1, {{"0.0.0.0/0", "10.1.0.9"}})});
   flow = MakeFlow(3);
   EXPECT_FALSE(PassesOutbound(flow, kTcpSyn));
+}
+
+TEST_P(ExternalRoutesTest, DefaultRouteOfADisabledRouterStopsAllButItsNextHop) {
+  AddFloatingIp();
+  for (const std::string& next_hop : {std::string("10.0.0.9"), vm.address}) {
+    proto::Change change = policy::testing::PutRouter(41, {{vm.network, "10.0.0.253/24"}}, {{"0.0.0.0/0", next_hop}});
+    change.mutable_put_router()->mutable_disabled_interfaces()->Swap(change.mutable_put_router()->mutable_interfaces());
+    fleet.Commit(1, {change});
+    ExternalFlow flow = MakeFlow();
+    EXPECT_EQ(PassesOutbound(flow, kTcpSyn), next_hop == vm.address);
+  }
+}
+
+TEST_P(ExternalRoutesTest, TupleOfASuspendedBlockOpensAgainThroughAnotherRouter) {
+  AddBlock();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectOutbound(flow));
+  fleet.Commit(1, {PutSnatRouter({}), policy::testing::PutRouter(41, {{vm.network, "10.0.0.254/24"}}),
+                   PutBlock(vm, kBlock, "203.0.113.2", true), PutBlock(vm, kBlock + 1, "203.0.113.3", false)});
+  EXPECT_EQ(PassesOutbound(flow), !GetParam().is_tcp);
+  ASSERT_TRUE(ConnectOutbound(flow));
+  EXPECT_EQ(flow.translation.address, ParseAddress("203.0.113.3"));
 }
 
 TEST_P(ExternalRoutesUdpTest, FlowMovesToASubnetThatIsAttachedLater) {

@@ -30,8 +30,8 @@ packet::PacketBuilder MakeErrorBuilder(const LocalPort& port, const packet::Tupl
   return {route ? route->source_interface->address : tuple.destination, tuple.source};
 }
 
-// A new connection would otherwise inherit the translation of a closed one, or of an abandoned SYN, on its tuple.
-// Returns whether it has deleted an entry.
+// A new connection would otherwise inherit the translation of a closed or suspended one, or of an abandoned SYN, on its
+// tuple. Returns whether it has deleted an entry.
 bool DeleteSupersededTranslation(Core& core, const OutboundPacket& packet, const conntrack::SlotList& slots) {
   const IpPacket& ip = packet.ip;
   if (!ip.IsSyn() || ip.fragment == FragmentKind::kLater) return false;
@@ -46,10 +46,9 @@ bool DeleteSupersededTranslation(Core& core, const OutboundPacket& packet, const
   const FlowSlots flow = table.SelectFlow(slots, used_number);
   const Slot connection = flow[EntryType::kConnection];
   const Slot sent_syn = flow[EntryType::kSentSyn];
-  if (flow[EntryType::kReceivedSyn] != kNoSlot || (connection != kNoSlot && !IsClosed(table.GetEntry(connection))) ||
-      (sent_syn != kNoSlot && table.GetEntry(sent_syn).syn.sequence == ip.tcp_sequence)) {
-    return false;
-  }
+  const bool is_in_use = (connection != kNoSlot && !IsClosed(table.GetEntry(connection))) ||
+                         (sent_syn != kNoSlot && table.GetEntry(sent_syn).syn.sequence == ip.tcp_sequence);
+  if (flow[EntryType::kReceivedSyn] != kNoSlot || (is_in_use && IsCarried(*packet.port->scope, *used))) return false;
   for (const Slot slot : {sent_syn, connection}) {
     if (slot != kNoSlot) core.tracker.DeleteEntry(*packet.port, slot, CloseReason::kReplaced);
   }

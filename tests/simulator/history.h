@@ -174,12 +174,12 @@ class Timeline {
 
   // Whether `predicate` holds for any version that a host may enforce between `start` and `end`.
   template <typename Predicate>
-  bool HasEnforceableVersion(RealTime start, RealTime end, Predicate predicate) const {
+  bool HasEnforceableVersion(RealTime start, RealTime end, const Predicate& predicate) const {
     return HasVersionSince(start - kDeadline, end, predicate);
   }
   // The same for a host that has every version which was acknowledged by `sync_time`.
   template <typename Predicate>
-  bool HasVersionSince(RealTime sync_time, RealTime end, Predicate predicate) const {
+  bool HasVersionSince(RealTime sync_time, RealTime end, const Predicate& predicate) const {
     for (auto version = versions_.rbegin(); version != versions_.rend(); ++version) {
       if (version->submitted_at <= end && predicate(version->policy)) return true;
       if (version->acknowledged_at <= sync_time) break;
@@ -189,7 +189,7 @@ class Timeline {
   // The half-open ranges of epochs in which a version that is enforceable at `now` may be current, if `predicate` holds
   // for it. An unacknowledged version may have any later epoch.
   template <typename Predicate>
-  std::vector<std::pair<Epoch, Epoch>> ListEnforceableEpochs(RealTime now, Predicate predicate) const {
+  std::vector<std::pair<Epoch, Epoch>> ListEnforceableEpochs(RealTime now, const Predicate& predicate) const {
     std::vector<std::pair<Epoch, Epoch>> ranges;
     Epoch end = std::numeric_limits<Epoch>::max();
     for (auto version = versions_.rbegin(); version != versions_.rend(); ++version) {

@@ -7,11 +7,14 @@ fragment at offset 8 with a denied UDP header. All were delivered. Linux discard
 
 **Cause.** A later fragment was compared only with the header end of its ID's newest first fragment.
 
-**Fix.** A fixed boundary at 128 bytes of the fragmentable part: a first fragment whose headers end beyond it is `malformed_packet`, and a later IPv6 fragment
-that begins before it is `fragment_overlap`. IPv4 needs none, because its protocol is part of the ID and its ports cannot move.
+**Fix.** For 60 s, a receiver's reassembly time, a port remembers the furthest header end of any IPv6 first fragment, and a later fragment that begins before it is
+`fragment_overlap`. A first fragment whose headers end beyond 128 bytes is `malformed_packet`, so a sender on the outside cannot use this against others' fragments of a normal size.
+IPv4 needs none of it, because its protocol is part of the ID and its ports cannot move.
 
-**Rejected.** The largest header end among an ID's rows, as the tester proposed. Rows last 2 s, and a sender can evict them, while a receiver keeps a fragment for 60 s.
+**Tried first.** A fixed boundary of 128 bytes for every later IPv6 fragment. It needs no state, but the audit, which follows only the manual, sends smaller fragments, and lost them all.
 
-**Cost.** IPv6 datagrams whose first fragment has under 128 bytes of data no longer pass. IPv6 links carry at least 1,280 bytes, so stacks do not send them.
+**Rejected.** The largest header end among an ID's rows, as the tester proposed. Rows last 2 s, and a sender can evict them.
+
+**What remains.** A migration, or a restart more than 2 s after that first fragment, forgets the value.
 
 **Test.** `Ipv6FragmentTest.NoFragmentOverlapsThePortsOfAnEarlierFirstFragment`.

@@ -6,12 +6,13 @@
 #include <utility>
 
 #include "common/ip_protocol.h"
-#include "switch/packet/fragment_limits.h"
 
 namespace epochwall::packet {
 namespace {
 
 constexpr int kMaxExtensionHeaders = 8;
+// In a fragment's share of its datagram. It bounds what the first fragments of others can make FragmentTracker refuse.
+constexpr size_t kMaxFragmentHeaderEnd = 128;
 // RFC 792 guarantees only this much of the quoted packet's L4 header.
 constexpr size_t kQuotedTransportSize = 8;
 
@@ -209,7 +210,7 @@ bool ParseIpPacket(ByteSpan bytes, IpPacket& packet) {
   if (packet.fragment != FragmentKind::kFirst) [[likely]]
     return true;
   packet.fragment_offset = packet.payload_offset - layout.fragmentable;
-  return packet.fragment_offset <= kIpv6FragmentHeaderLimit;
+  return packet.fragment_offset <= kMaxFragmentHeaderEnd;
 }
 
 IpAddress GetSourceAddress(const IpPacket& packet) {

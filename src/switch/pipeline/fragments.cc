@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "switch/packet/fragment_limits.h"
-
 namespace epochwall::datapath {
 
 // In IPv6 the protocol is not part of a datagram's identity, and a later fragment may not even show it.
@@ -38,6 +36,12 @@ std::vector<packet::Bytes> FragmentTracker::AddFirstFragment(Instant now, const 
          fragment.fragment_size};
   conntrack::OrderStores();
   row.expiry = now + kTimeout;
+  if (id.source.family == IpFamily::kV6 && fragment.fragment_offset > packet::kUdpHeaderSize) {
+    constexpr Duration kReassemblyTimeout = 60s;  // RFC 8200.
+    max_ipv6_header_end_ =
+        std::max<uint16_t>(now < ipv6_header_expiry_ ? max_ipv6_header_end_ : 0, fragment.fragment_offset);
+    ipv6_header_expiry_ = now + kReassemblyTimeout;
+  }
   received_ranges_[&row] = {{0, fragment.fragment_size}};
 
   std::vector<packet::Bytes> released;
@@ -72,7 +76,8 @@ void FragmentTracker::AddRange(Ranges& ranges, uint16_t begin, uint16_t end) {
 }
 
 FragmentTracker::Match FragmentTracker::ResolveLaterFragment(Instant now, packet::IpPacket& fragment) {
-  if (fragment.tuple.source.family == IpFamily::kV6 && fragment.fragment_offset < packet::kIpv6FragmentHeaderLimit)
+  if (fragment.tuple.source.family == IpFamily::kV6 && now < ipv6_header_expiry_ &&
+      fragment.fragment_offset < max_ipv6_header_end_)
     return Match::kOverlapsHeaders;
   const DatagramId id = DatagramId::FromFragment(fragment);
   const auto position = std::ranges::find(datagrams_.rbegin(), datagrams_.rend(), id, &KnownDatagram::id);

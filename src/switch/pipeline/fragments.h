@@ -48,7 +48,7 @@ class FragmentTracker {
   void RestoreDatagram(Instant now, const SavedDatagram& datagram);
   std::vector<packet::ByteSpan> ListWaitingFragments() const;
   bool IsIdle(Instant now) const {
-    return waiting_.empty() && (datagrams_.empty() || datagrams_.back()->expiry <= now);
+    return waiting_.empty() && ipv6_header_expiry_ <= now && (datagrams_.empty() || datagrams_.back()->expiry <= now);
   }
   void SetBinding(Epoch binding) { rows_.SetBinding(binding); }
 
@@ -90,6 +90,10 @@ class FragmentTracker {
   // Oldest first.
   std::deque<KnownDatagram*> datagrams_;
   std::deque<WaitingFragment> waiting_;
+  // No later IPv6 fragment may begin before the end of any first one's headers that a receiver may still hold.
+  // Extension headers can move the L4 header, and a sender can evict the row that would show it.
+  uint16_t max_ipv6_header_end_ = 0;
+  Instant ipv6_header_expiry_ = Instant::min();
   // `received_size` also counts duplicates, so only these show that a datagram is whole. An inherited row has none.
   absl::flat_hash_map<const KnownDatagram*, Ranges> received_ranges_;
 };

@@ -122,9 +122,13 @@ TEST_P(Ipv6FragmentTest, NoFragmentOverlapsThePortsOfAnEarlierFirstFragment) {
   // Without the options, the headers end at offset 8.
   const std::vector<Bytes> fragments =
       packet::SplitIntoFragments(builder.BuildUdp(kClientPort, kServerPort, Bytes(2000)), 56, 7);
+  fleet.Run(30s);
   ASSERT_TRUE(Passes(client, server, fragments[0]));
   EXPECT_FALSE(Passes(client, server, fragments[15]));
   EXPECT_TRUE(Passes(client, server, fragments[16]));
+  fleet.Run(31s);
+  ASSERT_TRUE(Passes(client, server, fragments[0]));
+  EXPECT_TRUE(Passes(client, server, fragments[1]));
 }
 
 TEST_P(DatagramFragmentTest, FragmentFollowsTheLatestFirstOneWithItsIdAfterAKill) {

@@ -281,9 +281,14 @@ def test_nova_boots_migrates_and_deletes_an_instance(cloud: Cloud, cluster: Clus
                    "Nova has deleted the source's binding")
         cluster.admin.wait_until_enforced(api.get_resource("port", port["id"])["epoch"])
         # Both hosts are on this machine, where only one device can have the name.
-        run_ip("link", "delete", device)
-        create_device()
+        # The adopter gives the source's device to the destination, and then the new one.
         wait_until(lambda: nova.count_events("plugged", port["id"]) >= 2, "the port is plugged at the destination")
+        unplugged_count = nova.count_events("unplugged", port["id"])
+        run_ip("link", "delete", device)
+        wait_until(lambda: nova.count_events("unplugged", port["id"]) > unplugged_count, "the port is unplugged")
+        plugged_count = nova.count_events("plugged", port["id"])
+        create_device()
+        wait_until(lambda: nova.count_events("plugged", port["id"]) > plugged_count, "the new device is plugged")
         [port] = list_ports()
         assert (port["binding:host_id"], port["binding:profile"], port["status"]) == (destination, {}, "ACTIVE")
         unplugged_count = nova.count_events("unplugged", port["id"])

@@ -266,3 +266,25 @@ By a reader (a model) who wrote none of them.
 | Neutron's Tempest plugin | With the `qos` extension, two tests of a policy's tags were no longer skipped. They use `/v2.0/policies/ID/tags`, and tag the operator's shared policy as a project. | That path is now routed. The project still gets 403, by design, so the two are excluded and the difference is documented. |
 | `test_restore_that_fills_etcd_deletes_its_chunks` | The restore succeeded. The test relied on one chunk that exceeds the quota, but chunks are now at most 256 KiB, and etcd counts a write only at its next backend commit. | The backup has 800,000 addresses instead of 120,000, so the restore outlasts that commit. The assertions are unchanged. |
 | `ethernet_frame_fuzz` | It required the port to own every address of an announcement. Since 454ec6df, a solicitation for an unknown neighbour gives a denial, which may name any address and claims none. | Only denials are exempt. No second reader has checked this. |
+
+## The fixes for 0.5.0
+
+Independent testers (models), who had written none of these changes, judged them by reading unless a row says otherwise.
+
+| Change | Verdict |
+| --- | --- |
+| `BusyPollerTest` has an injected clock, and an exact count. | **Stricter.** |
+| The restore that fills etcd has delayed syncs. | **As strict**; also run. |
+| The edge oracle expects connections to resume after a router's toggle; the API's tests expect the numbers to stay. A UDP flow must move to a private owner. | **Stricter** or as strict. |
+| `CheckedCatalog::EndQuarantines` no longer required a record. | **Looser**; since restored. |
+| `CheckHairpin` requires one epoch for both halves, and the audit has its long pause of a worker again. | **Stricter.** The simulator still requires no hairpin packet to arrive. |
+| A dry run's numbers differ from the later write's; flow lines have a checksum; an AWS import with omissions is first refused. | **As strict** or stricter. |
+| `GetMinShardEpoch`; a hairpin's drop reason. | **As strict.** |
+| `LaggingTenantTest`'s random edits begin with 4,000 addresses. | The same assertions, but **less coverage**: no small tenant's snapshot. |
+| The model drops no held SYN-ACK and assumes no delay after a reboot; the pin model; the test of 2% loss within 200 ms. | **Stricter.** |
+| The model's liveness check allows a round trip for an override's replication. | **Looser**, and justified. |
+| The audit and the simulator excuse an open while two of its holders are unavailable. | **Looser, and not accepted:** it hides [fix5-two-dead-holders-stop-opens](bugs/fix5-two-dead-holders-stop-opens.md), and the audit's excuse also covers outages that do not overlap. Restore both with that fix. |
+| The simulator counts a deferred holder's TCP copy. | **Stricter** overall, but any SYN-ACK after a deferral excuses a lost copy. |
+| `ConnectionThatALaggingPreviousHostOpens...` connects before its partition; `RunRounds` waits for each thread. | **Less coverage.** |
+| The manual: only the sender's network and its routers' subnets and routes keep a packet inside; a flow other than TCP leaves its outside peer for a private owner. | **Narrower** promises, which the reviewer would accept. The first is a known issue. |
+| The simulator's IDs begin with the tenant; `test_device_ownership.py` replaces the test of a shared device name; the pong's flags; the Nova test awaits each plug and unplug event. | **Not reviewed.** |

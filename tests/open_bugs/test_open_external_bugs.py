@@ -4,6 +4,8 @@ from open_bug_runner import make_test
 
 test_open_bug = make_test(
     deterministic_names=[
+        "fix5-one-dead-holder-stops-address-pair",
+        "fix5-two-dead-holders-stop-opens",
         "known-floating-ip-diverts-connection",
         "known-floating-ip-tuple-in-use",
         "known-new-owner-syn-times-out",
@@ -17,6 +19,7 @@ test_open_bug = make_test(
         "edge-one-way-cut-gateway-keeps-routes",
         "edge-reset-after-fin-holds-snat-port",
         "fix1-snat-scan-drops-replies-at-restart",
+        "fix6-leaf-window-times-out-listings",
         "history-paused-gateway-reorders",
         "known-paused-gateway-worker",
         "reports-snat-growth-loses-replies",

@@ -4,12 +4,15 @@ from open_bug_runner import make_test
 
 test_open_bug = make_test(
     deterministic_names=[
+        "core-evacuated-port-needs-three-survivors",
         "core-reset-after-retransmission-keeps-entry",
     ],
     timing_dependent_names=[
         "core-503-takes-almost-8-seconds",
+        "core-deferred-port-stops-after-65536-closes",
         "core-migration-establishes-half-open-connections",
         "core-unreachable-active-controller-keeps-role",
+        "limits-lone-label-gets-all-replicas",
         "limits-many-ports-input-starved",
         "switch-restart-waits-for-paused-worker",
     ],

@@ -124,6 +124,9 @@ class Cluster:
     def get_nodes(self, *roles):
         return [node for node in self.read_manifest()["nodes"] if node["role"] in roles]
 
+    def get_names(self, *roles):
+        return [node["name"] for node in self.get_nodes(*roles)]
+
     def get_node(self, name):
         return next(node for node in self.read_manifest()["nodes"] if node["name"] == name)
 
@@ -168,6 +171,13 @@ class Cluster:
 
     def wait_until_enforced(self):
         return self.request("GET", f"/v1/epochs/{self.get_last_epoch()}?wait=enforced")
+
+    def try_edit(self, timeout_s=1.0):
+        """Returns None if an edit is acknowledged, or else the error."""
+        try:
+            self.request("POST", "/v2.0/networks", {"network": {"name": "probe"}}, timeout_s=timeout_s)
+        except ApiError as error:
+            return str(error)
 
 
 class Tenant:

@@ -63,6 +63,12 @@ def start_cluster(host_count, *up_options, release=None):
     return cluster
 
 
+def get_holders(cluster, host_id):
+    return next(
+        host["holders"] for host in cluster.admin.call("GET", "/v1/hosts")["hosts"] if host["host_id"] == host_id
+    )
+
+
 def get_drop_counts(tenant):
     return {reason: count for reason, count in tenant.api.call("GET", "/v1/drops")["counts"].items() if count}
 

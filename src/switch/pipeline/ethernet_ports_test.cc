@@ -96,5 +96,21 @@ TEST_P(EthernetPortTest, OnlyARecentAnswerToAProbeRequestsTheBinding) {
   }
 }
 
+TEST_P(EthernetPortTest, GuestThatStaysOnThePreviousHostIsNotProbed) {
+  proto::Change change = client.PutPort();
+  proto::Port& port = *change.mutable_put_port();
+  port.clear_udp_address();
+  port.set_mac_address(EncodeMacAddress(kGuestMacAddress));
+  port.set_next_host(GetHostNumber(kNextHost));
+  port.add_previous_hosts(GetHostNumber(kNextHost));
+  fleet.Commit(1, {change});
+  fleet.TakeDeliveries();
+  SendArpRequest(server.GetAddress(), kNextHost);
+  fleet.Run(3s);
+  EXPECT_TRUE(fleet.TakeDeliveries().empty());
+  SendFrame(kNextHost, EtherType::kRarp, Bytes(28));
+  EXPECT_TRUE(IsBindingRequested());
+}
+
 }  // namespace
 }  // namespace epochwall::datapath::testing

@@ -25,7 +25,7 @@ bool VmArrival::HandleFrame(PortId id, packet::ByteSpan frame) {
   if (ShowsRunningVm({*context.store.FindScope(port->tenant->id()), *port}, frame)) {
     core_.claims.HandleArrival(context.now, *port);
     context.worker->deadline = std::min(context.worker->deadline, core_.claims.GetNextDeadline());
-  } else {
+  } else if (port->previous_host != context.host) {  // There, the guest may never have left.
     SendProbesIfDue(*port);
   }
   return true;

@@ -119,6 +119,20 @@ TEST_P(LateReplicationTest, OneDeadHolderDelaysNoOpen) {
   }
 }
 
+// After a migration the port has four holders.
+TEST_P(LateReplicationTest, TwoDeadHoldersDelayNoOpenBesideTwoThatWork) {
+  if (!GetParam().is_same_host) return;
+  const std::vector<size_t> holders = ListHolders(0);
+  size_t destination = 1;
+  while (std::ranges::count(holders, destination) != 0) ++destination;
+  for (Vm* const vm : {&client, &server}) Migrate(*vm, destination);
+  fleet.Run(1s);
+  for (const size_t holder : {holders[0], holders[1]}) fleet.Kill(holder);
+  EXPECT_TRUE(Connect(1000));
+  fleet.Run(500ms);
+  EXPECT_TRUE(Connect(1001));
+}
+
 // The server's switch is wiped at once, and a second port then becomes the active owner of the client's address pair.
 TEST_P(LateReplicationTest, PinOfAnAddressPairSurvivesAWipeAtAnyTime) {
   Vm pair = client;

@@ -97,8 +97,8 @@ bool ReplicatedPort::PollLateHolders(Slot slot, Endpoint peer) {
   return false;
 }
 
-// One failed holder is not awaited, so that no single failure stops new connections. If several are late, the cause may
-// be this host's own link, which makes each of them silent now and then.
+// One failed holder is not awaited, so that no single failure stops new connections. Nor are more, beside two that
+// work. A lossy link of this host makes each holder silent now and then, which is no failure.
 ReplicatedPort::Shortfall ReplicatedPort::CountLateHolders(uint64_t version, Endpoint peer) const {
   // The port's own run may be overdue too.
   const bool is_flush_late = flush_time_ <= context_.now - Stream::kMaxTimelyDelay;
@@ -107,7 +107,7 @@ ReplicatedPort::Shortfall ReplicatedPort::CountLateHolders(uint64_t version, End
   size_t holder_count = 0;
   size_t timely_count = 0;
   size_t answering_count = 0;
-  bool has_failed_holder = false;
+  size_t failed_count = 0;
   for (const auto& [host, stream] : streams_) {
     if (!IsAmong(Holders::kUndeferred, stream) || stream.is_suspended || context_.FindTunnel(host) == peer) continue;
     ++holder_count;
@@ -117,11 +117,12 @@ ReplicatedPort::Shortfall ReplicatedPort::CountLateHolders(uint64_t version, End
     }
     answering_count += stream.IsUnreachable() ? 0 : 1;
     const bool is_other_link_lossy = CountStreams(IsLossy) > (IsLossy(stream) ? 1U : 0U);
-    has_failed_holder |= stream.IsUnreachable() ? stream.IsUnresponsive() || !is_other_link_lossy || HasStalled(stream)
-                                                : stream.IsUnresponsive() && late_count == 1;
+    failed_count += stream.IsUnreachable() ? stream.IsUnresponsive() || !is_other_link_lossy || HasStalled(stream)
+                                           : stream.IsUnresponsive() && late_count == 1;
   }
+  const size_t min_count = std::min(kHolderCount - 1, holder_count - std::min<size_t>(failed_count, 1));
   const size_t required_count =
-      std::min(peer == Endpoint{} ? kHolderCount : kHolderCount - 1, holder_count - (has_failed_holder ? 1 : 0));
+      std::min(peer == Endpoint{} ? kHolderCount : kHolderCount - 1, std::max(holder_count - failed_count, min_count));
   return {required_count - std::min(timely_count, required_count), answering_count};
 }
 

@@ -57,6 +57,7 @@ struct End {
   std::array<std::optional<TrackedCopy>, kSwitchCount> copies;
   SwitchSet listed_copies;
   SwitchSet confirmed_copies;  // Of those.
+  SwitchSet inherited_copies;  // TCP: at holders that an earlier table deferred, and so unusable without a witness.
   RealTime confirmed_copy_until = RealTime::min();
 
   bool is_retained = false;

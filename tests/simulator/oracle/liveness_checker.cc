@@ -78,18 +78,28 @@ void LivenessChecker::ObserveSend(size_t packet, const std::vector<Connection*>&
   if (alternatives.empty()) return;
   const bool may_wait = std::ranges::any_of(alternatives, &Conditions::may_wait);
   context_.world.ScheduleAfter(
-      may_wait ? kMaxDeliveryTime : kTransitTime, [this, packet, alternatives = std::move(alternatives)] {
-        const SentPacket& sent = context_.vms.record().sent[packet];
-        const auto are_met = [&](const Conditions& conditions) { return AreConditionsMet(sent, conditions); };
-        if (!std::ranges::all_of(alternatives, are_met) || !IsRouteCertain(sent, alternatives)) return;
-        const Conditions& conditions = alternatives.front();
-        required_packets_.push_back({packet, conditions.needs_admission ? "live" : "P2"});
-        restored_count_ += std::ranges::any_of(kSides, [&](Side side) {
-          const End& end = conditions.connection->ends[side];
-          return end.is_retained &&
-                 end.retained_since < replicas_.GetState(conditions.connection->ports[side]).restore_started_at;
-        });
-      });
+      may_wait ? kMaxDeliveryTime : kTransitTime,
+      [this, packet, alternatives = std::move(alternatives)] { JudgePacket(packet, alternatives); });
+}
+
+void LivenessChecker::JudgePacket(size_t packet, const std::vector<Conditions>& alternatives) {
+  const SentPacket& sent = context_.vms.record().sent[packet];
+  const auto are_met = [&](const Conditions& conditions) { return AreConditionsMet(sent, conditions); };
+  if (!std::ranges::all_of(alternatives, are_met) || !IsRouteCertain(sent, alternatives)) return;
+  const Conditions& conditions = alternatives.front();
+  // An open may wait until one holder's failure is noticed, so its conditions must hold until its deadline.
+  const Duration remaining_time = sent.time + kMaxDeliveryTime - context_.world.now();
+  if (conditions.ends[1 - sent.side].needs_timely_holders && sent.delivered_at == RealTime::max() &&
+      !std::ranges::any_of(alternatives, &Conditions::may_wait) && remaining_time > 0s) {
+    context_.world.ScheduleAfter(remaining_time, [this, packet, alternatives] { JudgePacket(packet, alternatives); });
+    return;
+  }
+  required_packets_.push_back({packet, conditions.needs_admission ? "live" : "P2"});
+  restored_count_ += std::ranges::any_of(kSides, [&](Side side) {
+    const End& end = conditions.connection->ends[side];
+    return end.is_retained &&
+           end.retained_since < replicas_.GetState(conditions.connection->ports[side]).restore_started_at;
+  });
 }
 
 std::optional<LivenessChecker::Conditions> LivenessChecker::FindTcpConditions(const SentPacket& sent,
@@ -140,7 +150,7 @@ LivenessChecker::EndCondition LivenessChecker::GetEndCondition(const SentPacket&
   if (replicas_.GetState(connection.ports[side]).restored_at > sent.time && !uses_header) {
     condition.is_restoring = true;
     if (!conditions.needs_admission && RetainsConfirmedEntry(connection, side))
-      condition.entry_sources = end.confirmed_copies;
+      condition.entry_sources = end.confirmed_copies & ~end.inherited_copies;
   }
   // An end may wait to reverse its entry, and its VM's later packets then wait too.
   Openers next_openers = is_tcp ? end.GetHandshakeOpeners() : kBothOpeners;

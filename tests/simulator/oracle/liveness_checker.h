@@ -58,6 +58,8 @@ class LivenessChecker {
     size_t packet = 0;
   };
 
+  // Makes the packet required if its conditions have held until now.
+  void JudgePacket(size_t packet, const std::vector<Conditions>& alternatives);
   bool IsRouteCertain(const SentPacket& sent, const std::vector<Conditions>& alternatives) const;
   std::optional<Conditions> FindConditions(const SentPacket& sent, const Connection& connection) const;
   std::optional<Conditions> FindTcpConditions(const SentPacket& sent, const Connection& connection) const;

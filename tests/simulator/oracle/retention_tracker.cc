@@ -328,6 +328,8 @@ void RetentionTracker::UpdateListedCopies(Connection& connection, Side side) {
     end.listed_copies[host] =
         copy && ((placement.host == host && placement.binding == copy->binding) ||
                  (placement.holders[host] && !is_void && since <= std::max(copy->binding, copy->listing)));
+    end.inherited_copies[host] = connection.protocol == Protocol::kTcp && placement.deferred_holders[host] &&
+                                 placement.host != host && placement.deferred_by[host] != writer;
     end.confirmed_copies[host] = end.listed_copies[host] && copy->is_confirmed;
   }
   end.confirmed_copy_history |= end.confirmed_copies;

@@ -52,6 +52,8 @@ class PageStore {
     Relaxed<uint32_t> entry_loss_expiry;
     Relaxed<uint32_t> upgrade_window_end;  // On `clock`. See upgrade_window.h.
     Relaxed<uint32_t> cluster_version;     // 0 unless a process has known one with an encrypted tunnel.
+    // Of the lagging tenants and their epochs after that update. 0 if none lagged, or a process had had later ones.
+    uint64_t lag_digest = 0;
   };
 
   // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if

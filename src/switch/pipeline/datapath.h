@@ -199,6 +199,7 @@ class Datapath {
   Status ReadStatus(bool counts_replicas) const;
 
   std::unique_ptr<Dispatcher> dispatcher_;
+  bool may_lack_updates_ = false;  // That a predecessor had applied.
   // As last read.
   mutable Status status_;
   mutable std::vector<DropCounts> shard_drop_counts_;

@@ -54,6 +54,31 @@ TEST_P(TenantEpochTest, LaggingTenantIsFencedAtTheDeadlineAndItsNeighbourIsNot) 
       Passes(other_client, other_server, Build(other_client, other_server, {kClientPort, kServerPort, kTcpSyn})));
 }
 
+// The leases are older than the switch's epoch, as while that is uncommitted.
+TEST_P(TenantEpochTest, RestartKeepsALaggingTenantsLeasesUnlessItsCacheIsOutdated) {
+  ASSERT_TRUE(Connect());
+  fleet.Run(100ms);
+  Fleet::Host& host = fleet.GetHost(server.host_index);
+  fleet.SetRelay(server.host_index, false);
+  const Epoch epoch = host.store.applied_epoch();
+  const auto restart_and_check_lease = [&] {
+    Restart(server.host_index);
+    host.leases.Add(fleet.now(), {epoch, fleet.now() + 1s}, lease::Grantor::kRelay);
+    return host.leases.CanAdmit(fleet.now(), epoch);
+  };
+  ApplyDelta(server.host_index, epoch + 2, {}, epoch);
+  EXPECT_TRUE(restart_and_check_lease());
+
+  ApplyDelta(server.host_index, epoch + 2, {}, epoch + 1);
+  fleet.RollBackPolicy(server.host_index, epoch);
+  policy::Deltas deltas = policy::testing::MakeDeltas(1, {});
+  deltas[0].set_max_epoch(epoch);
+  host.store.Apply(epoch + 2, deltas);
+  EXPECT_FALSE(restart_and_check_lease());
+  ApplyDelta(server.host_index, epoch + 2, {}, epoch);
+  EXPECT_FALSE(restart_and_check_lease());
+}
+
 TEST_P(TenantEpochTest, CachedCostlyVerdictEndsWithALagAtTheSameEpoch) {
   if (GetParam().is_ipv6) return;
   const std::set<size_t> hosts{client.host_index, server.host_index};

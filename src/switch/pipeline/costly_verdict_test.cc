@@ -63,6 +63,7 @@ TEST_P(CostlyVerdictTest, RouteLookupsOfDroppedPacketsAreCharged) {
   std::vector changes{client.PutPort()};
   changes[0].mutable_put_port()->add_addresses(policy::testing::ParsePrefix("192.168.0.0/16").Encode());
   std::vector<policy::testing::RouteFields> routes;
+  routes.reserve(1000);
   for (int index = 0; index < 1000; ++index)
     routes.push_back({"192.168.255.0/24", fmt::format("192.168.{}.{}", index / 200, 2 + index % 200)});
   for (uint64_t router = 500; router < 510; ++router) {

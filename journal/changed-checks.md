@@ -287,4 +287,8 @@ Independent testers (models), who had written none of these changes, judged them
 | The simulator counts a deferred holder's TCP copy. | **Stricter** overall, but any SYN-ACK after a deferral excuses a lost copy. |
 | `ConnectionThatALaggingPreviousHostOpens...` connects before its partition; `RunRounds` waits for each thread. | **Less coverage.** |
 | The manual: only the sender's network and its routers' subnets and routes keep a packet inside; a flow other than TCP leaves its outside peer for a private owner. | **Narrower** promises, which the reviewer would accept. The first is a known issue. |
-| The simulator's IDs begin with the tenant; `test_device_ownership.py` replaces the test of a shared device name; the pong's flags; the Nova test awaits each plug and unplug event. | **Not reviewed.** |
+| The simulator requires an undelivered open only if its conditions hold for 400 ms, and no restore from a holder that an earlier table deferred. | **Looser, and only partly justified.** The 400 ms apply even if no holder is late, which widens the excuse above; narrow them with that fix. The second exemption also applies while a witness is readable, so liveness does not test that such a connection resumes. |
+| The simulator's IDs begin with the tenant. | **As strict.** It avoids the new 409 `DeviceNameInUse`. |
+| `test_device_ownership.py` replaces the test of a shared device name. | **Stricter.** A collision between two projects that 0.4.0 stored is tested only by one within a project. |
+| The Nova test awaits each plug and unplug event. | **Stricter.** |
+| The pong's flags. | **Not reviewed.** |

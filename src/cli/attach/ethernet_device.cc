@@ -45,6 +45,8 @@ constexpr sock_filter kAcceptUntaggedInput[] = {
     BPF_STMT(BPF_RET | BPF_K, 0)};
 // A classic BPF program, as `tc` reads it, that returns TC_ACT_SHOT.
 constexpr char kDropProgram[] = "1,6 0 0 2";
+// As `tc` lists that program's filter, and the flow cache's program that takes its place.
+constexpr char kFilterDescription[] = "pref 1 bpf chain 0 handle 0x1 ";
 // libvirt builds a bandwidth limit with several commands, and fails to start the VM if its qdisc vanishes between them.
 constexpr Duration kQdiscRemovalDelay = 1s;
 
@@ -160,7 +162,7 @@ void EthernetDevice::RestoreSettings() try {
     const bool has_qdisc = GetText(ListNetworkObjects({}, "link show dev " + name).at(0), "qdisc") != "noqueue";
     SetQdiscBypass(has_qdisc);
     const bool has_filter =
-        RunNetworkCommand("tc", {}, fmt::format("filter show dev {} ingress", name)).find(kDropProgram) !=
+        RunNetworkCommand("tc", {}, fmt::format("filter show dev {} ingress", name)).find(kFilterDescription) !=
         std::string::npos;
     if (!has_filter) FilterAttachedDevices();  // A reload of the machine's firewall may have deleted the rules.
     qdisc_removal_time_ = has_qdisc || !has_filter ? std::optional(now + kQdiscRemovalDelay) : std::nullopt;

@@ -1,0 +1,13 @@
+# `port attach` replaced the flow cache's program with its drop filter
+
+**Found by** the end-to-end tests of the flow cache. The bug came with the restoration of a device's filters, and is in no release.
+
+**Symptom.** About a second after the cache had attached its program to a device, the kernel stopped forwarding for that port.
+
+**Cause.** The holder of a device looked for its own bytecode in the list of filters. The cache replaces that filter with a program that also drops, so the holder took the filter for missing and wrote it again.
+
+**Fix.** It looks for a BPF filter with that priority and handle.
+
+**Remaining, from reading the code.** When the holder removes a foreign root qdisc, it still writes the filter again. No test combines that with the experimental cache.
+
+**Tests.** Several in `tests/e2e/ethernet/test_flow_cache.py` failed without the fix.

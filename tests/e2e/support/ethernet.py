@@ -86,13 +86,16 @@ class EthernetGuest(NamespaceVm):
         if "-6" in options:
             wait_until(lambda: self.run("ip", "-6", "address", "show", "scope", "link", "-tentative").stdout,
                        "the guest has a link-local address")
+        lease_file = self._directory / f"leases{''.join(options)}"
         process = self.start("dhclient", "-d", "-q", *options, "--no-pid", "-sf", script, "-cf", configuration, "-lf",
-                             self._directory / f"leases{''.join(options)}", self.device)
+                             lease_file, self.device)
 
         def read_lease() -> dict[str, str] | None:
             with suppress(FileNotFoundError):
                 variables = dict(line.split("=", 1) for line in environment.read_text().splitlines())
-                if len(variables) > 1:
+                # dhclient stores a lease only after its script has run, and the next run needs it.
+                address = variables.get("new_ip_address")
+                if len(variables) > 1 and (not address or f"fixed-address {address};" in lease_file.read_text()):
                     return variables
             return None
 

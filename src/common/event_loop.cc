@@ -32,7 +32,7 @@ FileDescriptor CheckDescriptor(int descriptor, const char* operation) {
   return FileDescriptor(descriptor);
 }
 
-timespec ToTimespec(Instant time) { return {time.time_since_epoch() / 1s, (time.time_since_epoch() % 1s).count()}; }
+timespec ToTimespec(Duration time) { return {time / 1s, (time % 1s).count()}; }
 
 FileDescriptor CreateEventDescriptor() { return CheckDescriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "eventfd"); }
 
@@ -104,12 +104,16 @@ struct EventLoop::State {
 
   State() {
     // Edge-triggered, so neither is ever read.
-    for (const FileDescriptor* source : {&wake_event, &timer}) AddDescriptor(source->get(), EPOLLIN | EPOLLET, nullptr);
+    AddDescriptor(wake_event.get(), EPOLLIN | EPOLLET | EPOLLPRI, nullptr);
+    AddDescriptor(timer.get(), EPOLLIN | EPOLLET, nullptr);
   }
 
   void AddDescriptor(int descriptor, uint32_t epoll_events, DescriptorWatcher::State* watcher) const {
-    epoll_event event{epoll_events, {watcher}};
+    epoll_event event{epoll_events & ~EPOLLPRI, {watcher}};
     if (epoll_ctl(epoll.get(), EPOLL_CTL_ADD, descriptor, &event) != 0) ThrowSystemError("epoll_ctl");
+    // If this fails, the input waits for the end of the coalescing interval.
+    event.events = EPOLLIN | EPOLLET;
+    if ((epoll_events & EPOLLPRI) != 0) epoll_ctl(priority_epoll.get(), EPOLL_CTL_ADD, descriptor, &event);
   }
 
   // Returns after Stop, when `is_done`, or after a turn that began at `deadline` or later. The next call continues an
@@ -137,14 +141,12 @@ struct EventLoop::State {
     if (!timers.empty()) deadline = std::min(deadline, timers.begin()->deadline);
     bool blocks = deadline > turn_time + 1ns && !HasQueuedHandler();
     const bool sleeps = blocks && deadline <= coalescing_end_time;
-    if (sleeps) {
-      const timespec end_time = ToTimespec(deadline);
-      clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &end_time, nullptr);
-    } else if (blocks) {
-      ArmTimer(deadline);
+    if (blocks) {
+      if (!sleeps) ArmTimer(deadline);
       is_blocked = true;
       blocks = !has_remote_posts && !is_stopping;
     }
+    if (blocks && sleeps) WaitForPriorityInput(deadline);
     // A process that is continued after SIGSTOP gets EINTR, and must see its input before its timers.
     const std::span hot_lines = hot_memory.lines();
     int count = 0;
@@ -160,9 +162,16 @@ struct EventLoop::State {
     due_task_count = tasks.size();
   }
 
+  // The events are discarded, because `epoll` reports them too.
+  void WaitForPriorityInput(Instant deadline) {
+    const timespec timeout = ToTimespec(std::max(deadline - BootClock::now(), Duration::zero()));
+    if (epoll_pwait2(priority_epoll.get(), events.data(), kMaxEventCount, &timeout, nullptr) < 0 && errno != EINTR)
+      ThrowSystemError("epoll_pwait2");
+  }
+
   void ArmTimer(Instant deadline) {
     if (std::exchange(armed_deadline, deadline) == deadline) return;
-    const itimerspec setting{.it_value = ToTimespec(deadline == Instant::max() ? Instant() : deadline)};
+    const itimerspec setting{.it_value = ToTimespec(deadline == Instant::max() ? 0s : deadline.time_since_epoch())};
     timerfd_settime(timer.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
   }
 
@@ -235,6 +244,8 @@ struct EventLoop::State {
   }
 
   const FileDescriptor epoll = CheckDescriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
+  // A subset of `epoll`: the descriptors that were added with EPOLLPRI.
+  const FileDescriptor priority_epoll = CheckDescriptor(epoll_create1(EPOLL_CLOEXEC), "epoll_create1");
   const FileDescriptor timer = CheckDescriptor(timerfd_create(CLOCK_BOOTTIME, TFD_CLOEXEC), "timerfd_create");
   const FileDescriptor wake_event = CreateEventDescriptor();
   Phase phase = Phase::kDeferred;
@@ -386,6 +397,7 @@ void DescriptorWatcher::State::Register() {
 void DescriptorWatcher::State::Unregister() {
   if (!std::exchange(is_registered, false)) return;
   epoll_ctl(loop.epoll.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+  if ((events & EPOLLPRI) != 0) epoll_ctl(loop.priority_epoll.get(), EPOLL_CTL_DEL, descriptor, nullptr);
   for (epoll_event& event : loop.ready_events) {
     if (event.data.ptr == this) event.data.ptr = nullptr;
   }

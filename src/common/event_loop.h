@@ -38,7 +38,7 @@ class EventLoop {
   void HandleSignal(int signal_number, std::function<void()> handler);
   // Whether the process has ever received a signal that has a handler, which may not have run yet.
   static bool WasSignalReceived(int signal_number);
-  // While a timer is due by `end_time`, nothing else ends a wait. Input accumulates, and costs its senders no wake-up.
+  // While a timer is due by `end_time`, input wakes the loop only for watchers with EPOLLPRI. Other input accumulates.
   void CoalesceInputUntil(Instant end_time);
   // The loop prefetches `list`, and its own state, whenever it has waited.
   void SetWakeupPrefetch(PrefetchList list);

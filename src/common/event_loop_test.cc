@@ -124,6 +124,31 @@ TEST(EventLoopTest, EveryPostFromAnotherThreadWakesTheLoop) {
   }
 }
 
+TEST(EventLoopTest, OnlyPriorityInputAndPostsEndACoalescingWait) {
+  EventLoop loop;
+  const FileDescriptor packet_event(eventfd(1, EFD_NONBLOCK));
+  const FileDescriptor control_event(eventfd(0, EFD_NONBLOCK));
+  int packet_count = 0;
+  int control_count = 0;
+  const ReadWatcher packet_watcher(loop, packet_event.get(), [&] { ++packet_count; });
+  const DescriptorWatcher control_watcher(loop, control_event.get(), EPOLLIN | EPOLLPRI, [&](uint32_t) {
+    if (eventfd_t count = 0; eventfd_read(control_event.get(), &count) == 0) ++control_count;
+  });
+  const Instant end_time = BootClock::now() + 30s;
+  loop.CoalesceInputUntil(end_time + 1h);
+  loop.RunFor(20ms);
+  EXPECT_EQ(packet_count, 1);
+
+  eventfd_write(control_event.get(), 1);
+  EXPECT_TRUE(loop.RunUntil([&] { return control_count == 1; }, 30s));
+  const std::jthread poster([&] {
+    std::this_thread::sleep_for(10ms);
+    loop.Post([&] { ++control_count; });
+  });
+  EXPECT_TRUE(loop.RunUntil([&] { return control_count == 2; }, 30s));
+  EXPECT_LT(BootClock::now(), end_time);
+}
+
 TEST(EventLoopTest, StopKeepsTheRemainingHandlersForTheNextRun) {
   EventLoop loop;
   bool has_run = false;

@@ -127,8 +127,9 @@ void Stream::Accept(FileDescriptor socket, bool requires_certificate, Handler ha
   FinishHandshakeStep(asio::error::would_block, std::move(handler));
 }
 
+// Edits reach a switch on the streams that it opens, and must not wait for its coalescing interval.
 void Stream::WatchSocket() {
-  watcher_.emplace(loop_, socket_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET,
+  watcher_.emplace(loop_, socket_.get(), EPOLLIN | EPOLLOUT | EPOLLRDHUP | EPOLLET | (is_server_ ? 0U : EPOLLPRI),
                    [this](uint32_t events) { HandleEvents(events); });
 }
 

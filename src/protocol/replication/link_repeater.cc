@@ -26,12 +26,13 @@ struct LinkRepeater::Socket {
     }
     port = Endpoint::FromSocketAddress(address).port;
     setsockopt(descriptor.get(), SOL_SOCKET, SO_RCVBUF, &kReceiveBufferBytes, sizeof kReceiveBufferBytes);
-    watcher.emplace(repeater.loop_, descriptor.get(), [this, &repeater] { repeater.ReadDatagrams(*this); });
+    watcher.emplace(repeater.loop_, descriptor.get(), EPOLLIN | EPOLLPRI,
+                    [this, &repeater](uint32_t) { repeater.ReadDatagrams(*this); });
   }
 
   FileDescriptor descriptor;
   uint16_t port = 0;
-  std::optional<ReadWatcher> watcher;
+  std::optional<DescriptorWatcher> watcher;
 };
 
 LinkRepeater::LinkRepeater(EventLoop& loop, uint32_t local_address, MessageHandler handle_message)

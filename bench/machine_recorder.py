@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""Print a line of JSON each second: this machine's clock offset, and where its CPU time went. For edit_phases.py."""
+"""Print a line of JSON each second: this machine's clock offset, where its CPU time went, and the gaps in its peers'
+probes. For edit_phases.py and network_stalls.py."""
 
 import argparse
 import json
@@ -11,12 +12,10 @@ from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
 
+from path_probes import PathProbes, read_clock
+
 CPU_STATES = ("user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal")
 CLOCK_EXCHANGE_COUNT = 10
-
-
-def read_clock() -> int:
-    return time.clock_gettime_ns(time.CLOCK_BOOTTIME)
 
 
 def serve_clock(server: socket.socket) -> None:
@@ -64,7 +63,10 @@ def main() -> None:
     parser.add_argument("--reference", required=True, help="the address of the benchmark's machine, which runs one too")
     parser.add_argument("--port", type=int, default=6079, help="UDP (default: %(default)s)")
     parser.add_argument("--seconds", type=int, default=3600, help="how long to record (default: %(default)s)")
+    parser.add_argument("--probe", nargs="+", default=[], metavar="ADDRESS",
+                        help="exchange bare probes with these machines, on the UDP port below --port")
     options = parser.parse_args()
+    probes = PathProbes(options.probe, options.port - 1) if options.probe else None
     server, client = (socket.socket(type=socket.SOCK_DGRAM) for _ in range(2))
     with suppress(OSError):  # Only the reference has that address.
         server.bind((options.reference, options.port))
@@ -81,6 +83,7 @@ def main() -> None:
             for index, (value, last_value) in enumerate(zip(values, last_threads[process][1])):
                 programs[program][index] += value - last_value
         print(json.dumps({"time_ns": read_clock(), "clock": measure_clock(client), "main_threads": programs,
+                          "probe_gaps": probes.take_gaps() if probes else [],
                           "counters": {name: counters[name] - last_counters[name] for name in counters}}), flush=True)
         last_threads, last_counters = threads, counters
 

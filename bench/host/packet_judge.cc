@@ -50,6 +50,7 @@ struct Totals {
   std::map<uint32_t, uint64_t> loss_count_by_bundle;
   std::map<uint32_t, proto::TimeWindow> loss_window_by_bundle;
   std::map<uint32_t, uint64_t> underlay_loss_count_by_bundle;
+  std::map<std::pair<uint32_t, int64_t>, uint64_t> unproved_loss_counts;  // By stream and second.
   uint64_t must_deliver_count = 0;
   uint64_t must_drop_count = 0;
   uint64_t must_refuse_count = 0;
@@ -235,6 +236,7 @@ class BundleJudge {
       ++totals_.underlay_loss_count_by_bundle[bundle_.id];
       return;
     }
+    ++totals_.unproved_loss_counts[{workload::GetStreamId(bundle_.id, is_from_server), time / workload::kSecond}];
     if (expectation_.is_receiver_overflowed()) {
       ++totals_.host_overflow_loss_count;
       return;
@@ -324,6 +326,12 @@ proto::HostFindings JudgePackets(const GuestStack& stack, const proto::HostExpec
                                                   totals.late_count_by_bundle.end());
   findings.mutable_first_open_us_by_bundle()->insert(totals.first_open_by_bundle.begin(),
                                                      totals.first_open_by_bundle.end());
+  for (const auto& [key, count] : totals.unproved_loss_counts) {
+    proto::HostFindings::UnprovedLoss& loss = *findings.add_unproved_losses();
+    loss.set_stream(key.first);
+    loss.set_second(key.second);
+    loss.set_count(count);
+  }
   findings.mutable_counters()->insert({{"must_deliver", totals.must_deliver_count},
                                        {"must_drop", totals.must_drop_count},
                                        {"must_refuse", totals.must_refuse_count},

@@ -1,4 +1,4 @@
-// The report's sections "machines" and "losses": the evidence for where packets were lost.
+// The report's sections "machines", "losses" and "unproved_losses": the evidence for where packets were lost.
 //
 // Nothing here excuses a loss. A packet's way is VM, switch, network, switch, VM, and every step but the network
 // counts what it received, sent and dropped.
@@ -108,6 +108,26 @@ json::array DescribeLosses(const RunRecord& record, const LossMap& losses) {
   return entries;
 }
 
+// The times let bench/network_stalls.py compare the losses with the machines' own probes.
+json::array DescribeUnprovedLosses(const RunRecord& record) {
+  std::map<std::pair<int64_t, HostPath>, uint64_t> counts;
+  for (uint32_t sender = 0; sender < record.hosts.size(); ++sender) {
+    for (const auto& loss : record.hosts[sender].findings.unproved_losses())
+      counts[{loss.second(), record.GetPath(sender, loss.stream() / 2)}] += loss.count();
+  }
+  json::array entries;
+  for (const auto& [key, count] : counts) {
+    const auto [sender, receiver] = key.second;
+    entries.push_back({{"second", key.first},
+                       {"from", record.hosts[sender].machine},
+                       {"to", record.hosts[receiver].machine},
+                       {"from_host", sender},
+                       {"to_host", receiver},
+                       {"count", count}});
+  }
+  return entries;
+}
+
 struct MachineTotals {
   void AddHost(const HostRecord& host) {
     ++counts["host_count"];
@@ -171,6 +191,7 @@ void AddLossSections(const RunRecord& record, json::object& report) {
   const LossMap losses = CollectLosses(record);
   report["machines"] = DescribeMachines(record, losses);
   report["losses"] = DescribeLosses(record, losses);
+  report["unproved_losses"] = DescribeUnprovedLosses(record);
 }
 
 }  // namespace epochwall::bench

@@ -94,6 +94,7 @@ def test_proves_loss_in_the_underlay_across_restarts(tmp_path: Path) -> None:
     [loss] = report["losses"]
     assert 50 < packets["lost"] == packets["lost_in_underlay"] == loss["proved_count"] <= loss["tunnel_loss_count"]
     assert sum(report["strict"]["violations"].values()) == packets["lost"]
+    assert report["unproved_losses"] == []
 
 
 @needs_root
@@ -223,6 +224,7 @@ def test_fault_that_is_not_declared_violates_p2(tmp_path: Path, start_cluster: C
         report = run_bench(tmp_path, {}, "--state-dir", cluster.directory, "--start-time", start_time)
     assert injector.returncode == 0
     assert report["violations"]["P2"] > 0
+    assert sum(loss["count"] for loss in report["unproved_losses"]) == report["traffic"]["packets"]["lost"]
 
 
 def test_load_waits_for_its_start_time_file(tmp_path: Path, start_cluster: Callable[..., Cluster]) -> None:

@@ -70,6 +70,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Keeping one tenant's flood from its neighbours](tenant-queues.md)
 - [TUN ports](tun-ports.md)
 - [Wake-ups, and the order of edits and packets](wake-ups.md)
+- [Edits before packets: the scheduler and the network's queues](edits-before-packets.md)
 - [AF_XDP for the tunnel](af-xdp.md)
 - [The tunnel against RFC 8926](geneve-conformance.md)
 - [The tunnel's authentication tag](tunnel-tag.md)

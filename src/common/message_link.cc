@@ -21,6 +21,8 @@ constexpr size_t kLengthBytes = 4;
 constexpr size_t kInputBufferBytes = 16384 + kLengthBytes;  // One TLS record.
 constexpr size_t kMaxBytesPerTurn = size_t{256} << 10;
 constexpr size_t kMaxRetainedOutputBytes = 65536;
+// A larger write, such as part of a snapshot, shares the network equally with tenants' packets.
+constexpr size_t kMaxHighPriorityWriteBytes = 16384;
 constexpr Duration kHandshakeTimeout = 10s;
 // Each link has a random phase, so that the links of a reloaded node do not all reconnect at once.
 constexpr Duration kCredentialCheckInterval = 5s;
@@ -104,6 +106,7 @@ struct MessageLink::State : std::enable_shared_from_this<State> {
   void Flush() {
     if (!is_open || is_closed || !writing.empty() || queued.empty()) return;
     writing.swap(queued);
+    stream.SetPriority(writing.size() <= kMaxHighPriorityWriteBytes);
     stream.Write(writing, [self = shared_from_this()](error_code error) {
       if (error) return self->Fail(error.message());
       self->written_byte_count += self->writing.size();

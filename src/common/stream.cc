@@ -11,6 +11,7 @@
 #include <boost/asio/ssl/error.hpp>
 
 #include "common/logging.h"
+#include "common/priority.h"
 
 namespace epochwall {
 namespace {
@@ -156,6 +157,7 @@ void Stream::ContinueHandshake(Handler handler) {
   if (char byte = 0; has_hung_up_ && recv(socket_.get(), &byte, 1, MSG_PEEK) <= 0) return handler(asio::error::eof);
   is_used_by_pool_ = true;
   asio::post(*handshake_pool_, [this, handler = std::move(handler)]() mutable {
+    ResetThreadPriority();
     loop_.Post([this, error = AdvanceHandshake(), handler = std::move(handler)]() mutable {
       is_used_by_pool_ = false;
       FinishHandshakeStep(is_closed_ ? asio::error::operation_aborted : error, std::move(handler));
@@ -302,6 +304,10 @@ void Stream::Write(std::string_view data, Handler handler) {
   Step step = [this, data, handler = std::move(handler)]() mutable { Write(data, std::move(handler)); };
   if (!is_blocked) return loop_.Post(std::move(step));
   output_step_ = std::move(step);
+}
+
+void Stream::SetPriority(bool is_high) {
+  if (std::exchange(has_high_priority_, is_high) != is_high) SetSocketPriority(socket_, is_high);
 }
 
 void Stream::Close() {

@@ -43,6 +43,8 @@ class Stream {
   size_t ReadBuffered(char* data, size_t size);
   // Another thread may call this while the loop's thread waits for it.
   void Write(std::string_view data, Handler handler);
+  // As SetSocketPriority, for the segments that the kernel sends from now on.
+  void SetPriority(bool is_high);
   // Fails the pending operations.
   void Close();
 
@@ -103,6 +105,7 @@ class Stream {
   HandshakePool* handshake_pool_;
   bool is_used_by_pool_ = false;
   bool is_closed_ = false;
+  bool has_high_priority_ = false;
   bool is_server_ = false;
   bool requires_certificate_ = true;
   std::string expected_peer_address_;                       // Empty: any.

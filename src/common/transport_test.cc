@@ -62,6 +62,30 @@ TEST_F(TransportTest, LinkEchoesMessagesOfEverySizeInOrder) {
   EXPECT_TRUE(loop_.RunUntil([&] { return is_closed; }, 30s));
 }
 
+TEST_F(TransportTest, OnlySmallWritesOfALinkHaveHighPriority) {
+  std::unique_ptr<MessageLink> accepted;
+  size_t message_count = 0;
+  const MessageListener listener(loop_, tls_, kLoopback, [&](std::unique_ptr<MessageLink> link) {
+    accepted = std::move(link);
+    accepted->Start({.on_message = [&](std::string_view) { ++message_count; }});
+  });
+  const int descriptor = FileDescriptor(dup(STDERR_FILENO)).get();  // The lowest free one, which the link takes.
+  const auto link = MessageLink::Connect(loop_, tls_, INADDR_LOOPBACK, listener.GetLocalEndpoint(), {});
+  const auto get_option = [&](int level, int name) {
+    int value = -1;
+    socklen_t size = sizeof value;
+    getsockopt(descriptor, level, name, &value, &size);
+    return value;
+  };
+  for (const bool is_small : {true, false, true}) {
+    message_count = 0;
+    link->Send(std::string(is_small ? 1000 : 100'000, 'a'));
+    ASSERT_TRUE(loop_.RunUntil([&] { return message_count == 1; }, 30s));
+    EXPECT_EQ(get_option(IPPROTO_IP, IP_TOS) >> 2, is_small ? 40 : 0);
+    EXPECT_EQ(get_option(SOL_SOCKET, SO_PRIORITY), is_small ? 6 : 0);
+  }
+}
+
 TEST_F(TransportTest, ListenerRefusesAClientWithoutATrustedCertificate) {
   bool was_accepted = false;
   const MessageListener listener(loop_, tls_, kLoopback, [&](auto) { was_accepted = true; });

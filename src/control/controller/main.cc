@@ -1,4 +1,5 @@
 // epochwall-controller: serves the API and sequences edits.
+#include "common/priority.h"
 #include "control/controller/controller.h"
 #include "control/controller/fast_exit.h"
 #include "control/etcd/removed_nodes.h"
@@ -7,6 +8,7 @@ namespace epochwall::controller {
 namespace {
 
 void RunController(Daemon& daemon) {
+  RaiseProcessPriority();
   Controller controller(daemon);
   daemon.Run();
   controller.HandOver();

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "common/cpu_time.h"
+#include "common/priority.h"
 
 namespace epochwall::controller {
 
@@ -22,6 +23,10 @@ void ThreadPoolExecutor::Stop() {
 }
 
 void ThreadPoolExecutor::Run(std::function<void()> task, Callback callback) {
+  task = [work = std::move(task)] {
+    ResetThreadPriority();  // A tenant decides how long it takes.
+    work();
+  };
   if (!callback) return boost::asio::post(pool_, std::move(task));
   const auto position = callbacks_.insert(callbacks_.end(), std::move(callback));
   boost::asio::post(pool_, [this, position, task = std::move(task)]() mutable {

@@ -10,6 +10,7 @@
 #include "common/daemon.h"
 #include "common/files.h"
 #include "common/logging.h"
+#include "common/priority.h"
 #include "control/etcd/environment.h"
 #include "control/etcd/maintenance.h"
 #include "control/etcd/process.h"
@@ -58,6 +59,7 @@ FileDescriptor ForkMaintenance(const Member& member, const Arguments& arguments)
   if (!config.monitoring_address().empty()) {
     arguments.push_back("--listen-metrics-urls=http://" + config.monitoring_address());
   }
+  RaiseProcessPriority();
   ExecuteEtcd(std::move(arguments));
 }
 

@@ -3,6 +3,7 @@
 #include "common/crypto.h"
 #include "common/daemon.h"
 #include "common/logging.h"
+#include "common/priority.h"
 #include "control/relay/leaf.h"
 #include "control/relay/relay.h"
 #include "protocol/lease/timings.h"
@@ -69,6 +70,7 @@ void RunRelay(Daemon& daemon) {
                           {config.near_relays().begin(), config.near_relays().end()}},
                          TrySetRealTimePriority() ? 1 : kMaxSendThreadCount);
   }
+  RaiseProcessPriority();
   RunCore<Relay>(daemon,
                  {config.cluster_id(), config.name(), relays, GenerateRandomNumber(), {}, lease::kSwitchReconnectTime},
                  kMaxSendThreadCount);

@@ -4,6 +4,8 @@
 
 #include <array>
 
+#include "common/priority.h"
+
 namespace epochwall::replication {
 namespace {
 
@@ -26,6 +28,7 @@ struct LinkRepeater::Socket {
     }
     port = Endpoint::FromSocketAddress(address).port;
     setsockopt(descriptor.get(), SOL_SOCKET, SO_RCVBUF, &kReceiveBufferBytes, sizeof kReceiveBufferBytes);
+    SetSocketPriority(descriptor, /*is_high=*/true);
     watcher.emplace(repeater.loop_, descriptor.get(), EPOLLIN | EPOLLPRI,
                     [this, &repeater](uint32_t) { repeater.ReadDatagrams(*this); });
   }

@@ -1,6 +1,7 @@
 """`epochwall up`, `down` and `node start` on a local cluster."""
 
 import json
+import os
 import shutil
 import stat
 import subprocess
@@ -28,6 +29,18 @@ def test_manifest_gives_every_node_its_own_address_and_absolute_paths(cluster: C
         assert cluster.is_healthy(node["name"])
     assert {host["host_id"] for host in cluster.admin.call("GET", "/v1/hosts")["hosts"]} == {
         node["host_id"] for node in cluster.get_nodes("switch")}
+
+
+def test_only_the_control_plane_raises_its_scheduling_weight(cluster: Cluster) -> None:
+    inherited_value = os.getpriority(os.PRIO_PROCESS, 0)
+    is_permitted = subprocess.check_output(["nice", "-n", "-10", "nice"], stderr=subprocess.DEVNULL) == b"-10\n"
+    for node in cluster.manifest["nodes"]:
+        is_raised = is_permitted and inherited_value == 0 and node["role"] in ("etcd", "controller", "relay")
+        process_id = cluster.get_process_id(node["name"])
+        assert os.getpriority(os.PRIO_PROCESS, process_id) == (-10 if is_raised else inherited_value), node["name"]
+        # Without CAP_SYS_ADMIN the kernel limits the rate of these changes.
+        if os.geteuid() == 0 and Path("/proc/self/autogroup").exists():
+            assert Path(f"/proc/{process_id}/autogroup").read_text().split()[-1] == ("-10" if is_raised else "0")
 
 
 def test_secrets_are_only_in_private_files(cluster: Cluster) -> None:

@@ -85,6 +85,25 @@ TEST_P(LateReplicationTest, OpensWaitWhilePushesAreDelayed) {
   ExpectTimelyCopies();
 }
 
+// The client gives up while its SYN-ACK waits, and connects again from the same port.
+TEST_P(LateReplicationTest, HeldSynAcksOfAReusedTupleAllArrive) {
+  if (!GetParam().is_tcp || GetParam().is_same_host) return;
+  ASSERT_TRUE(Connect());
+  ImpairPushes(/*loss_percent=*/0, 150ms);
+  ASSERT_TRUE(Open(1000));
+  fleet.Run(500ms);
+  constexpr uint32_t kOpenCount = 3;
+  for (uint32_t index = 1; index <= kOpenCount; ++index) {
+    const uint32_t sequence = 100'000 * index;
+    ASSERT_TRUE(
+        Passes(client, server, Build(client, server, {kClientPort, kServerPort, packet::kTcpSyn, sequence, 0})));
+    ASSERT_FALSE(
+        Passes(server, client, Build(server, client, {kServerPort, kClientPort, kTcpSynAck, sequence, sequence + 1})));
+  }
+  fleet.Run(1s);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), kOpenCount);
+}
+
 TEST_P(LateReplicationTest, LostPushesAreRepeatedInTime) {
   std::set<std::pair<size_t, size_t>> links;
   LoseMessages([&](MessageType type, const TunnelSend& send) {

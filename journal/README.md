@@ -71,6 +71,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [TUN ports](tun-ports.md)
 - [Wake-ups, and the order of edits and packets](wake-ups.md)
 - [Edits before packets: the scheduler and the network's queues](edits-before-packets.md)
+- [A switch's cost at a fleet's rates](switch-cost.md)
 - [AF_XDP for the tunnel](af-xdp.md)
 - [The tunnel against RFC 8926](geneve-conformance.md)
 - [The tunnel's authentication tag](tunnel-tag.md)

@@ -9,7 +9,7 @@
 **Fix.** A bucket counts the tokens that it has no room for. A packet that has waited may use them, up to the rate times its wait, so the long-term rate is unchanged.
 `FindMinArrivalTime` gives that wait: from the hold queue, or from the start of the worker's last pause while the input of that pause is unread. The 2 s before a switch's start count as a pause.
 
-**Cost.** Each worker has a timer of 100 ms, and notices only pauses that delay it by 100 ms. For 1 s after a pause, the first batch of an idle queue also counts as backlog. A receiver may get the rate times the pause at once, which an ingress limit on another host still drops.
+**Cost.** Each worker has a timer, [which seldom fires](../switch-cost.md), and may miss a pause of under 200 ms. For 1 s after a pause, the first batch of an idle queue also counts as backlog. A receiver may get the rate times the pause at once, which an ingress limit on another host still drops.
 A limited port's packet takes one more virtual call.
 
 **Rejected.** Capping the saved tokens at each packet by its own wait: a flow that left the hold queue first took those of a later one. The time when the queue was last empty: an idle port would save an unlimited burst. Kernel timestamps: devices have none, and they cost every packet of the machine.

@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <boost/json/serialize.hpp>
 #include <boost/json/value.hpp>
-#include <thread>
 
 #include "absl/strings/str_replace.h"
 #include "cli/cluster/config_merge.h"
@@ -14,12 +13,13 @@
 #include "cli/cluster/parallel_for.h"
 #include "common/atomic_file.h"
 #include "common/config_file.h"
+#include "common/core_count.h"
 
 namespace epochwall::cluster {
 namespace {
 
-// Where switches outnumber the cores, their wake-ups cost more than this delay does. See journal/wake-ups.md.
-constexpr uint32_t kSharedCoreCoalescingMicroseconds = 2000;
+// Where switches outnumber the cores, their wake-ups cost more than this delay does. See journal/switch-cost.md.
+constexpr uint32_t kSharedCoreCoalescingMicroseconds = 4000;
 
 void AddEtcdMembers(const ClusterDirectory& directory, google::protobuf::RepeatedPtrField<proto::EtcdMember>& members) {
   for (const Node* node : directory.GetNodes(kEtcdRole)) {
@@ -168,7 +168,7 @@ void WriteNodeConfigs(const ClusterDirectory& directory, const NodeList& nodes) 
   const proto::NodeConfig common_config = BuildCommonConfig(directory);
   const size_t switch_count =
       std::ranges::count_if(directory.GetLocalNodes(), [](const Node* node) { return RunsSwitch(*node); });
-  const bool shares_cores = switch_count > std::thread::hardware_concurrency();
+  const bool shares_cores = switch_count > GetAvailableCoreCount();
   ParallelFor(nodes, [&](const Node* node) {
     proto::NodeConfig config = common_config;
     FillNodeConfig(directory, *node, config);

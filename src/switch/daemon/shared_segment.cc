@@ -198,8 +198,10 @@ void SharedSegment::RefillReserve(size_t segment_count) {
   if (reserve_end_ >= start + kMaxReserveSize || !IsPersistent() || fstatvfs(file_.get(), &status) != 0) return;
   const size_t share =
       status.f_blocks == 0 ? SIZE_MAX : status.f_blocks * status.f_frsize / kReserveDivisor / segment_count;
-  const size_t size = std::min({kMaxReserveSize, share / kPageSize * kPageSize, max_size_ - start});
-  if (CallFallocate(file_, FALLOC_FL_KEEP_SIZE, kHeaderSize + start, size)) reserve_end_ = start + size;
+  const size_t end = start + std::min({kMaxReserveSize, share / kPageSize * kPageSize, max_size_ - start});
+  // The kernel visits each page of the range, also those that it has.
+  const size_t offset = std::max(start, reserve_end_.load());
+  if (offset < end && CallFallocate(file_, FALLOC_FL_KEEP_SIZE, kHeaderSize + offset, end - offset)) reserve_end_ = end;
 }
 
 void SharedSegment::Release(size_t offset, size_t size) {

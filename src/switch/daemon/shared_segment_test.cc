@@ -235,6 +235,18 @@ TEST_F(SharedSegmentTest, AllocationDoesNotHideATruncation) {
   EXPECT_EQ(fs::file_size(path_), kPageSize);
 }
 
+TEST_F(SharedSegmentTest, EachRefillRestoresTheWholeReserve) {
+  SharedSegment segment = Open(token_path_, 1024 * kPageSize);
+  segment.RefillReserve(/*segment_count=*/1);
+  const size_t spare_size = GetAllocatedSize() - segment.GetBytes().size();
+  ASSERT_GE(spare_size, size_t{1} << 20);
+  for (const size_t page_count : {0, 1, 7, 300, 1}) {
+    ASSERT_TRUE(page_count == 0 || segment.Allocate(segment.GetBytes().size(), page_count * kPageSize));
+    segment.RefillReserve(/*segment_count=*/1);
+    EXPECT_EQ(GetAllocatedSize() - segment.GetBytes().size(), spare_size) << page_count;
+  }
+}
+
 TEST_F(SharedSegmentTest, SignalsDoNotFailAnAllocation) {
   constexpr size_t kSize = 32 << 20;
   SharedSegment segment = Open(token_path_, kSize);

@@ -26,7 +26,8 @@ std::vector<packet::TunnelKey> ReadTunnelKeys(const proto::SwitchConfig& config)
 // Waking the storage thread for every edit would double the wake-ups that an edit causes across the fleet. It is woken
 // by the first poll after this delay instead, at the latest by a lease renewal.
 constexpr Duration kStorageDelay = 100ms;
-constexpr Duration kSegmentCheckInterval = 1s;
+// Likewise checked by a poll, so that five renewal intervals end it.
+constexpr Duration kSegmentCheckInterval = 900ms;
 // Longer than a compaction.
 constexpr Duration kMaxCacheStallTime = 10s;
 // Well below the timeouts of the messages between switches, which wait too.
@@ -133,7 +134,6 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
       keeper_(daemon.loop(), MakeKeeperOptions()),
       cache_file_(GetStatePath(daemon, "policy")),
       links_(daemon.loop(), daemon.tls(), daemon.local_address()),
-      segment_check_timer_(daemon.loop()),
       poll_timer_(daemon.loop()) {
   if (arguments.make_extension) extension_ = arguments.make_extension(daemon, options_.datapath);
   links_.EnableDatagrams(/*is_switch_or_leaf=*/true);
@@ -165,7 +165,6 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
   RegisterMonitoring();
   links_.Start(*this);
   MaintainSegment();
-  segment_check_timer_.StartPeriodic(kSegmentCheckInterval, [this] { MaintainSegment(); });
   if (arguments.takes_over) FinishTakeover(arguments.pid_file);
 }
 
@@ -252,6 +251,7 @@ void SwitchDaemon::RecreateSegmentIfLost() {
 }
 
 void SwitchDaemon::MaintainSegment() {
+  segment_check_time_ = BootClock::now() + kSegmentCheckInterval;
   RecreateSegmentIfLost();
   segment_->RefillReserve(std::max(daemon_.config().switch_().switches_on_machine(), 1U));
 }
@@ -351,12 +351,15 @@ Instant SwitchDaemon::Poll(Instant now) {
     storage_wake_time_ = Instant::max();
     storage_thread_->Wake();
   }
+  if (now >= segment_check_time_) MaintainSegment();
   return Instant::max();
 }
 
-// A timer that is set too early stays: polling early is harmless, and cheaper than rearming after every pass.
+// Postponing the timer saves a wake-up, such as the retransmission of a push that has been acknowledged. With worker
+// threads it stays early: one of them may have compared its deadline with `poll_deadline_` since `deadline` was read.
 void SwitchDaemon::SchedulePoll(Instant deadline) {
-  if (deadline >= poll_deadline_.load()) return;
+  const Instant old_deadline = poll_deadline_.load();
+  if (deadline == old_deadline || (deadline > old_deadline && options_.datapath.GetThreadCount() > 1)) return;
   poll_deadline_ = deadline;
   poll_timer_.StartAt(std::max(deadline, Instant()), [this] {
     poll_deadline_ = Instant::max();

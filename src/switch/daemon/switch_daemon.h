@@ -108,7 +108,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   std::optional<HandoverClient> handover_client_;  // Until the predecessor has exited.
   std::vector<packet::TunnelKey> reloaded_keys_;
   uint64_t keys_fingerprint_ = 0;
-  Timer segment_check_timer_;
+  Instant segment_check_time_{};
   bool is_offered_segment_current_ = false;
   Timer poll_timer_;
   std::atomic<Instant> poll_deadline_ = Instant::max();

@@ -32,7 +32,14 @@ IoWorker::IoWorker(EventLoop& loop, size_t index, const Shared& shared, PacketPr
       poll_timer_(loop),
       busy_poller_(loop, shared.busy_poll_time, shared.polls_adaptively),
       tun_reader_(loop, MakeTunHandlers()) {
-  pause_timer_.StartPeriodic(PauseDetector::kTickInterval, [this] { pauses_.Tick(BootClock::now()); });
+  StartPauseTimer();
+}
+
+void IoWorker::StartPauseTimer() {
+  pause_timer_.StartAt(pauses_.GetDeadline(), [this] {
+    pauses_.Tick(BootClock::now());
+    StartPauseTimer();
+  });
 }
 
 TunReader::Handlers IoWorker::MakeTunHandlers() {
@@ -78,7 +85,9 @@ Instant IoWorker::RunChargedSend(Instant start_time, Send send) {
 }
 
 Instant IoWorker::Flush() {
-  return RunChargedSend(BootClock::now(), [&] {
+  const Instant now = BootClock::now();
+  if (pauses_.Tick(now)) StartPauseTimer();
+  return RunChargedSend(now, [&] {
     vm_output_.Flush();
     tunnel_output_.FlushPromptQueue();
   });
@@ -116,6 +125,7 @@ void IoWorker::ListHotMemory(PrefetchList& list) const {
   tunnel_reader_.ListHotMemory(list);
   vm_link_reader_.ListHotMemory(list);
   list.AddBuffers(datagrams_);
+  list.AddObjects(pauses_);
   processor_.ListHotMemory(list);
   vm_output_.ListHotMemory(list);
   tunnel_output_.ListHotMemory(list);
@@ -142,6 +152,7 @@ void IoWorker::RunPass() {
     now = RunChargedSend(now, [&] { SendReserved(); });
     tun_reader_.MoveQueues();
   }
+  if (pauses_.Tick(now)) StartPauseTimer();
   if (on_pass_end_) on_pass_end_();
   processor_.FinishPass();
   is_in_pass_ = false;

@@ -77,6 +77,7 @@ class IoWorker final : public datapath::Output {
   TunReader::Handlers MakeTunHandlers();
   // `source` is readable, and not yet added.
   void AddSource(TenantId account, PacketSource source);
+  void StartPauseTimer();
   void SchedulePass();
   void RunPass();
   // These three take the current time and return it.

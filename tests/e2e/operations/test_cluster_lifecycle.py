@@ -143,6 +143,19 @@ def test_failed_first_start_leaves_no_process(adopt_cluster: Callable[[Path], Cl
     assert cluster.run_command("node", "list").stdout.count("stopped") == len(cluster.manifest["nodes"])
 
 
+def test_switches_coalesce_if_they_outnumber_the_allowed_cores(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    config_file = Path(cluster.get_node("switch-0")["config_file"])
+    cores = os.sched_getaffinity(0)
+    assert ("coalescing_microseconds" in config_file.read_text()) == (len(cores) < 2)
+    os.sched_setaffinity(0, {min(cores)})
+    try:
+        cluster.start()
+    finally:
+        os.sched_setaffinity(0, cores)
+    assert json.loads(config_file.read_text())["switch"]["coalescing_microseconds"] > 0
+
+
 def test_edited_settings_survive_restart_and_up(start_cluster: Callable[..., Cluster]) -> None:
     def read_config(name: str) -> Json:
         return json.loads(Path(cluster.get_node(name)["config_file"]).read_text())

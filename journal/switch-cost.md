@@ -1,0 +1,53 @@
+# A switch's cost at a fleet's rates
+
+The switches of `fleet-2000` took 17.1 cores with 0.4.0, against 14.4 with 0.3.0, and the tenants' packets alone need 7.7. Those of `machines-2000-full` took 171.
+
+**Method.** Both workloads were scaled down at the same load for each host: *low* is `fleet-2000` on 70 to 100 hosts, and *full* is `machines-2000-full` on 8 to 16. The variants ran at once on the same three or four
+cores of a busy virtual machine (Emerald Rapids), so only ratios count.
+
+## Where the time went
+
+One switch of 0.4.0, in each second:
+
+| Cause | Low: wake-ups | Low: CPU time | Full: datagrams sent |
+| --- | --- | --- | --- |
+| tenants' packets | 32 | 45% | 2,411 |
+| pushes, probes and their acknowledgements | 16 | 19% | 104 |
+| peers' counters | 5.7 | 7% | 4 |
+| renewals, grants and updates | 10.7 | 21% | 11 |
+| timers without output | 7.7 | 7% | |
+| all | 72 | 6.7 ms | 2,540, in 71 ms |
+
+The fixes for 0.5.0 had added 10 wake-ups, all from the timer of [the pause detector](bugs/known-qos-drops-backlog.md).
+
+## Low load
+
+The single figures are from halves of one cluster that swapped a flag every second, with 0.4.0.
+
+| Change | CPU time | Limit of the change |
+| --- | --- | --- |
+| The pause detector ticks when the thread is awake anyway. Its timer fires only after 90 to 130 ms without a wake-up. | not timed alone | It still finds every pause of 200 ms. |
+| The poll timer is postponed when its reason has ended, such as the retransmission of an acknowledged push. | -1.3% | Only with one worker: another thread may have compared its deadline with the old one. |
+| The ports are polled together once a second, and so share the probes of their sockets. The segment's reserve allocates only its new pages, in a poll that happens anyway. | -1.8% | The first attempt refilled after 256 KiB, which would have lowered the reserve. |
+| A holder is not probed while it answers other ports. | 2 to 3 fewer datagrams | The longest time without a request stays 2 s. |
+| A port pushes early at 512 changes, and at [64](packet-costs.md#handshakes) only once the switch has 1,024 in one flush. | -3% of a set-up | |
+| Idle sessions keep their keys for 10 minutes. | 0.8 fewer derivations of 60 us; 2.6 by a model of 2,000 hosts | 2,048 keys of about 1 KiB |
+
+**A failed attempt** counted the probe's interval from any answer, the port's own included. At a round trip of 800 ms the probes then drifted, and one was outstanding when `SlowUnderlayTest` reversed a flow. Only a later request of another port
+postpones a probe now.
+
+**No gain:** pushing the first change at once (12% more pushes), a flush after 100 ms, and no prefetch after a timer. Without any prefetch the CPU time rises by 3.3%.
+
+## Full load: the coalescing interval
+
+Of a switch's 513 wake-ups, 490 are its poll. An edit now ends that wait, so only packets pay for a longer one.
+
+| Interval | CPU time, ms a second | Forwarding through two switches, p50 / p99 ms |
+| --- | --- | --- |
+| 2 ms | 63.8 | 2.6 / 6.1 |
+| 4 ms, chosen | 51.1 | 4.6 / 9.2 |
+
+That is -20% with 8 hosts, and was -15% with 16. It applies only where switches outnumber the cores, and to a switch that would wake 500 times a second. `up` had counted the machine's cores and not those of its affinity or quota, so 16 switches
+confined to four cores did not coalesce, and took 99 ms against 71.
+
+One source socket for all tenants would save 3.3%, but a tenant's source port is what isolates it in the receiver's queues.

@@ -23,14 +23,15 @@ test: unit-test e2e-test
 
 unit-test: build
 	@tools/install_packages.sh test
-	ctest --test-dir $(BUILD_DIR) --parallel $(JOBS) --output-on-failure --timeout 1500
+	ctest --test-dir $(BUILD_DIR) --parallel $(JOBS) --output-on-failure --timeout 1500 $(CTEST_FLAGS)
 
 e2e-test: build
 	@tools/install_packages.sh test
 	@tools/install_clients.sh
 	@tools/fetch_openstack.sh
 	@tools/build_guest.sh
-	EPOCHWALL_BUILD_DIR=$(BUILD_DIR) $(PYTHON) -m pytest --numprocesses $(E2E_JOBS) --dist loadfile $(PYTEST_FLAGS)
+	EPOCHWALL_BUILD_DIR=$(BUILD_DIR) $(PYTHON) -m pytest --numprocesses $(E2E_JOBS) -p tests.xdist_scheduler \
+	  $(PYTEST_FLAGS)
 
 # The packages come first, because CMake leaves out a component whose libraries are missing.
 lint:

@@ -23,6 +23,9 @@ from support.vm import Tenant  # noqa: E402
 from support.waiting import wait_until  # noqa: E402
 
 SANITIZER_REPORT = re.compile("Sanitizer:|runtime error:")
+# etcd 3.4 can panic while it shuts down after its removal, when nothing needs it: journal/control-plane-membership.md.
+REMOVED_MEMBER_PANIC = re.compile("(has been permanently removed from the cluster.*?)^panic: runtime error:",
+                                  re.DOTALL | re.MULTILINE)
 
 _live_clusters: list[Cluster] = []
 
@@ -37,7 +40,7 @@ def manage_cluster(cluster: Cluster) -> Iterator[Cluster]:
         _live_clusters.remove(cluster)
         cluster.destroy()
         for log in cluster.directory.glob("logs/*.log"):
-            text = log.read_text(errors="replace")
+            text = REMOVED_MEMBER_PANIC.sub(r"\1", log.read_text(errors="replace"), count=1)
             if report := SANITIZER_REPORT.search(text):
                 pytest.fail(f"{log.name}:\n{text[report.start():][:6000]}")
 
@@ -193,4 +196,5 @@ def pytest_runtest_makereport() -> Generator[None, Any, None]:
     report = (yield).get_result()
     if report.failed:
         for live_cluster in _live_clusters:
-            report.sections.append((f"logs in {live_cluster.directory}", live_cluster.format_log_tails()))
+            # A JUnit report includes only sections whose title starts with "Captured log".
+            report.sections.append((f"Captured logs in {live_cluster.directory}", live_cluster.format_log_tails()))

@@ -60,3 +60,12 @@ headers declare, spread over many types. `-O1` saved at most 13%. Neither was ke
 Lint had grown to about 450 of a run's 1,100 core-minutes. Version 19 runs every matcher over Boost, protobuf and the standard library, and then discards the findings;
 version 22 skips system headers. Two typical files took 12.5 s instead of 42.5, and all files take 72 core-minutes. Debian 12 lacks it, so it comes from conda-forge. Six of its new `bugprone` checks are off,
 because they flag only intended code: `Enum{}` for "none", unions that a flag selects, constant seeds and `system` in tests, a checked `sscanf`, and tables of static storage duration.
+
+## Tests that failed by chance
+
+- `test_a_preload_finishes_at_200_kilobits` showed [a bug](bugs/relays-slow-preload-moves-needlessly.md).
+- `test_connections_of_one_vm_use_every_worker` judged one sample of about 0.3 s. The switch moves a device's queue off a worker whose batches take long, as they do when it is preempted: 2 to 4 moves a second
+  on busy cores. That worker then sent only acknowledgements, in 1 of 72 samples, and in 6 of 72 with 0.4.0. This is the intended behaviour, so the test now takes up to eight samples from new attachments, and requires 5% instead of 2.5%.
+- The fixtures took Go's `panic: runtime error:` for a report of UBSan. They now ignore it in one case: after an etcd member has logged [its own removal](control-plane-membership.md).
+
+The scripts of open bugs ran last, and one worker had all 20 of a file. They are now shared out one by one. The gain has not been measured.

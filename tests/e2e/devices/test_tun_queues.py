@@ -1,5 +1,6 @@
 """TUN devices with a queue for each worker."""
 
+import itertools
 import json
 import operator
 import shutil
@@ -73,17 +74,27 @@ def test_connections_of_one_vm_use_every_worker(cluster: Cluster, vms: list[Name
         return [metrics[f'epochwall_switch_worker_packets_total{{worker="{index + 1}"}}']
                 for index in range(WORKER_COUNT)]
 
-    client, server = vms
-    assert read_tun_settings(client)["numqueues"] == WORKER_COUNT
-    assert read_tun_settings(client)["user"] == "root"
-    for port, address in enumerate((server.address, server.address6), 5201):
+    def is_spread_over_workers(address: str) -> bool:
+        """The switch moves a queue off a worker that was preempted, so each sample starts from a new attachment."""
+        reattach_vm(cluster, client)
+        port = next(ports)
         earlier_counts = list_packet_counts()
-        server.start_server(port, "iperf3", "--server", "--port", port)
+        receiver = server.start_server(port, "iperf3", "--server", "--port", port)
         sender = client.start("iperf3", "--client", address, "--port", port, "--parallel", 64, "--time", 0,
                               "--interval", 0)
         wait_until(lambda: sum(list_packet_counts()) > sum(earlier_counts) + 400_000, f"{address} receives segments")
+        counts = list(map(operator.sub, list_packet_counts(), earlier_counts))
         sender.kill()
-        assert min(map(operator.sub, list_packet_counts(), earlier_counts)) > 10_000
+        receiver.kill()
+        print(address, counts)
+        return min(counts) > sum(counts) / 20
+
+    client, server = vms
+    ports = itertools.count(5201)
+    assert read_tun_settings(client)["numqueues"] == WORKER_COUNT
+    assert read_tun_settings(client)["user"] == "root"
+    for address in (server.address, server.address6):
+        assert any(is_spread_over_workers(address) for _ in range(8)), "a worker sent under 5% in each of 8 samples"
 
 
 def test_fragments_keep_their_order_among_whole_datagrams(cluster: Cluster, vms: list[NamespaceVm]) -> None:

@@ -38,11 +38,11 @@ def check():
 
             assert poll_until(is_reachable, 20)
             cluster.wait_until_replicated()
-            time.sleep(3)
-            status = run_logged(cluster, "status", check=False).stdout
+            claim = "zone-0: 2 hosts; its loss can be survived"
+            is_claimed = poll_until(lambda: claim in run_logged(cluster, "status", check=False).stdout, 30)
             cluster.kill_nodes(*(node["name"] for node in cluster.manifest["nodes"] if node.get("zone") == "zone-0"))
             time.sleep(3)
-            if "zone-0: 2 hosts; its loss can be survived" in status and not poll_until(is_reachable, 10):
+            if is_claimed and not poll_until(is_reachable, 10):
                 return (
                     "`status` said that the loss of zone-0 can be survived; a floating IP in zone-1 is now unreachable"
                 )

@@ -8,6 +8,6 @@
 
 **Fix.** It looks for a BPF filter with that priority and handle.
 
-**Remaining, from reading the code.** When the holder removes a foreign root qdisc, it still writes the filter again. No test combines that with the experimental cache.
+**A twin, found by reading.** The holder also wrote the filter again when it removed a foreign root qdisc. It now does so only if the filter is missing.
 
-**Tests.** Several in `tests/e2e/ethernet/test_flow_cache.py` failed without the fix.
+**Tests.** Several in `tests/e2e/ethernet/test_flow_cache.py` failed without the fix. For the twin, `test_removal_of_a_foreign_root_qdisc_keeps_the_program`.

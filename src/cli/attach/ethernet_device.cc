@@ -93,11 +93,19 @@ FileDescriptor SubscribeToQdiscEvents(uint32_t index) {
   return events;
 }
 
-void ConfigureQdiscs(const std::string& name) {
+bool HasDropFilter(const std::string& name) {
+  return RunNetworkCommand("tc", {}, fmt::format("filter show dev {} ingress", name)).find(kFilterDescription) !=
+         std::string::npos;
+}
+
+void PutDropFilter(const std::string& name) {
   RunNetworkCommand("tc", {}, fmt::format("qdisc replace dev {} ingress", name));
   RunNetworkCommand("tc", {}, fmt::format("filter replace dev {} ingress pref 1 handle 1 bpf da bytecode", name),
                     kDropProgram);
-  // A frame must not wait in a qdisc after its lease has expired.
+}
+
+// A frame must not wait in a qdisc after its lease has expired.
+void RemoveRootQdisc(const std::string& name) {
   RunNetworkCommand("tc", {}, fmt::format("qdisc replace dev {} root noqueue", name));
 }
 
@@ -142,7 +150,8 @@ void EthernetDevice::MarkAmbiguous() {
 
 void EthernetDevice::Configure(uint64_t port_fingerprint, size_t queue_count) {
   events_ = SubscribeToQdiscEvents(index_);
-  ConfigureQdiscs(name_);
+  PutDropFilter(name_);
+  RemoveRootQdisc(name_);
   // The machine would send its own router solicitations from a link-local address.
   if (const std::string path = fmt::format("/proc/sys/net/ipv6/conf/{}/disable_ipv6", name_);
       std::filesystem::exists(path))
@@ -161,14 +170,14 @@ void EthernetDevice::RestoreSettings() try {
     const std::string name = vswitch::GetBoundDeviceName(queues_[0]);
     const bool has_qdisc = GetText(ListNetworkObjects({}, "link show dev " + name).at(0), "qdisc") != "noqueue";
     SetQdiscBypass(has_qdisc);
-    const bool has_filter =
-        RunNetworkCommand("tc", {}, fmt::format("filter show dev {} ingress", name)).find(kFilterDescription) !=
-        std::string::npos;
+    const bool has_filter = HasDropFilter(name);
     if (!has_filter) FilterAttachedDevices();  // A reload of the machine's firewall may have deleted the rules.
     qdisc_removal_time_ = has_qdisc || !has_filter ? std::optional(now + kQdiscRemovalDelay) : std::nullopt;
   } else if (qdisc_removal_time_ && now >= *qdisc_removal_time_) {
     qdisc_removal_time_ = now + kQdiscRemovalDelay;
-    ConfigureQdiscs(vswitch::GetBoundDeviceName(queues_[0]));
+    const std::string name = vswitch::GetBoundDeviceName(queues_[0]);
+    if (!HasDropFilter(name)) PutDropFilter(name);
+    RemoveRootQdisc(name);
   }
 } catch (const CommandError&) {
   // The device was deleted, or the machine cannot start a process now.

@@ -4,6 +4,7 @@ import json
 import os
 import signal
 import socket
+import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
@@ -97,6 +98,17 @@ def pair(private_network: PrivateNetwork, cached_build: Path, start_cluster: Cal
          attach_guest: AttachGuest, request: pytest.FixtureRequest) -> Pair:
     return Pair(start_cluster(4, "--tunnel-protection", "header", "--workers", getattr(request, "param", 2),
                               build_directory=cached_build), attach_guest)
+
+
+def test_removal_of_a_foreign_root_qdisc_keeps_the_program(pair: Pair) -> None:
+    def run_tc(*arguments: str) -> str:
+        return subprocess.run(["tc", *arguments], capture_output=True, text=True, check=True).stdout
+
+    Flows(pair.client, pair.server)
+    pair.wait_until_cached()
+    run_tc("qdisc", "replace", "dev", pair.client.host_device, "root", "pfifo")
+    wait_until(lambda: "pfifo" not in run_tc("qdisc", "show", "dev", pair.client.host_device), "the qdisc is removed")
+    pair.wait_until_cached()
 
 
 @pytest.mark.parametrize("pair", [1, 2], indirect=True)

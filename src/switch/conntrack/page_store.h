@@ -12,6 +12,7 @@
 
 #include "absl/functional/function_ref.h"
 #include "common/adaptive_mutex.h"
+#include "common/clock.h"
 #include "common/ids.h"
 #include "common/relaxed.h"
 #include "switch/conntrack/storage.h"
@@ -54,6 +55,7 @@ class PageStore {
     Relaxed<uint32_t> cluster_version;     // 0 unless a process has known one with an encrypted tunnel.
     // Of the lagging tenants and their epochs after that update. 0 if none lagged, or a process had had later ones.
     uint64_t lag_digest = 0;
+    Relaxed<Instant> activity_time;  // When a process last ran, within a millisecond. 0 if none has recorded it.
   };
 
   // Keeps the content if it was written for `identity`, and discards it otherwise. Throws std::runtime_error if

@@ -44,6 +44,12 @@ struct Context : replica::Context {
   bool IsInShard(PortId port) const { return table.GetShardIndex(port) == shard_index; }
   bool HasLease(Epoch epoch) const { return leases.GetDeliveryExpiry(epoch) > now; }
 
+  // Workers share the cache line, so it is seldom written.
+  void RecordActivity() const {
+    Relaxed<Instant>& activity_time = pages.progress().activity_time;
+    if (now > Instant(activity_time) + 1ms) activity_time = now;
+  }
+
   void SendMessages(Endpoint peer, packet::ByteSpan payload) const {
     worker->codec.SealMessages(peer, payload,
                                worker->output.ReserveTunnel({}, peer, packet::kMessageHeaderSize + payload.size(), 0));
@@ -53,6 +59,7 @@ struct Context : replica::Context {
   size_t min_deferring_port_count;
   Endpoint address;  // This switch's tunnel endpoint, as other switches know it.
   Instant start_time;
+  Instant predecessor_end_time;  // `start_time` if it is unknown.
   mutable TenantClassifier::CostlyTenants costly_tenants;
   mutable VerdictCache verdicts;
   // These two are of the call in progress.

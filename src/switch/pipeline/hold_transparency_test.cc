@@ -141,6 +141,26 @@ TEST_P(HoldTransparencyTest, BacklogOfAPauseIsMeteredOverThePause) {
   }
 }
 
+TEST_P(HoldTransparencyTest, RestartGrantsOneBurstAndOnlyTheTokensOfItsDowntime) {
+  const Bytes datagram = vm.BuildTo(neighbor).BuildUdp(2, 1);
+  SendFromVm(datagram);
+  TakePackets(PortId{neighbor.port});
+  SendFromVm(datagram);
+  fleet.Kill(vm.host_index);
+  fleet.Run(100ms);
+  TakePackets(PortId{neighbor.port});
+  const Instant start_time = fleet.now();
+  fleet.Start(vm.host_index);
+  Fleet::Host& host = fleet.GetHost(vm.host_index);
+  host.last_pause = {start_time - 2s, start_time};
+  host.has_unread_frames = true;
+  for (int count = 0; count < 3000; ++count) SendFromVm(datagram);
+  // The limit allows 2,000 packets a second, and a burst of 10.
+  const size_t packet_count = TakePackets(PortId{neighbor.port}).size();
+  EXPECT_GE(packet_count, 210);
+  EXPECT_LE(packet_count, 10 + (fleet.now() - start_time + 200ms) / 500us);
+}
+
 TEST_P(HoldTransparencyTest, HandoverDoesNotRenewATimeout) {
   CutHolders();
   SendFromVm(BuildPacket(MakeFlow(9).vm, MakeFlow(9).peer, 0));

@@ -19,12 +19,21 @@ void RecordDrop(Core& core, const DroppedPacket& packet, size_t byte_count, Traf
   core.drops.Record({DropReason::kQosLimit}, packet);
 }
 
+// The previous process may have spent the tokens from before its end, but not those of the packets that it held.
+bool TryTakeTokens(const Core& core, Policer& policer, Instant min_arrival_time, size_t packet_count,
+                   size_t byte_count) {
+  const Context& context = core.context;
+  context.RecordActivity();
+  const Instant min_credit_time = std::min(context.predecessor_end_time, core.held.GetArrivalTime());
+  return policer.TryTakeTokens(context.now, std::max(min_arrival_time, min_credit_time), packet_count, byte_count);
+}
+
 }  // namespace
 
 bool TryTakeTokens(const Core& core, const OutboundPacket& packet, size_t packet_count, size_t byte_count) {
   const LocalPort& port = *packet.port;
   const Instant min_arrival_time = FindMinArrivalTime(core, port.id, {port.tenant->id, port.udp_address});
-  return port.policers->egress.TryTakeTokens(core.context.now, min_arrival_time, packet_count, byte_count);
+  return TryTakeTokens(core, port.policers->egress, min_arrival_time, packet_count, byte_count);
 }
 
 bool TryTakeTokens(const Core& core, const InboundPacket& packet, size_t packet_count, size_t byte_count) {
@@ -34,7 +43,7 @@ bool TryTakeTokens(const Core& core, const InboundPacket& packet, size_t packet_
     return packet.header.sender != context.address &&
            context.worker->output.HasReadTunnelPackets(packet.port->tenant->id, time);
   });
-  return packet.port->policers->ingress.TryTakeTokens(context.now, min_arrival_time, packet_count, byte_count);
+  return TryTakeTokens(core, packet.port->policers->ingress, min_arrival_time, packet_count, byte_count);
 }
 
 void DropLimitedPacket(Core& core, const OutboundPacket& packet) {

@@ -61,6 +61,7 @@ struct SharedState {
     std::mt19937_64 seeds(config.seed);
     std::deque<Context> result;
     const policy::PolicyView& view = store;
+    const Instant activity_time = std::exchange(pages.progress().activity_time, time.now);
     for (size_t index = 0; index <= table.shard_count(); ++index) {
       const bool has_copy = config.worker_count > 1 && index < table.shard_count();
       result.emplace_back(
@@ -68,6 +69,7 @@ struct SharedState {
           has_copy ? shard_leases.emplace_back(dependencies.leases) : dependencies.leases, index, seeds());
       result.back().BeginCall(dependencies.first_worker, time);
       result.back().start_time = time.now;
+      result.back().predecessor_end_time = activity_time != Instant() ? std::min(activity_time, time.now) : time.now;
     }
     return result;
   }

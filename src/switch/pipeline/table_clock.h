@@ -13,6 +13,7 @@ class TableClock {
 
   void UpdateIfDue(const Context& context) {
     if (context.now < due_time_) return;
+    context.RecordActivity();
     const Duration elapsed = context.now - std::exchange(update_time_, context.now);
     if (context.HasLease(context.GetAppliedEpoch())) fraction_ += std::min(elapsed, kMaxStep);
     if (fraction_ >= 1s) context.pages.progress().clock += fraction_ / 1s;

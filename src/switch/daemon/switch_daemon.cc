@@ -252,14 +252,18 @@ void SwitchDaemon::RecreateSegmentIfLost() {
 
 void SwitchDaemon::MaintainSegment() {
   segment_check_time_ = BootClock::now() + kSegmentCheckInterval;
-  RecreateSegmentIfLost();
+  // A stalled shard postpones it to the next check.
+  if (!segment_->IsLinked()) {
+    if (const datapath::Datapath::ExclusiveAccess access(core_->datapath(), std::try_to_lock); access)
+      RecreateSegmentIfLost();
+  }
   segment_->RefillReserve(std::max(daemon_.config().switch_().switches_on_machine(), 1U));
 }
 
 void SwitchDaemon::StartAttachServer(FileDescriptor listener) {
   attach_server_.emplace(
       daemon_.loop(), std::move(listener), options_.datapath.cluster_id, options_.datapath.tunnel_address,
-      core_->store(), io_->tun_ports(),
+      core_->store(), io_->tun_ports(), *io_,
       [this](PortId port, bool is_attached) { core_->datapath().SetEthernetDevice(port, is_attached); },
       [this](PortId port, const IpAddress& address, std::optional<Instant> vrrp_expiry) {
         core_->datapath().AddMissedAnnouncement(port, address, vrrp_expiry);

@@ -7,7 +7,9 @@
 #include <sys/ioctl.h>
 #include <unistd.h>
 
+#include "absl/cleanup/cleanup.h"
 #include "common/logging.h"
+#include "switch/io/background_close.h"
 #include "switch/packet/announcement.h"
 
 namespace epochwall::vswitch {
@@ -35,8 +37,8 @@ bool IsOffloadingTunDevice(const FileDescriptor& device) {
 }  // namespace
 
 AttachServer::AttachServer(EventLoop& loop, FileDescriptor listener, std::string cluster_id, Endpoint tunnel_address,
-                           const policy::Store& store, TunPorts& ports, EthernetHandler on_ethernet_device,
-                           AnnouncementHandler on_announcement)
+                           const policy::Store& store, TunPorts& ports, datapath::Output& output,
+                           EthernetHandler on_ethernet_device, AnnouncementHandler on_announcement)
     : loop_(loop),
       cluster_id_(std::move(cluster_id)),
       tunnel_address_(tunnel_address),
@@ -44,6 +46,7 @@ AttachServer::AttachServer(EventLoop& loop, FileDescriptor listener, std::string
       ports_(ports),
       on_ethernet_device_(std::move(on_ethernet_device)),
       on_announcement_(std::move(on_announcement)),
+      announcers_(loop, store, ports, output),
       acceptor_(loop, std::move(listener), std::bind_front(&AttachServer::HandleConnection, this)) {
   for (int count = 0; count < SOMAXCONN && acceptor_.AcceptNext(); ++count) continue;
   ScheduleNotices();
@@ -173,6 +176,8 @@ void AttachServer::HandleReadable(HolderList::iterator holder) {
   if (holder->port != PortId{}) return ReceiveOverflow(holder);
   proto::TunOffer offer;
   std::vector<FileDescriptor> queues;
+  // The holder of an offer that is not accepted may have exited.
+  const absl::Cleanup close_queues = [&] { CloseInBackground(std::move(queues)); };
   const ReceiveResult result = ReceiveAttachMessage(holder->socket, offer, &queues);
   if (result == ReceiveResult::kWouldBlock) return;
   if (result == ReceiveResult::kClosed || HasPeerClosed(holder->socket)) return Close(holder, nullptr);
@@ -181,7 +186,7 @@ void AttachServer::HandleReadable(HolderList::iterator holder) {
   const PortId port{offer.port()};
   holder->port_fingerprint = offer.port_fingerprint();
   if (!MatchFingerprint(port, holder->port_fingerprint)) return Refuse(holder, kOtherPortReason);
-  AcceptOffer(holder, offer, std::move(queues));
+  AcceptOffer(holder, offer, queues);
 }
 
 // A standby that has heard no master for lack of a switch announces the address too.
@@ -205,7 +210,7 @@ void AttachServer::ReportMissedAnnouncements(const proto::TunOffer& offer) const
 }
 
 void AttachServer::AcceptOffer(HolderList::iterator holder, const proto::TunOffer& offer,
-                               std::vector<FileDescriptor> queues) {
+                               std::vector<FileDescriptor>& queues) {
   const PortId port{offer.port()};
   ReportMissedAnnouncements(offer);  // The holder forgets them at the acceptance.
   const bool is_first_offer = offer.cluster_id().empty();
@@ -229,7 +234,7 @@ void AttachServer::AcceptOffer(HolderList::iterator holder, const proto::TunOffe
   }
   holder->port = port;
   holder->epoch = offer.epoch();
-  AttachDevice(*holder, std::move(queues));
+  AttachDevice(*holder, std::exchange(queues, {}));
   spdlog::info("attached the {} device of port {}; queue count: {} of {} offered",
                holder->is_ethernet ? "Ethernet" : "TUN", offer.port(), status.queue_count(), offered_queue_count);
   if (!replaces_device) SendAttachMessage(holder->socket, status);

@@ -31,8 +31,8 @@ class AttachServer {
 
   // Attaches the devices that are already offered at `listener`, because packets for them may be queued too.
   AttachServer(EventLoop& loop, FileDescriptor listener, std::string cluster_id, Endpoint tunnel_address,
-               const policy::Store& store, TunPorts& ports, EthernetHandler on_ethernet_device,
-               AnnouncementHandler on_announcement);
+               const policy::Store& store, TunPorts& ports, datapath::Output& output,
+               EthernetHandler on_ethernet_device, AnnouncementHandler on_announcement);
 
   // Sends the holder of each port that has migrated on to the port's new switch. Must follow a change of the ports.
   void RedirectMovedPorts();
@@ -67,7 +67,8 @@ class AttachServer {
   HolderList::iterator AddHolder(FileDescriptor socket);
   void HandleReadable(HolderList::iterator holder);
   void ReportMissedAnnouncements(const proto::TunOffer& offer) const;
-  void AcceptOffer(HolderList::iterator holder, const proto::TunOffer& offer, std::vector<FileDescriptor> queues);
+  // Takes `queues` if it attaches them.
+  void AcceptOffer(HolderList::iterator holder, const proto::TunOffer& offer, std::vector<FileDescriptor>& queues);
   void AttachDevice(Holder& holder, std::vector<FileDescriptor> queues, Instant min_arrival_time = {});
   void AnswerQuery(HolderList::iterator holder, const proto::TunOffer& offer);
   proto::TunStatus::PortList FindPorts(const proto::PortQuery& query) const;
@@ -88,7 +89,7 @@ class AttachServer {
   TunPorts& ports_;
   EthernetHandler on_ethernet_device_;
   AnnouncementHandler on_announcement_;
-  LinkAnnouncers announcers_{loop_, store_, ports_};
+  LinkAnnouncers announcers_;
   Acceptor acceptor_;
   HolderList holders_;
   Timer notice_timer_{loop_};

@@ -1,6 +1,6 @@
 #include "switch/io/link_announcers.h"
 
-#include "switch/io/tun_offload.h"
+#include "switch/pipeline/ethernet_ports.h"
 
 namespace epochwall::vswitch {
 namespace {
@@ -10,16 +10,6 @@ constexpr Duration kMinRoundInterval = 50ms;
 // For changed subnets, and devices that have come up.
 constexpr Duration kMaxRoundInterval = 1s;
 constexpr Duration kSliceTime = 200us;
-
-// A frame that the device refuses is not repeated: the guest's own solicitations replace it.
-void WriteFrame(const AttachedDevice& device, const ethernet::Frame& frame) {
-  TunMessageBuilder builder;
-  builder.Build(std::array{packet::ByteSpan(frame.payload)});
-  builder.InsertEthernetHeader(frame.header.bytes());
-  const std::span<iovec> buffers = builder.GetBuffers();
-  [[maybe_unused]] const ssize_t size =
-      writev(device.queues.front().get(), buffers.data(), static_cast<int>(buffers.size()));
-}
 
 }  // namespace
 
@@ -62,8 +52,10 @@ void LinkAnnouncers::PollPort(Instant now, PortId id, ethernet::Announcer& annou
     announcer = {};
     return;
   }
-  const auto device = ports_.ShareDevice(id);
-  for (const ethernet::Frame& frame : announcer.Poll(now, {*port->tenant, *port})) WriteFrame(*device, frame);
+  // A frame that the device refuses is not repeated: the guest's own solicitations replace it.
+  const std::vector<ethernet::Frame> frames = announcer.Poll(now, {*port->tenant, *port});
+  for (const ethernet::Frame& frame : frames) datapath::WriteEthernetFrame(output_, port->tenant->id(), id, frame);
+  if (!frames.empty()) output_.SendReserved();
 }
 
 }  // namespace epochwall::vswitch

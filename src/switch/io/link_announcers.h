@@ -10,8 +10,8 @@ namespace epochwall::vswitch {
 
 class LinkAnnouncers {
  public:
-  LinkAnnouncers(EventLoop& loop, const policy::Store& store, const TunPorts& ports)
-      : store_(store), ports_(ports), timer_(loop) {}
+  LinkAnnouncers(EventLoop& loop, const policy::Store& store, const TunPorts& ports, datapath::Output& output)
+      : store_(store), ports_(ports), output_(output), timer_(loop) {}
 
   void AddPort(PortId port);
   void RemovePort(PortId port) { announcers_.erase(port); }
@@ -25,6 +25,7 @@ class LinkAnnouncers {
 
   const policy::Store& store_;
   const TunPorts& ports_;
+  datapath::Output& output_;
   Timer timer_;
   std::map<PortId, ethernet::Announcer> announcers_;
   Instant last_round_time_;

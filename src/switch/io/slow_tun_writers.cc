@@ -196,7 +196,7 @@ void SlowTunWriters::RunWriter(TenantId tenant, Writer& writer) {
         if (!is_finished) message.result.reset();
       }
     }
-    if (is_finished) message.device.reset();  // Closing a queue may block.
+    if (is_finished) message.device.reset();  // A finished message must not keep its device open.
     const Duration service_time = GetThreadCpuTime() - start_cpu_time;
     lock.lock();
     writer.current_message = nullptr;

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "switch/io/background_close.h"
 #include "switch/io/tun_reader.h"
 
 namespace epochwall::vswitch {
@@ -12,7 +13,11 @@ namespace epochwall::vswitch {
 void TunPorts::Attach(PortId port, std::vector<FileDescriptor> queues, Instant min_arrival_time) {
   Detach(port);
   for (const FileDescriptor& queue : queues) fcntl(queue.get(), F_SETFL, O_NONBLOCK);
-  auto device = std::make_shared<AttachedDevice>(port, std::move(queues));
+  // Any thread may release the last reference.
+  std::shared_ptr<AttachedDevice> device(new AttachedDevice{port, std::move(queues)}, [](AttachedDevice* released) {
+    CloseInBackground(std::move(released->queues));
+    delete released;
+  });
   for (ArrivalBound& bound : device->arrivals) bound.RecordEmptyQueue(min_arrival_time);
   slow_writers_.EnqueueInheritedMessages(device);  // Before a worker can write a later packet.
   std::unique_lock lock(mutex_);

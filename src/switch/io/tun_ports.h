@@ -37,7 +37,7 @@ struct DeviceQueueState {
 
 struct AttachedDevice {
   const PortId port;
-  const std::vector<FileDescriptor> queues;  // Any of them can write any packet.
+  std::vector<FileDescriptor> queues;  // Any of them can write any packet.
   const bool is_ethernet = !queues.empty() && IsPacketSocket(queues.front());
   std::atomic<TenantId> tenant = datapath::kUnknownTenant;
   std::atomic<bool> is_detached = false;
@@ -68,7 +68,7 @@ class TunPorts {
   void Detach(PortId port);
   // The account that pays for reading the port's device, if it has one.
   void SetTenant(PortId port, TenantId tenant);
-  // Records whether the port is bound to this host.
+  // Records whether the port is bound to this host, and has no `udp_address`.
   void SetLocal(PortId port, bool is_local);
   const std::set<PortId>& local_ports() const { return local_ports_; }
 

@@ -1,10 +1,12 @@
 #include "switch/io/tun_ports.h"
 
 #include <gmock/gmock.h>
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include <deque>
 
+#include "common/local_socket.h"
 #include "switch/io/fair_scheduler.h"
 #include "switch/io/tun_offload.h"
 #include "switch/io/tun_reader.h"
@@ -81,6 +83,32 @@ TEST_F(TunPortsTest, DeviceCountsAsReadOnceEachQueueHasBeenProcessed) {
     readers_[0].RecordBusyTime(id, {});
   }
   EXPECT_TRUE(ports_.HasReadUntil(PortId{1}, write_time));
+}
+
+// The last close of a lingering TCP socket blocks until its peer has read everything.
+TEST_F(TunPortsTest, DetachDoesNotWaitForTheCloseOfADevice) {
+  const FileDescriptor listener(socket(AF_INET, SOCK_STREAM, 0));
+  sockaddr_in address = Endpoint{INADDR_LOOPBACK, 0}.ToSocketAddress();
+  socklen_t size = sizeof address;
+  ASSERT_EQ(bind(listener.get(), reinterpret_cast<sockaddr*>(&address), size), 0);
+  ASSERT_EQ(listen(listener.get(), 1), 0);
+  ASSERT_EQ(getsockname(listener.get(), reinterpret_cast<sockaddr*>(&address), &size), 0);
+  std::vector<FileDescriptor> queues;
+  const int queue = queues.emplace_back(socket(AF_INET, SOCK_STREAM, 0)).get();
+  ASSERT_EQ(connect(queue, reinterpret_cast<sockaddr*>(&address), size), 0);
+  const FileDescriptor peer(accept(listener.get(), nullptr, nullptr));
+  std::vector<char> buffer(1 << 20);
+  while (send(queue, buffer.data(), buffer.size(), MSG_DONTWAIT) > 0) continue;
+  const linger setting{.l_onoff = 1, .l_linger = 30};
+  ASSERT_EQ(setsockopt(queue, SOL_SOCKET, SO_LINGER, &setting, sizeof setting), 0);
+
+  ports_.Attach(PortId{1}, std::move(queues));
+  PollQueues();
+  const Instant linger_expiry = BootClock::now() + std::chrono::seconds(setting.l_linger);
+  ports_.Detach(PortId{1});
+  PollQueues();
+  EXPECT_LT(BootClock::now(), linger_expiry - 1s);
+  while (read(peer.get(), buffer.data(), buffer.size()) > 0) continue;  // Ends at the close.
 }
 
 TEST(BacklogProgressTest, FramesFromAGapAreReadAfterOneRoundOfTheQueue) {
@@ -302,7 +330,10 @@ TEST_F(TunPortsTest, DetachedDeviceIsNotReadAndThenClosed) {
   PollQueues();
   EXPECT_FALSE(readers_[0].Receive(readable_ids_[0].at(2), frames_));
   EXPECT_TRUE(frames_.empty());
-  for (const FileDescriptor& socket : vm_sockets_) EXPECT_EQ(send(socket.get(), "x", 1, MSG_NOSIGNAL), -1);
+  for (const FileDescriptor& socket : vm_sockets_) {
+    ASSERT_TRUE(WaitUntilReadable(socket, BootClock::now() + 30s));
+    EXPECT_EQ(send(socket.get(), "x", 1, MSG_NOSIGNAL), -1);
+  }
 }
 
 }  // namespace

@@ -7,12 +7,14 @@ import shutil
 import signal
 import time
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
+from support.ethernet import AttachGuest, create_bound_port
 from support.known_issues import check_promise, known_issue
 from support.namespace_vm import AttachVm, NamespaceVm
 from support.packets import build_udp
@@ -31,8 +33,8 @@ SLOW_RULESET = f"""table ip vm {{
 }}"""
 
 
-def read_received_count(slow_vm: NamespaceVm) -> int:
-    listing = json.loads(slow_vm.run("nft", "--json", "list", "counter", "vm", "received").stdout)
+def read_received_count(slow_vm: NamespaceVm, family: str = "ip") -> int:
+    listing = json.loads(slow_vm.run("nft", "--json", "list", "counter", family, "vm", "received").stdout)
     return listing["nftables"][-1]["counter"]["packets"]
 
 
@@ -61,6 +63,27 @@ def test_slow_firewall_neither_stalls_a_neighbour_nor_loses_packets_uncounted(
 
     wait_until_counted(tenant, slow_vm, 1 + BURST_PACKET_COUNT)
     peer.run("ping", "-c", 1, "-w", 30, slow_vm.address)
+
+
+def test_announcements_to_a_slow_guest_leave_the_forwarding_thread(
+        start_cluster: Callable[..., Cluster], attach_guest: AttachGuest) -> None:
+    cluster = start_cluster(2, "--workers", 1)
+    tenant = Tenant(cluster)
+    guest = attach_guest(tenant, 0, [])
+    guest.run("nft", SLOW_RULESET.replace("table ip", "table ip6").replace("ip saddr 198.18.0.", "ip6 saddr fd00:6::")
+              .replace("ip protocol icmp accept;", ""))
+    owners = [create_bound_port(tenant, 1, [], allowed_address_pairs=[{"ip_address": "fd00:5::/64"}]) for _ in range(2)]
+    addresses = [f"fd00:5::{index + 1:x}" for index in range(64)]
+    tenant.api.call("PUT", f"/v2.0/ports/{owners[1]['id']}/claim_addresses", {"addresses": addresses})
+
+    def has_slow_writer() -> bool:
+        with suppress(OSError):  # A thread has ended.
+            threads = Path(f"/proc/{cluster.get_process_id('switch-0')}/task").iterdir()
+            return any((thread / "comm").read_text().strip() == "slow-tun-writer" for thread in threads)
+        return False
+
+    wait_until(has_slow_writer, "the tenant has a thread for its writes")
+    wait_until(lambda: read_received_count(guest, "ip6") >= len(addresses), "the guest has the announcements")
 
 
 def enqueue_burst(sender: Vm, peer: Vm, slow_vm: NamespaceVm) -> None:

@@ -1,14 +1,18 @@
-# A worker that is paused past its lease loses its batch (open)
+# A worker that was paused past its lease lost its batch
 
 **Found by** the audit.
 
-**How it shows.** Frames that have passed the delivery gate are dropped as `lease_expired`, although their connections stay allowed.
+**How it showed.** Frames that had passed the delivery gate were dropped as `lease_expired`, although their connections stayed allowed.
 
-**Cause.** `VmOutput::HandleUnsent` sends a voided frame again only under a later lease for the frame's own epoch. After any edit there is none, and after a pause of the whole switch there is none yet.
+**Cause.** `VmOutput` sent a voided frame again only under a later lease for the frame's own epoch. After any edit there is none, and after a pause of the whole switch there is none yet.
 
-**Designs considered, none implemented.**
-- A `DeliveryRecord` for every frame, as TUN ports have. It would add about 150 bytes of stores to each packet on the VM link.
-- Judging the frame again from its bytes and its entry. The flush may run under a shard's lock, so the frame must wait for a later pass, with its tenant's later frames behind it, and hold back delivery barriers.
-  A hairpin's frame would also need its sender, which the bytes do not show.
+**Fix.** Every delivered frame has a `DeliveryRecord`, as those for TUN ports had. A voided one waits, with its flow's later frames behind it, and is judged again from a timer, because the flush may be under a shard's lock.
+It waits up to 2 s for a lease. A barrier waits for it only from its new verdict on.
 
-**Test.** `test_batch_of_a_paused_worker_survives_an_unrelated_edit`, expected to fail.
+**Remaining.** A gateway's frames have no record, and are still dropped. So is a frame after a pause of over 10 s, which might outlive its entries, and one that still has no verdict at a handover.
+
+**Rejected.** Judging the frame again from its bytes: they do not show a hairpin's sender. The threads of slow VMs: they need a device, and would delay the whole tenant on a cut-off host.
+
+**Cost.** COST
+
+**Tests.** `test_batch_of_a_paused_worker_survives_an_unrelated_edit`, `test_allowed_packet_survives_a_pause_of_the_switch_past_its_lease` and three of `VmOutputTest`.

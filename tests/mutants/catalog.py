@@ -140,7 +140,7 @@ MUTANTS = [
                  "ORIGINAL if (ACTIVE) table_.GetEntry(slot).SetVerdict(false, verdict->epoch);"),
             # A switch would otherwise classify again, and correct the stored denial.
             Edit(TRACKER, "newest.IsAllowed()", ALWAYS_TRUE)]),
-    Mutant("drop_one_frame_on_change", None, [Edit(INGRESS, "std::optional<DeliveryRecord> record;", """
+    Mutant("drop_one_frame_on_change", None, [Edit(INGRESS, "const DeliveryRecord record{", """
         static Epoch last_period = 0;
         const Epoch period = core_.context.GetAppliedEpoch() / 32;
         if (ACTIVE && std::exchange(last_period, period) != period) return;

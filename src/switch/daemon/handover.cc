@@ -153,7 +153,8 @@ HandoverClient::State HandoverClient::ClaimState(const std::function<bool(const 
       throw std::runtime_error(
           BootClock::now() < deadline
               ? "cannot receive the running switch's descriptors; check RLIMIT_NOFILE"
-              : fmt::format("the running switch has not written its policy cache within {} s", kStateTimeout / 1s));
+              : fmt::format("the running switch has not written its policy cache and stopped its workers within {} s",
+                            kStateTimeout / 1s));
     }
     awaits_backlog_ = !state.fields.backlog_tenants().empty();
     state.message = *std::move(message);

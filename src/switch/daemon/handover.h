@@ -34,7 +34,7 @@ class HandoverServer {
     virtual ~Owner() = default;
 
     virtual void MakeOffer(proto::HandoverOffer& offer, DescriptorList& descriptors) = 0;
-    // Calls `on_flushed` on the loop, at a moment when no write to the policy cache is queued.
+    // Calls `on_flushed` on the loop, at a moment when no write to the policy cache is queued and no worker runs.
     virtual void FlushCache(std::function<void()> on_flushed) = 0;
     // Returns false if the table can no longer be handed over. Must leave the switch able to continue.
     virtual bool ExportState(proto::HandoverState& state, DescriptorList& descriptors) = 0;

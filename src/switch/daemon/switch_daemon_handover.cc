@@ -52,7 +52,9 @@ void SwitchDaemon::MakeOffer(proto::HandoverOffer& offer, DescriptorList& descri
   is_offered_segment_current_ = true;
   offer.set_max_segment_size(segment_->GetMapping().size());
   offer.set_link_round_trip_nanoseconds(links_.GetMaxRoundTripTime().count());
-  core_->TrackPageChanges();
+  // With a stalled shard, more pages count as changed.
+  if (const datapath::Datapath::ExclusiveAccess access(core_->datapath(), std::try_to_lock); access)
+    core_->TrackPageChanges();
   core_->VerifyCacheFile();
 }
 
@@ -62,7 +64,10 @@ void SwitchDaemon::FlushCache(std::function<void()> on_flushed) {
     storage_thread_->Post([barrier] { barrier->set_value(); });
     barrier->get_future().wait_for(kMaxFlushWait);
   }
-  if (!core_->cache_writer().HasQueuedWrites()) return on_flushed();
+  if (!core_->cache_writer().HasQueuedWrites()) {
+    if (io_->AreWorkersSuspended()) return on_flushed();
+    return io_->SuspendWorkers([this, on_flushed = std::move(on_flushed)] { FlushCache(on_flushed); });
+  }
   RunInBackground(
       BackgroundQueue::kStorage, [] {},
       [this, on_flushed = std::move(on_flushed)](Instant) { FlushCache(on_flushed); });

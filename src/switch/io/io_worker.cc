@@ -13,6 +13,7 @@ constexpr Duration kMaxPassTime = 500us;
 // already.
 constexpr Duration kMaxPassDelay = 3ms;
 constexpr int kMaxDeferralCount = 2;
+constexpr Duration kRevalidationInterval = 1ms;
 
 }  // namespace
 
@@ -24,7 +25,7 @@ IoWorker::IoWorker(EventLoop& loop, size_t index, const Shared& shared, PacketPr
       tun_ports_(shared.tun_ports),
       tunnel_reader_(MakeReader(Link::kTunnel, shared)),
       vm_link_reader_(MakeReader(Link::kVmLink, shared)),
-      vm_output_(shared.vm_link_socket, shared.tun_ports, scheduler_, processor),
+      vm_output_(shared.vm_link_socket, shared.tun_ports, scheduler_, processor, [this] { ScheduleRevalidation({}); }),
       tunnel_output_(shared.tunnel_socket, shared.source_sockets, scheduler_, processor),
       on_pass_end_(std::move(on_pass_end)),
       batching_interval_(shared.batching_interval),
@@ -78,8 +79,10 @@ uint8_t* IoWorker::ReserveVm(TenantId tenant, Endpoint udp_address, size_t size,
 
 template <typename Send>
 Instant IoWorker::RunChargedSend(Instant start_time, Send send) {
+  const WorkMeter::Reading start = work_meter_.TakeReading(start_time);
   send();
   const Instant now = BootClock::now();
+  work_meter_.RecordInputWork(start, now);
   scheduler_.ChargeMessages(now, now - start_time);
   return now;
 }
@@ -106,9 +109,11 @@ bool IoWorker::HasReadVmFrames(PortId port, const datapath::PortQueueKeys& keys,
 }
 
 void IoWorker::Drain() {
-  while (const auto turn = std::exchange(deferred_turn_, std::nullopt)) ProcessDatagrams(BootClock::now(), *turn);
+  while (const auto turn = std::exchange(deferred_turn_, std::nullopt))
+    ProcessDatagrams(work_meter_.TakeReading(BootClock::now()), *turn);
   while (tun_reader_.ReceivePending(datagrams_)) CallProcessor(BootClock::now(), /*is_tunnel=*/false);
   SendReserved();
+  vm_output_.RevalidateWaitingFrames(/*may_wait=*/false);
   tunnel_output_.CloseSockets();
 }
 
@@ -131,6 +136,14 @@ void IoWorker::ListHotMemory(PrefetchList& list) const {
   tunnel_output_.ListHotMemory(list);
 }
 
+void IoWorker::ScheduleRevalidation(Duration delay) {
+  revalidation_timer_.StartAfter(delay, [this] {
+    RunChargedSend(BootClock::now(), [&] { vm_output_.RevalidateWaitingFrames(/*may_wait=*/true); });
+    if (vm_output_.HasWaitingFrames()) ScheduleRevalidation(kRevalidationInterval);
+    processor_.FinishPass();
+  });
+}
+
 void IoWorker::SchedulePass() {
   if (pass_.Schedule()) schedule_time_ = BootClock::now();
 }
@@ -140,7 +153,8 @@ void IoWorker::RunPass() {
   const Instant start_time = BootClock::now();
   Instant now = start_time;
   busy_poller_.EndIdlePeriod(now);
-  if (const auto turn = std::exchange(deferred_turn_, std::nullopt)) now = ProcessDatagrams(now, *turn);
+  if (const auto turn = std::exchange(deferred_turn_, std::nullopt))
+    now = ProcessDatagrams(work_meter_.TakeReading(now), *turn);
   while (!deferred_turn_ && scheduler_.HasSource() && now < start_time + kMaxPassTime) now = RunTurn(now);
   now = RunChargedSend(now, [&] {
     vm_output_.Flush();
@@ -172,10 +186,13 @@ Instant IoWorker::RunTurn(Instant now) {
       vm_output_.SetHeavyAccount(turn.account);
     }
   }
+  const WorkMeter::Reading start = work_meter_.TakeReading(now);
   const auto [link, index] = turn.source;
-  if (link == Link::kTun ? tun_reader_.Receive(index, datagrams_) : GetReader(link).Receive(now, index, datagrams_))
+  if (link == Link::kTun ? tun_reader_.Receive(index, datagrams_) : GetReader(link).Receive(now, index, datagrams_)) {
     AddSource(turn.account, turn.source);
-  return ProcessDatagrams(now, turn);
+    work_meter_.set_has_backlog(true);
+  }
+  return ProcessDatagrams(start, turn);
 }
 
 void IoWorker::CallProcessor(Instant now, bool is_tunnel) {
@@ -183,10 +200,12 @@ void IoWorker::CallProcessor(Instant now, bool is_tunnel) {
   datagrams_.clear();
 }
 
-Instant IoWorker::ProcessDatagrams(Instant start_time, const FairScheduler::Turn& turn) {
+Instant IoWorker::ProcessDatagrams(const WorkMeter::Reading& start, const FairScheduler::Turn& turn) {
+  const Instant start_time = start.time;
   // The clock is read after the packets, so that a pause cannot give them a time at which they had not arrived.
   Instant now = BootClock::now();
   if (datagrams_.empty()) {
+    work_meter_.RecordInputWork(start, now);
     scheduler_.ChargeTime(now, turn.account, now - start_time);
     return now;
   }
@@ -205,11 +224,14 @@ Instant IoWorker::ProcessDatagrams(Instant start_time, const FairScheduler::Turn
   tunnel_output_.SetHeavyTenant({});
   now = BootClock::now();
   scheduler_.ChargeTime(now, turn.account, now - start_time);
+  const Duration input_time = work_meter_.RecordInputWork(start, now);
   if (turn.source.link == Link::kTun) {
     tun_reader_.RecordBusyTime(turn.source.index, now - start_time);
   } else {
     const Duration flush_time = vm_output_.EstimateFlushTime() - earlier_flush_time;
-    GetReader(turn.source.link).GetQueue(turn.source.index).FinishBatch(now - start_time + flush_time);
+    GetReader(turn.source.link)
+        .GetQueue(turn.source.index)
+        .FinishBatch(now - start_time + flush_time, input_time + flush_time);
   }
   if (vm_output_.IsFull()) now = RunChargedSend(now, [&] { vm_output_.Flush(); });
   if (tunnel_output_.IsPromptQueueFull()) now = RunChargedSend(now, [&] { tunnel_output_.FlushPromptQueue(); });
@@ -218,6 +240,7 @@ Instant IoWorker::ProcessDatagrams(Instant start_time, const FairScheduler::Turn
 
 void IoWorker::ScheduleNextPass(Instant start_time, Instant now) {
   if (HasInput() || tunnel_output_.HasBulk()) return SchedulePass();
+  work_meter_.set_has_backlog(false);
   const size_t message_count = tunnel_reader_.TakeMessageCount() + vm_link_reader_.TakeMessageCount();
   if (message_count > 0 || moderator_.is_polling()) moderator_.RecordWakeup(start_time, message_count);
   // Behind a TUN device is a real stack, whose next packet usually waits for a reply.

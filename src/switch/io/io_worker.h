@@ -20,6 +20,7 @@
 #include "switch/io/tunnel_output.h"
 #include "switch/io/vm_output.h"
 #include "switch/io/wakeup_moderator.h"
+#include "switch/io/work_meter.h"
 
 namespace epochwall::vswitch {
 
@@ -46,11 +47,12 @@ class IoWorker final : public datapath::Output {
   uint8_t* ReserveTunnel(TenantId tenant, Endpoint peer, size_t size, uint32_t flow_hash) override;
   uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
                      lease::Lease lease) override;
-  uint8_t* ReserveTun(TenantId tenant, size_t size, uint32_t flow_hash, lease::Lease lease,
-                      const datapath::DeliveryRecord& record) override {
-    return vm_output_.ReserveTun(tenant, size, flow_hash, lease, record);
+  uint8_t* ReserveDelivery(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash, lease::Lease lease,
+                           const datapath::DeliveryRecord& record) override {
+    return vm_output_.ReserveDelivery(tenant, udp_address, size, flow_hash, lease, record);
   }
   void SendReserved() override;
+  void RunBackgroundWork(absl::FunctionRef<void()> work) override { work_meter_.RunBackgroundWork(HasInput(), work); }
   bool HasReadVmFrames(PortId port, const datapath::PortQueueKeys& keys, Instant time) const override;
   bool HasReadTunnelPackets(TenantId tenant, Instant time) const override {
     return tunnel_reader_.HasReadUntil(ToNumber(tenant), tenant, time);
@@ -78,11 +80,12 @@ class IoWorker final : public datapath::Output {
   // `source` is readable, and not yet added.
   void AddSource(TenantId account, PacketSource source);
   void StartPauseTimer();
+  void ScheduleRevalidation(Duration delay);
   void SchedulePass();
   void RunPass();
   // These three take the current time and return it.
   Instant RunTurn(Instant now);
-  Instant ProcessDatagrams(Instant start_time, const FairScheduler::Turn& turn);
+  Instant ProcessDatagrams(const WorkMeter::Reading& start, const FairScheduler::Turn& turn);
   template <typename Send>
   Instant RunChargedSend(Instant start_time, Send send);
   // Empties `datagrams_`.
@@ -110,10 +113,12 @@ class IoWorker final : public datapath::Output {
   size_t pass_datagram_count_ = 0;      // From sockets.
   const Duration batching_interval_;
   LoadMeter load_meter_;
+  WorkMeter work_meter_;
   WakeupModerator moderator_;
   Timer poll_timer_;
   BusyPoller busy_poller_;
   TunReader tun_reader_;
+  Timer revalidation_timer_{loop_};
   PauseDetector pauses_{BootClock::now()};
   Timer pause_timer_{loop_};
 };

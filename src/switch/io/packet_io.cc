@@ -18,6 +18,10 @@ constexpr Duration kBatchingInterval = 300us;
 constexpr Duration kMaintenanceInterval = 1s;
 constexpr Duration kCleanupInterval = 60s;
 constexpr Duration kBalanceInterval = 100ms;
+// For workers that have just answered a probe. It doubles with each failure, so that a busy machine succeeds too.
+constexpr Duration kMinSuspensionTimeout = 10ms;
+constexpr Duration kMaxSuspensionTimeout = 320ms;
+constexpr Duration kSuspensionPollInterval = 20us;
 
 Duration GetCoalescingInterval(const PacketIo::Options& options, size_t worker_count) {
   if (options.busy_poll_time > 0us) return 0us;
@@ -139,19 +143,65 @@ void PacketIo::BalanceQueues(Instant now) {
 void PacketIo::StartThreads() {
   tun_ports_.slow_writers().SetProcessor(processors_.front());
   tun_ports_.slow_writers().ResumeWrites();
-  for (size_t index = threads_.size() + 1; index < workers_.size(); ++index) {
-    threads_.emplace_back([this, index] {
-      pthread_setname_np(pthread_self(), fmt::format("worker-{}", index).c_str());
-      workers_[index]->vm_output().MoveToCurrentThread();
-      GetLoop(index).Run();
-    });
+  SetThreadStates(ThreadState::kRunning);
+  for (size_t index = threads_.size() + 1; index < workers_.size(); ++index)
+    threads_.emplace_back([this, index] { RunThread(index); });
+}
+
+void PacketIo::RunThread(size_t worker_index) {
+  pthread_setname_np(pthread_self(), fmt::format("worker-{}", worker_index).c_str());
+  std::atomic<ThreadState>& state = thread_states_[worker_index - 1];
+  while (state != ThreadState::kExiting) {
+    workers_[worker_index]->vm_output().MoveToCurrentThread();
+    GetLoop(worker_index).Run();
+    if (ThreadState expected = ThreadState::kSuspending;
+        state.compare_exchange_strong(expected, ThreadState::kSuspended))
+      state.wait(ThreadState::kSuspended);
   }
+}
+
+void PacketIo::SetThreadStates(ThreadState state) {
+  for (size_t index = 0; index < thread_states_.size(); ++index) {
+    thread_states_[index] = state;
+    thread_states_[index].notify_one();
+    if (state != ThreadState::kRunning) thread_loops_[index].Stop();
+  }
+}
+
+bool PacketIo::AreWorkersSuspended() const {
+  return std::ranges::all_of(std::span(thread_states_).first(threads_.size()),
+                             [](ThreadState state) { return state == ThreadState::kSuspended; });
 }
 
 void PacketIo::StopThreads() {
   tun_ports_.slow_writers().SetProcessor(nullptr);
-  for (size_t index = 0; index < threads_.size(); ++index) thread_loops_[index].Stop();
+  SetThreadStates(ThreadState::kExiting);
   threads_.clear();
+}
+
+void PacketIo::SuspendWorkers(std::function<void()> on_suspended) {
+  if (AreWorkersSuspended()) return on_suspended();
+  if (!std::exchange(on_suspended_, std::move(on_suspended))) ProbeWorkers(kMinSuspensionTimeout);
+}
+
+void PacketIo::ProbeWorkers(Duration suspension_timeout) {
+  unanswered_probe_count_ = thread_loops_.size();
+  const auto handle_answer = [this, suspension_timeout] {
+    if (--unanswered_probe_count_ > 0) return;
+    if (TrySuspendThreads(suspension_timeout)) return std::exchange(on_suspended_, nullptr)();
+    ProbeWorkers(std::min(2 * suspension_timeout, kMaxSuspensionTimeout));
+  };
+  for (EventLoop& loop : thread_loops_) loop.Post([this, handle_answer] { loop_.Post(handle_answer); });
+}
+
+bool PacketIo::TrySuspendThreads(Duration timeout) {
+  SetThreadStates(ThreadState::kSuspending);
+  loop_.Post([this] { StartThreads(); });
+  for (const Instant deadline = BootClock::now() + timeout; !AreWorkersSuspended();) {
+    if (BootClock::now() >= deadline) return false;
+    std::this_thread::sleep_for(kSuspensionPollInterval);
+  }
+  return true;
 }
 
 TunPorts::Handlers PacketIo::MakeTunHandlers() {
@@ -204,7 +254,7 @@ void PacketIo::PutPort(PortId port, const datapath::PortQueueKeys& keys) {
   RemovePort(port);
   UpdateReferences(port, ports_[port] = {keys, tun_ports_.IsUp(port)}, &SocketGroup::AddReference);
   tun_ports_.SetTenant(port, keys.tenant);
-  tun_ports_.SetLocal(port, /*is_local=*/true);
+  tun_ports_.SetLocal(port, /*is_local=*/keys.udp_address == Endpoint{});
 }
 
 void PacketIo::RemovePort(PortId port) {
@@ -252,7 +302,8 @@ void PacketIo::Flush() {
 }
 
 void PacketIo::Drain() {
-  StopThreads();
+  if (!AreWorkersSuspended()) StopThreads();
+  tun_ports_.slow_writers().SetProcessor(nullptr);
   for (const auto& worker : workers_) {
     worker->vm_output().MoveToCurrentThread();
     worker->Drain();

@@ -49,11 +49,12 @@ class PacketIo final : public datapath::Output {
   uint8_t* ReserveTunnel(TenantId tenant, Endpoint peer, size_t size, uint32_t flow_hash) override;
   uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
                      lease::Lease lease) override;
-  uint8_t* ReserveTun(TenantId tenant, size_t size, uint32_t flow_hash, lease::Lease lease,
-                      const datapath::DeliveryRecord& record) override {
-    return first_worker_->ReserveTun(tenant, size, flow_hash, lease, record);
+  uint8_t* ReserveDelivery(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash, lease::Lease lease,
+                           const datapath::DeliveryRecord& record) override {
+    return first_worker_->ReserveDelivery(tenant, udp_address, size, flow_hash, lease, record);
   }
   void SendReserved() override { first_worker_->SendReserved(); }
+  void RunBackgroundWork(absl::FunctionRef<void()> work) override { first_worker_->RunBackgroundWork(work); }
   Output& GetWorkerOutput(size_t worker_index) override;
   void PutPort(PortId port, const datapath::PortQueueKeys& keys) override;
   void RemovePort(PortId port) override;
@@ -72,6 +73,10 @@ class PacketIo final : public datapath::Output {
   void SetBarrierParticipant(BarrierParticipant& participant) { barrier_participant_ = &participant; }
   // Sends what was reserved outside a pass, and does periodic work. Call it at least once a second.
   void Flush();
+  // Calls `on_suspended` on the loop once all other workers are suspended, as they stay until the loop runs again.
+  // They and the loop continue to forward for as long as one is paused. A call replaces the previous one.
+  void SuspendWorkers(std::function<void()> on_suspended);
+  bool AreWorkersSuspended() const;
   // Processes and sends every packet that has been read, so that another process can continue. Until the loop runs
   // again, no worker reads another, and the backlogs of slow VMs are suspended.
   void Drain();
@@ -100,6 +105,9 @@ class PacketIo final : public datapath::Output {
     bool was_attached = false;
   };
 
+  // Of a worker's thread. Only that thread sets kSuspended.
+  enum class ThreadState : uint8_t { kRunning, kSuspending, kSuspended, kExiting };
+
   EventLoop& GetLoop(size_t worker_index) { return worker_index == 0 ? loop_ : thread_loops_[worker_index - 1]; }
   SocketGroup OpenLink(PacketSource::Link link, const Options& options, const SocketGroup::QueueList& queues,
                        LocalMessage* message);
@@ -109,6 +117,10 @@ class PacketIo final : public datapath::Output {
   void AssignQueues();
   void BalanceQueues(Instant now);
   void StartThreads();
+  void RunThread(size_t worker_index);
+  void SetThreadStates(ThreadState state);
+  void ProbeWorkers(Duration suspension_timeout);
+  bool TrySuspendThreads(Duration timeout);
   void Maintain(Instant now);
 
   IoWorker* first_worker_ = nullptr;
@@ -124,7 +136,10 @@ class PacketIo final : public datapath::Output {
   std::optional<ReadWatcher> wakeup_watcher_;
   std::vector<EventLoop> thread_loops_;
   std::vector<std::unique_ptr<IoWorker>> workers_;
+  std::vector<std::atomic<ThreadState>> thread_states_{thread_loops_.size()};
   std::vector<std::jthread> threads_;
+  std::function<void()> on_suspended_;
+  size_t unanswered_probe_count_ = 0;
   absl::flat_hash_map<PortId, Port> ports_;
   uint64_t last_barrier_ = 0;
   BarrierParticipant* barrier_participant_ = nullptr;

@@ -5,11 +5,17 @@
 
 #include <thread>
 
+#include "common/cpu_time.h"
+
 namespace epochwall::vswitch {
 namespace {
 
 constexpr Endpoint kLoopback{INADDR_LOOPBACK, 0};
 constexpr Duration kCoalescingInterval = 5ms;
+
+void UseCpuTime(Duration time) {
+  for (const Duration end_time = GetThreadCpuTime() + time; GetThreadCpuTime() < end_time;) continue;
+}
 
 // Returns every datagram to its sender, over the other link.
 class PacketIoTest : public testing::Test, protected PacketProcessor {
@@ -26,6 +32,8 @@ class PacketIoTest : public testing::Test, protected PacketProcessor {
     }
     events_.append(datagrams.size(), 't');
     min_arrival_time_ = datagrams.front().min_arrival_time;
+    ++batch_count_;
+    if (on_each_batch_) on_each_batch_(datagrams.size());
     if (on_datagrams_) std::exchange(on_datagrams_, nullptr)();
   }
   void FinishPass() override {}
@@ -61,6 +69,8 @@ class PacketIoTest : public testing::Test, protected PacketProcessor {
   PacketIo io_{loop_, options_, *this};
   std::string events_;
   std::function<void()> on_datagrams_;
+  std::function<void(size_t datagram_count)> on_each_batch_;
+  size_t batch_count_ = 0;
   datapath::CoarseInstant min_arrival_time_;
 };
 
@@ -185,6 +195,50 @@ TEST_F(PacketIoTest, SlowHandlersDoNotStarveForwarding) {
   Send(options_.tunnel_address, 2 * UdpReceiver::kMaxMessageCount);
   Send(options_.vm_link_address);
   EXPECT_TRUE(WaitForReplies(2 * UdpReceiver::kMaxMessageCount + 1));
+}
+
+constexpr size_t kBacklogCount = 4 * UdpReceiver::kMaxMessageCount;
+
+TEST_F(PacketIoTest, CostlyDatagramsAreReadOneAtATime) {
+  on_each_batch_ = [](size_t datagram_count) { UseCpuTime(datagram_count * 600us); };
+  Send(options_.tunnel_address, kBacklogCount);
+  ASSERT_TRUE(WaitForReplies(kBacklogCount));
+  EXPECT_EQ(batch_count_, 1 + kBacklogCount - UdpReceiver::kMaxMessageCount);
+}
+
+TEST_F(PacketIoTest, PreemptionsDoNotShrinkBatches) {
+  on_each_batch_ = [](size_t) { usleep(10'000); };
+  Send(options_.tunnel_address, kBacklogCount);
+  ASSERT_TRUE(WaitForReplies(kBacklogCount));
+  EXPECT_LT(batch_count_, kBacklogCount / 2);
+}
+
+TEST_F(PacketIoTest, BackgroundWorkNeitherShrinksBatchesNorRunsAfterEach) {
+  size_t slice_count = 0;
+  on_each_batch_ = [&](size_t) {
+    io_.RunBackgroundWork([&] {
+      ++slice_count;
+      UseCpuTime(20ms);
+    });
+  };
+  Send(options_.tunnel_address, kBacklogCount);
+  ASSERT_TRUE(WaitForReplies(kBacklogCount));
+  EXPECT_LT(batch_count_, kBacklogCount / 2);
+  EXPECT_LT(slice_count, batch_count_);
+}
+
+TEST_F(PacketIoTest, BacklogDoesNotStarveBackgroundWork) {
+  size_t slice_count = 0;
+  on_each_batch_ = [&](size_t datagram_count) {
+    UseCpuTime(datagram_count * 1ms);
+    io_.RunBackgroundWork([&] {
+      ++slice_count;
+      UseCpuTime(1ms);
+    });
+  };
+  Send(options_.tunnel_address, kBacklogCount);
+  ASSERT_TRUE(WaitForReplies(kBacklogCount));
+  EXPECT_GT(slice_count, batch_count_ / 4);
 }
 
 TEST_F(PacketIoTest, NoPacketIsLeftBehindWhilePollingStartsAndStops) {

@@ -59,12 +59,12 @@ bool ReceiveQueue::Receive(Instant now, ReadContext& context, std::vector<Datagr
   return has_more;
 }
 
-void ReceiveQueue::FinishBatch(Duration time) {
-  busy_time = Duration(busy_time) + std::min(time, kMaxBatchBusyTime);
+void ReceiveQueue::FinishBatch(Duration elapsed_time, Duration input_time) {
+  busy_time = Duration(busy_time) + std::min(elapsed_time, kMaxBatchBusyTime);
   unprocessed_time = Instant::max();
   progress.FinishBatch(batch_read_time_);
-  const size_t limit =
-      time > kMaxBatchTime ? last_message_count_ * kMaxBatchTime.count() / time.count() : time_message_limit_ + 1;
+  const size_t limit = input_time > kMaxBatchTime ? last_message_count_ * kMaxBatchTime.count() / input_time.count()
+                                                  : time_message_limit_ + 1;
   time_message_limit_ = std::clamp<size_t>(limit, 1, UdpReceiver::kMaxMessageCount);
 }
 

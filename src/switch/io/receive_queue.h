@@ -55,8 +55,9 @@ class alignas(64) ReceiveQueue {
 
   // Appends datagrams, which are valid until the receiver's buffers are used again. Returns true if there may be more.
   bool Receive(Instant now, ReadContext& context, std::vector<datapath::Datagram>& datagrams);
-  // Must follow the processing of received datagrams. Sizes the next batches by the `time` that it took.
-  void FinishBatch(Duration time);
+  // Must follow the processing of received datagrams. Sizes the next batches by `input_time`, which is
+  // `elapsed_time` less what a smaller batch would not shorten: preemptions and background work.
+  void FinishBatch(Duration elapsed_time, Duration input_time);
   // A drain ends when all that the socket held at its start has been read. A flood may never let it run empty.
   void StartDrain();
   bool IsDraining() const { return undrained_byte_count_ > 0; }

@@ -15,7 +15,7 @@ struct DeliveryGrant {
 
   TenantId tenant{};
   lease::Lease lease;
-  std::optional<datapath::DeliveryRecord> record;  // Of TUN frames, except those that the switch itself has built.
+  std::optional<datapath::DeliveryRecord> record;  // Except on a gateway, and if the switch has built the frame.
 };
 
 SendResult WriteTunMessage(const AttachedDevice& device, uint32_t flow_hash, std::span<iovec> buffers,

@@ -1,13 +1,15 @@
 // Hands frames to VMs, over the VM link or a TUN device, each before the expiry of its own lease.
 //
 // The DeliveryGuard voids a whole batch at its earliest deadline. Every voided frame is then judged by itself: it is
-// sent again if its own lease, or a later one for its epoch, is still valid, and is a counted drop otherwise.
+// sent again if its own lease, or a later one for its epoch, is still valid. Otherwise it waits for a new verdict, with
+// its flow's later frames behind it, because the flush may be under a shard's lock.
 //
 // A frame takes from 40 ns, in a GSO message to a socket with GRO, to 4 us, into a TUN device. So a heavy tenant's
 // batch is limited by how long its frames took last time.
 #pragma once
 
 #include <atomic>
+#include <deque>
 #include <vector>
 
 #include "common/prefetch_list.h"
@@ -21,26 +23,31 @@ namespace epochwall::vswitch {
 
 class VmOutput final : private SendListener {
  public:
-  // `socket` is bound to the VM link's address.
+  // `socket` is bound to the VM link's address. `on_waiting_flow` must schedule RevalidateWaitingFrames.
   VmOutput(const FileDescriptor& socket, const TunPorts& tun_ports, FairScheduler& scheduler,
-           PacketProcessor& processor);
+           PacketProcessor& processor, std::function<void()> on_waiting_flow);
 
   // As datapath::Output::ReserveVm.
   uint8_t* Reserve(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash, lease::Lease lease) {
-    if (grants_.empty() || grants_.back().tenant != tenant || grants_.back().lease != lease) {
+    if (grants_.empty() || grants_.back().record || grants_.back().tenant != tenant || grants_.back().lease != lease) {
       grants_.push_back({tenant, lease});
       deadline_ = std::min(deadline_, lease.expiry);
     }
-    if (frame_count_++ == 0) passed_barrier_.store(last_barrier_, std::memory_order_release);
-    const uint32_t tag = grants_.size() - 1;
-    return udp_address == Endpoint{} ? tun_writer_.Reserve(size, flow_hash, tag)
-                                     : queue_.Reserve(udp_address, size, flow_hash, tag);
+    return ReserveFrame(udp_address, size, flow_hash);
   }
-  // As datapath::Output::ReserveTun.
-  uint8_t* ReserveTun(TenantId tenant, size_t size, uint32_t flow_hash, lease::Lease lease,
-                      const datapath::DeliveryRecord& record) {
-    return ReserveWithGrant({tenant, lease, record}, {}, size, flow_hash);
+  // As datapath::Output::ReserveDelivery.
+  uint8_t* ReserveDelivery(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash, lease::Lease lease,
+                           const datapath::DeliveryRecord& record) {
+    if (HasWaitingFrames() && waiting_flows_.contains(flow_hash)) [[unlikely]]
+      return AddWaitingFrame({{tenant, lease, record}, udp_address, flow_hash, packet::Bytes(size)});
+    grants_.push_back({tenant, lease, record});
+    deadline_ = std::min(deadline_, lease.expiry);
+    return ReserveFrame(udp_address, size, flow_hash);
   }
+  // Sends or drops the waiting frames that have a verdict, and without `may_wait` drops the others. The caller must
+  // hold no shard's lock.
+  void RevalidateWaitingFrames(bool may_wait);
+  bool HasWaitingFrames() const { return !waiting_flows_.empty(); }
   void Flush();
   bool IsFull() const;
   // As in datapath::Output, with rising numbers. Any thread may call these two.
@@ -76,9 +83,26 @@ class VmOutput final : private SendListener {
     Endpoint udp_address;
     uint32_t flow_hash = 0;
     packet::Bytes bytes;
+    Instant wait_start_time = BootClock::now();
   };
 
-  uint8_t* ReserveWithGrant(const DeliveryGrant& grant, Endpoint udp_address, size_t size, uint32_t flow_hash);
+  // Under the last of `grants_`.
+  uint8_t* ReserveFrame(Endpoint udp_address, size_t size, uint32_t flow_hash) {
+    HoldBarriers();
+    const uint32_t tag = grants_.size() - 1;
+    return udp_address == Endpoint{} ? tun_writer_.Reserve(size, flow_hash, tag)
+                                     : queue_.Reserve(udp_address, size, flow_hash, tag);
+  }
+  // Until the next Flush.
+  void HoldBarriers() {
+    if (frame_count_++ == 0) passed_barrier_.store(last_barrier_, std::memory_order_release);
+  }
+  void ReserveAgain(const VoidedFrame& frame);
+  void HandleVoidedFrame(VoidedFrame frame);
+  uint8_t* AddWaitingFrame(VoidedFrame frame);
+  // Reserves or drops the first of `frames`, unless it has to wait.
+  bool TryReleaseFrame(std::deque<VoidedFrame>& frames, bool may_wait);
+  void DropFrame(const VoidedFrame& frame, datapath::DropReason reason);
   void SendFrames();
   void CountSlowWrites();
   void HandleSent(uint32_t tag, Endpoint destination, size_t packet_count) override;
@@ -95,6 +119,7 @@ class VmOutput final : private SendListener {
   std::vector<DeliveryGrant> grants_;  // Indexed by the frames' tags.
   Instant deadline_ = Instant::max();
   std::vector<VoidedFrame> voided_frames_;
+  std::map<uint32_t, std::deque<VoidedFrame>> waiting_flows_;  // By flow hash. Their frames have records.
   int64_t frame_count_ = 0;
   std::atomic<uint64_t> last_barrier_ = 0;
   std::atomic<uint64_t> passed_barrier_ = UINT64_MAX;  // The last before the first unsent frame.
@@ -103,6 +128,7 @@ class VmOutput final : private SendListener {
   absl::flat_hash_map<TenantId, Duration> other_frame_times_;
   SendCounters udp_counters_;
   SendCounters tun_counters_;
+  const std::function<void()> on_waiting_flow_;
 };
 
 }  // namespace epochwall::vswitch

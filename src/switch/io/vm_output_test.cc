@@ -19,11 +19,19 @@ class VmOutputTest : public testing::Test, protected PacketProcessor {
   void ProcessTunnelDatagrams(Instant, std::span<const datapath::Datagram>) override {}
   void FinishPass() override {}
   Instant GetDeliveryExpiry(Epoch epoch) const override { return leases_.GetDeliveryExpiry(epoch); }
+  datapath::DeliveryVerdict RevalidateDelivery(const datapath::DeliveryRecord& record) override {
+    return get_verdict_(record);
+  }
   void RecordIoDrop(const datapath::IoDrop& drop) override { drops_.emplace_back(ToNumber(drop.tenant), drop.reason); }
 
   // Every byte of the frame is the tenant's number.
   void Enqueue(uint8_t tenant, Endpoint address, lease::Lease lease) {
     std::fill_n(output_.Reserve(TenantId{tenant}, address, 64, 0, lease), 64, tenant);
+  }
+  // Every byte of the frame is `number`, which is also its tenant's.
+  void EnqueueDelivery(uint8_t number, uint32_t flow, lease::Lease lease) {
+    const datapath::DeliveryRecord record{.port = PortId{flow}, .epoch = lease.epoch};
+    std::fill_n(output_.ReserveDelivery(TenantId{number}, vm_address_, 64, flow, lease, record), 64, number);
   }
   std::vector<int> ReceiveTenants() {
     std::vector<int> tenants;
@@ -36,8 +44,9 @@ class VmOutputTest : public testing::Test, protected PacketProcessor {
   const Endpoint vm_address_ = GetLocalEndpoint(vm_);
   TunPorts tun_ports_{{}};
   FairScheduler scheduler_;
-  VmOutput output_{socket_, tun_ports_, scheduler_, *this};
+  VmOutput output_{socket_, tun_ports_, scheduler_, *this, [] {}};
   lease::LeaseSet leases_;
+  std::function<datapath::DeliveryVerdict(const datapath::DeliveryRecord&)> get_verdict_;
   const Instant now_ = BootClock::now();
   std::vector<std::pair<uint64_t, DropReason>> drops_;
 };
@@ -60,6 +69,58 @@ TEST_F(VmOutputTest, ExpiredFramePassesOnlyUnderALaterLeaseForItsEpoch) {
   output_.Flush();
   EXPECT_THAT(ReceiveTenants(), ElementsAre(2));
   EXPECT_THAT(drops_, ElementsAre(Pair(1, DropReason::kLeaseExpired)));
+}
+
+TEST_F(VmOutputTest, ExpiredDeliveryWaitsForANewVerdictAheadOfItsFlowAlone) {
+  EnqueueDelivery(1, /*flow=*/1, {7, now_});
+  EnqueueDelivery(2, /*flow=*/1, {8, now_ + 1h});
+  EnqueueDelivery(3, /*flow=*/2, {8, now_ + 1h});
+  output_.Flush();
+  get_verdict_ = [](const auto&) { return datapath::DeliveryVerdict(); };
+  output_.RevalidateWaitingFrames(/*may_wait=*/true);
+  EnqueueDelivery(4, /*flow=*/1, {8, now_ + 1h});
+  output_.Flush();
+  EXPECT_THAT(ReceiveTenants(), ElementsAre(3));
+
+  get_verdict_ = [&](const datapath::DeliveryRecord& record) {
+    EXPECT_EQ(record.epoch, 8);
+    return datapath::DeliveryVerdict{.expiry = now_ + 1h};
+  };
+  output_.RevalidateWaitingFrames(/*may_wait=*/true);
+  EXPECT_THAT(ReceiveTenants(), ElementsAre(1, 2, 4));
+  EXPECT_THAT(drops_, testing::IsEmpty());
+  EXPECT_FALSE(output_.HasWaitingFrames());
+}
+
+TEST_F(VmOutputTest, WaitingDeliveryThatIsDeniedOrMayNotWaitIsACountedDrop) {
+  EnqueueDelivery(1, /*flow=*/1, {7, now_});
+  EnqueueDelivery(2, /*flow=*/2, {7, now_});
+  output_.Flush();
+  get_verdict_ = [](const datapath::DeliveryRecord& record) {
+    return record.port == PortId{1} ? datapath::DeliveryVerdict{.drop_reason = DropReason::kConnectionBlocked}
+                                    : datapath::DeliveryVerdict();
+  };
+  output_.RevalidateWaitingFrames(/*may_wait=*/true);
+  EXPECT_TRUE(output_.HasWaitingFrames());
+  output_.RevalidateWaitingFrames(/*may_wait=*/false);
+  EXPECT_THAT(ReceiveTenants(), testing::IsEmpty());
+  EXPECT_THAT(drops_, ElementsAre(Pair(1, DropReason::kConnectionBlocked), Pair(2, DropReason::kLeaseExpired)));
+  EXPECT_EQ(output_.udp_counters().voided_packet_count, 2);
+}
+
+TEST_F(VmOutputTest, BarrierWaitsForAWaitingDeliveryOnlyFromItsNewVerdictOn) {
+  EnqueueDelivery(1, /*flow=*/1, {7, now_});
+  output_.Flush();
+  output_.StartBarrier(1);
+  EXPECT_TRUE(output_.HasPassedBarrier(1));
+  get_verdict_ = [&](const auto&) {
+    output_.StartBarrier(2);
+    EXPECT_FALSE(output_.HasPassedBarrier(2));
+    return datapath::DeliveryVerdict{.expiry = now_ + 1h};
+  };
+  output_.RevalidateWaitingFrames(/*may_wait=*/true);
+  EXPECT_THAT(ReceiveTenants(), ElementsAre(1));
+  EXPECT_TRUE(output_.HasPassedBarrier(2));
 }
 
 TEST_F(VmOutputTest, BarrierWaitsOnlyForEarlierFrames) {

@@ -1,4 +1,4 @@
-// What a frame's verdict depends on, so that a frame which waits for a slow VM can be judged again before its write.
+// What a frame's verdict depends on, so that one which waits for a slow VM or a paused worker can be judged again.
 #pragma once
 
 #include <optional>

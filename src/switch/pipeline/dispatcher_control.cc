@@ -240,7 +240,7 @@ void Dispatcher::RunHostWork(Time time, bool ticks) {
     if (TryLockExclusive()) {
       BeginCall(time);
       host.HandleExclusiveMessages();
-      if (ticks) host.TickExclusively();
+      if (ticks) workers.front().output.RunBackgroundWork([&] { host.TickExclusively(); });
       FinishCall(time);
       UnlockExclusive();
     } else {

@@ -126,25 +126,22 @@ void Ingress::DeliverPacket(const InboundPacket& packet, Orientations orientatio
   const Context& context = core_.context;
   if (packet.header.source_binding > context.leases.GetFloor(context.now).epoch) [[unlikely]]
     RecordSender(core_, packet);
-  std::optional<DeliveryRecord> record;
-  if (port.udp_address == Endpoint{}) {
-    record = {.port = port.id,
-              .binding = port.binding,
-              .remote_port = packet.header.source_port,
-              .key = packet.key.key,
-              .orientations = orientations,
-              .has_entry = has_entry,
-              .epoch = lease.epoch,
-              .time = core_.context.now,
-              .deletion_sequence = core_.deletions.sequence(),
-              .hairpin = GetHairpinSource(packet)};
-  }
+  const DeliveryRecord record{.port = port.id,
+                              .binding = port.binding,
+                              .remote_port = packet.header.source_port,
+                              .key = packet.key.key,
+                              .orientations = orientations,
+                              .has_entry = has_entry,
+                              .epoch = lease.epoch,
+                              .time = core_.context.now,
+                              .deletion_sequence = core_.deletions.sequence(),
+                              .hairpin = GetHairpinSource(packet)};
   const bool is_routed = packet.header.Has(PacketHeader::kRouted);
   packet::ByteSpan bytes = packet.ip.bytes;
   if (packet.ip.tuple.protocol == packet::kVrrpProtocol && !is_routed && !packet.header.Has(PacketHeader::kExternal))
       [[unlikely]]
     bytes = ethernet::DecapsulateVrrp(packet.ip).value_or(packet.ip).bytes;
-  uint8_t* const written = WriteFrame(*packet.port, bytes, packet.key.hash, lease, record ? &*record : nullptr);
+  uint8_t* const written = WriteFrame(*packet.port, bytes, packet.key.hash, lease, &record);
   if (is_routed) packet::SetHopLimit(written, packet::GetHopLimit(bytes.data()) - 1);
 }
 
@@ -154,9 +151,10 @@ uint8_t* Ingress::WriteFrame(const LocalPort& port, packet::ByteSpan ip_packet, 
   const bool is_ethernet = port.udp_address == Endpoint{} && port.has_ethernet_device;
   const size_t frame_size = size + (is_ethernet ? packet::kEthernetHeaderSize : 0);
   Output& output = core_.context.worker->output;
-  uint8_t* const frame = record != nullptr
-                             ? output.ReserveTun(port.tenant->id, frame_size, flow_hash, lease, *record)
-                             : output.ReserveVm(port.tenant->id, port.udp_address, frame_size, flow_hash, lease);
+  uint8_t* const frame =
+      record != nullptr
+          ? output.ReserveDelivery(port.tenant->id, port.udp_address, frame_size, flow_hash, lease, *record)
+          : output.ReserveVm(port.tenant->id, port.udp_address, frame_size, flow_hash, lease);
   packet::Writer writer(frame);
   writer.Write<uint64_t>(ToNumber(port.id) | (is_ethernet ? kEthernetFrameFlag : 0));
   if (is_ethernet) {

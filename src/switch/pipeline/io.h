@@ -90,14 +90,17 @@ class Output {
   // `lease`, which has the epoch at which it passed the delivery gate.
   virtual uint8_t* ReserveVm(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
                              lease::Lease lease) = 0;
-  // The same for a TUN port. Datapath::RevalidateDelivery can replace the frame's lease.
-  virtual uint8_t* ReserveTun(TenantId tenant, size_t size, uint32_t flow_hash, lease::Lease lease,
-                              const DeliveryRecord& /*record*/) {
-    return ReserveVm(tenant, {}, size, flow_hash, lease);
+  // The same for a frame whose lease Datapath::RevalidateDelivery can replace.
+  virtual uint8_t* ReserveDelivery(TenantId tenant, Endpoint udp_address, size_t size, uint32_t flow_hash,
+                                   lease::Lease lease, const DeliveryRecord& /*record*/) {
+    return ReserveVm(tenant, udp_address, size, flow_hash, lease);
   }
 
   // Sends what this worker has reserved, all of which is complete. It may report counts and drops to the Datapath.
   virtual void SendReserved() {}
+  // For a slice of the work that timers, epochs and answers make due: replays, the streams' rounds and plans. It is
+  // skipped while this worker's unread input is owed time, so it must stay due until it has run.
+  virtual void RunBackgroundWork(absl::FunctionRef<void()> work) { work(); }
   // Each worker reserves its buffers from an Output of its own. The next three are called only on worker 0's.
   virtual Output& GetWorkerOutput(size_t /*worker_index*/) { return *this; }
   // The ports of this host, whose packets may be queued by tenant. PutPort adds or replaces one.

@@ -2,6 +2,9 @@
 
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection
@@ -118,3 +121,35 @@ def test_a_new_port_lets_no_lease_lapse_while_a_shard_is_stalled(start_cluster: 
         assert metrics["epochwall_switch_applied_epoch"] >= cluster.admin.last_epoch
     cluster.admin.wait_until_enforced()
     trigger.assert_delivered(from_client=False)
+
+
+@pytest.mark.parametrize("locks_shard", [False, True])
+def test_restart_waits_for_a_paused_worker_without_stopping_the_switch(
+        start_cluster: Callable[..., Cluster], locks_shard: bool) -> None:
+    cluster = start_cluster(2, "--workers", WORKER_COUNT)
+    tenant = Tenant(cluster)
+    group = tenant.create_open_security_group()
+    server = tenant.create_vm(1, [group])
+    trigger, *connections = (Connection(tenant.create_vm(0, [group]), server).open() for _ in range(10))
+    cluster.wait_until_replicated()
+    worker_index = find_worker(cluster, (trigger, True))
+    other = next(each for each in connections if get_shard_index(each.client) != get_shard_index(trigger.client)
+                 and find_worker(cluster, (each, True)) != worker_index)
+    process_id = cluster.get_process_id("switch-0")
+    with ThreadPoolExecutor(1) as executor:
+        with stop_thread(process_id, f"worker-{worker_index}") as step_thread:
+            if locks_shard:
+                trigger.client.send(trigger.build_packet(from_client=True))
+                for _ in range(1000):
+                    step_thread(200)
+                    if cluster.fetch_metrics("switch-0")["epochwall_switch_stalled_shards"] == 1:
+                        break
+            restart = executor.submit(cluster.run_command, "node", "restart", "switch-0")
+            end_time = time.monotonic() + PAUSE_SECONDS
+            while time.monotonic() < end_time:
+                other.assert_delivered(from_client=True)
+                time.sleep(0.05)
+            assert cluster.fetch_metrics("switch-0")["epochwall_switch_admits_connections"] == 1
+        restart.result()
+    assert cluster.get_process_id("switch-0") != process_id
+    other.assert_flowing()

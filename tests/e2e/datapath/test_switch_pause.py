@@ -31,7 +31,8 @@ def is_stopped(cluster: Cluster, name: str) -> bool:
     return Path(f"/proc/{cluster.get_process_id(name)}/stat").read_text().rpartition(")")[2].split()[0] == "T"
 
 
-def is_stale_packet_delivered(cluster: Cluster, preload_library: Path) -> bool:
+def stop_switch_with_packet(cluster: Cluster, preload_library: Path) -> tuple[Tenant, str, Connection, bytes]:
+    """Returns the tenant, the rule that allows the connection, the connection and the packet."""
     tenant = Tenant(cluster)
     group = tenant.create_security_group()
     rule = tenant.create_rule(group, protocol="tcp", dst_port=80)
@@ -44,6 +45,11 @@ def is_stale_packet_delivered(cluster: Cluster, preload_library: Path) -> bool:
     in_hand = connection.build_packet(from_client=True, payload=b"STOP-BEFORE-SEND")
     connection.client.send(in_hand)
     wait_until(lambda: is_stopped(cluster, "switch-1"), "switch-1 has stopped")
+    return tenant, rule, connection, in_hand
+
+
+def is_stale_packet_delivered(cluster: Cluster, preload_library: Path) -> bool:
+    tenant, rule, connection, _ = stop_switch_with_packet(cluster, preload_library)
     for _ in range(10):  # These wait in the socket, with stamps that were valid when they were sent.
         connection.client.send(connection.build_packet(from_client=True))
     tenant.delete_rule(rule)
@@ -56,7 +62,18 @@ def test_pause_between_the_gate_and_the_send_delivers_nothing(
         start_cluster: Callable[..., Cluster], preload_library: Path) -> None:
     cluster = start_cluster(2)
     assert not is_stale_packet_delivered(cluster, preload_library)
-    assert cluster.fetch_metrics("switch-1")['epochwall_switch_voided_packets_total{link="vm"}'] == 1
+    wait_until(lambda: cluster.fetch_metrics("switch-1")['epochwall_switch_voided_packets_total{link="vm"}'] == 1,
+               "the packet is counted as voided")
+
+
+def test_allowed_packet_survives_a_pause_of_the_switch_past_its_lease(
+        start_cluster: Callable[..., Cluster], preload_library: Path) -> None:
+    cluster = start_cluster(2)
+    tenant, _, connection, in_hand = stop_switch_with_packet(cluster, preload_library)
+    tenant.create_security_group()
+    time.sleep(2.5)
+    cluster.resume_nodes("switch-1")
+    assert connection.server.is_received(in_hand)
 
 
 def pause_worker_with_packets(cluster: Cluster, preload_library: Path, pause_file: Path, thread_name: str,
@@ -101,7 +118,6 @@ def test_worker_that_is_paused_alone_delivers_nothing_after_the_deadline(
     assert not server.receive_all()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a voided frame is not judged again at a newer epoch")
 def test_batch_of_a_paused_worker_survives_an_unrelated_edit(
         cluster: Cluster, preload_library: Path, tmp_path: Path) -> None:
     pause_file = tmp_path / "paused"

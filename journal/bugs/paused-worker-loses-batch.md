@@ -13,6 +13,6 @@ It waits up to 2 s for a lease. A barrier waits for it only from its new verdict
 
 **Rejected.** Judging the frame again from its bytes: they do not show a hairpin's sender. The threads of slow VMs: they need a device, and would delay the whole tenant on a cut-off host.
 
-**Cost.** COST
+**Cost.** About 150 bytes of stores for each packet on the VM link.
 
 **Tests.** `test_batch_of_a_paused_worker_survives_an_unrelated_edit`, `test_allowed_packet_survives_a_pause_of_the_switch_past_its_lease` and three of `VmOutputTest`.

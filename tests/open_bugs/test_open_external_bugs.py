@@ -20,7 +20,6 @@ test_open_bug = make_test(
         "edge-reset-after-fin-holds-snat-port",
         "fix1-snat-scan-drops-replies-at-restart",
         "fix6-leaf-window-times-out-listings",
-        "fix6-restart-exceeds-ingress-limit",
         "history-paused-gateway-reorders",
         "known-paused-gateway-worker",
         "reports-snat-growth-loses-replies",

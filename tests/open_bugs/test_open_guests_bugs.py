@@ -11,8 +11,6 @@ test_open_bug = make_test(
     ],
     timing_dependent_names=[
         "guests-announcement-fails-dad",
-        "guests-announcements-bypass-slow-writers",
-        "guests-device-deletion-stalls-workers",
         "guests-vrrp-fifth-address",
     ],
 )

@@ -13,7 +13,5 @@ test_open_bug = make_test(
         "core-migration-establishes-half-open-connections",
         "core-unreachable-active-controller-keeps-role",
         "limits-lone-label-gets-all-replicas",
-        "limits-many-ports-input-starved",
-        "switch-restart-waits-for-paused-worker",
     ],
 )

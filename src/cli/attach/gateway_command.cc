@@ -36,7 +36,9 @@ void AttachGateway(const GatewayOptions& options) {
     throw CommandError(ExitCode::kUsage, fmt::format("the role of {} is {}, not gateway", node.name(), node.role()));
   RequireSeparateNamespace(options.namespace_name);
   TunDevice device(options.namespace_name, node.name());
-  device.Configure({.mtu = kDefaultNetworkMtu, .queue_length = vswitch::kExternalQueueLength});
+  // The namespace's kernel then fragments or refuses what would not fit into a tunnel datagram.
+  const uint32_t mtu = std::min(kDefaultNetworkMtu, GetMaxNetworkMtu(directory.manifest().settings().underlay_mtu()));
+  device.Configure({.mtu = mtu, .queue_length = vswitch::kExternalQueueLength});
   ExternalRoutes routes(device);
   DeviceHolder holder(device, TrustedUsers(directory.path()), datapath::kExternalPort, /*port_fingerprint=*/0,
                       Endpoint::ParseField("tunnel_address", node.tunnel_address()), /*epoch=*/0);

@@ -4,9 +4,8 @@ namespace epochwall::vswitch {
 
 using datapath::RoutePreference;
 
-GatewayHeartbeat::GatewayHeartbeat(EventLoop& loop, SwitchCore& core, AttachServer& attach_server,
-                                   const TunPorts& devices)
-    : core_(core), attach_server_(attach_server), devices_(devices), timer_(loop) {
+GatewayHeartbeat::GatewayHeartbeat(EventLoop& loop, SwitchCore& core, AttachServer& attach_server, PacketIo& io)
+    : core_(core), attach_server_(attach_server), io_(io), devices_(io.tun_ports()), timer_(loop) {
   core_.datapath().SetHasUplink(has_uplink_);
   attach_server.SetUplinkHandler([this](const proto::TunOverflow& report) {
     has_lost_uplink_ = report.has_lost_uplink();
@@ -16,8 +15,22 @@ GatewayHeartbeat::GatewayHeartbeat(EventLoop& loop, SwitchCore& core, AttachServ
   timer_.StartPeriodic(kGatewayHeartbeatInterval, [this] { SendHeartbeat(); });
 }
 
+// It counts heartbeats and not time, so a pause of the whole process blames no worker.
+bool GatewayHeartbeat::HasStalledWorker() const { return missed_heartbeat_count_ * kGatewayHeartbeatInterval >= 200ms; }
+
+void GatewayHeartbeat::ProbeWorkers() {
+  missed_heartbeat_count_ = probe_.expired() ? 0 : missed_heartbeat_count_ + 1;
+  if (missed_heartbeat_count_ > 0) return;
+  const auto probe = std::make_shared<int>();
+  probe_ = probe;
+  io_.PostToThreads([probe] {});
+}
+
 void GatewayHeartbeat::SendHeartbeat() {
-  preference_ = core_.datapath().UpdateRoutePreference(BootClock::now());
+  ProbeWorkers();
+  const Instant now = BootClock::now();
+  if (HasStalledWorker()) core_.datapath().RecordStalledWorker(now);
+  preference_ = core_.datapath().UpdateRoutePreference(now);
   if (!devices_.IsUp(datapath::kExternalPort)) preference_ = RoutePreference::kWithdrawn;
   proto::TunStatus status;
   status.mutable_heartbeat()->set_has_low_preference(preference_ == RoutePreference::kLow);
@@ -39,6 +52,7 @@ void GatewayHeartbeat::AppendProblems(std::vector<std::string>& problems) const 
   if (!devices_.IsUp(datapath::kExternalPort) && !core_.store().ListPublicPrefixes().empty())
     problems.emplace_back("the external device is not attached or is down; see `epochwall gateway attach`");
   if (has_lost_uplink_) problems.emplace_back("the external namespace has lost its default route");
+  if (HasStalledWorker()) problems.emplace_back("a worker thread has not run for 200 ms");
 }
 
 void GatewayHeartbeat::AddUplinkStatus(proto::StatusAnswer& status) const {

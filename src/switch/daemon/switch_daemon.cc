@@ -161,7 +161,7 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
     flow_log_->WriteMetrics(writer);
     if (heartbeat_) heartbeat_->WriteMetrics(writer);
   });
-  if (options_.datapath.is_gateway) heartbeat_.emplace(daemon.loop(), *core_, *attach_server_, io_->tun_ports());
+  if (options_.datapath.is_gateway) heartbeat_.emplace(daemon.loop(), *core_, *attach_server_, *io_);
   RegisterMonitoring();
   links_.Start(*this);
   MaintainSegment();

@@ -87,6 +87,10 @@ class PacketIo final : public datapath::Output {
   bool TakeExportChange() { return has_export_changed_ && has_export_changed_.exchange(false); }
   // Makes the control thread call its processor's FinishPass. Any thread may call it, and it takes no lock.
   void WakeControlThread();
+  // Each worker with a thread of its own runs a copy of `handler`, and then destroys it.
+  void PostToThreads(const std::function<void()>& handler) {
+    for (EventLoop& loop : thread_loops_) loop.Post(handler);
+  }
 
   LinkCounters GetVmLinkCounters() const;
   LinkCounters GetTunnelCounters() const;

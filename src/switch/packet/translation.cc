@@ -10,6 +10,7 @@ namespace {
 
 using End = Translation::End;
 
+constexpr size_t kFragmentFieldOffset = 6;
 constexpr size_t kProtocolOffset = 9;
 constexpr size_t kHeaderChecksumOffset = 10;
 constexpr size_t kSourceOffset = 12;
@@ -61,6 +62,12 @@ void TranslateHeaders(const Translation& translation, std::span<uint8_t> ip_pack
 
 }  // namespace
 
+uint16_t GetIpv4Id(ByteSpan ipv4_packet) { return Load<uint16_t>(&ipv4_packet[kIpv4IdOffset]); }
+
+bool IsAtomicDatagram(ByteSpan ipv4_packet) {
+  return Load<uint16_t>(&ipv4_packet[kFragmentFieldOffset]) == kIpv4DontFragment;
+}
+
 bool HasTranslatablePort(const Tuple& tuple) {
   if (!tuple.IsIcmp()) return tuple.protocol == IPPROTO_TCP || tuple.protocol == IPPROTO_UDP;
   const int type = tuple.ports.dst_port >> 8;
@@ -68,6 +75,10 @@ bool HasTranslatablePort(const Tuple& tuple) {
 }
 
 void TranslatePacket(const Translation& translation, const IpPacket& packet, std::span<uint8_t> bytes, bool is_burst) {
+  if (translation.ipv4_id) {
+    AdjustChecksum(&bytes[kHeaderChecksumOffset], GetIpv4Id(bytes), *translation.ipv4_id);
+    Store<uint16_t>(&bytes[kIpv4IdOffset], *translation.ipv4_id);
+  }
   if (packet.fragment != FragmentKind::kLater && !packet.is_icmp_error) [[likely]]
     return TranslateHeaders(translation, bytes, is_burst);
   ReplaceAddress(translation.end, translation.address, bytes);

@@ -13,7 +13,13 @@ struct Translation {
   IpAddress address;
   // Replaces the end's TCP or UDP port, or an ICMP query's identifier.
   std::optional<uint16_t> l4_port;
+  // Replaces the packet's own IPv4 ID, and not that of a quote.
+  std::optional<uint16_t> ipv4_id;
 };
+
+uint16_t GetIpv4Id(ByteSpan ipv4_packet);
+// Whether the packet is no fragment and cannot become one, so that its ID has no meaning (RFC 6864).
+bool IsAtomicDatagram(ByteSpan ipv4_packet);
 
 // Whether Translation::l4_port applies to a connection that begins with `tuple`.
 bool HasTranslatablePort(const Tuple& tuple);

@@ -122,9 +122,10 @@ class Datapath {
   void SetEthernetDevice(PortId port, bool is_attached);
   // As the ClaimRequester's.
   void AddMissedAnnouncement(PortId port, const IpAddress& address, std::optional<Instant> vrrp_expiry);
-  // The last two of these three are only for a gateway. See gateway_services.h.
+  // The last three of these four are only for a gateway. See gateway_services.h.
   void SetHasPendingTenants(bool has_pending_tenants);
   void SetHasUplink(std::optional<bool> has_uplink);
+  void RecordStalledWorker(Instant now);
   RoutePreference UpdateRoutePreference(Instant now);
   // What Tick has decided to ask the controller. It decides so again until the policy shows the result.
   std::optional<policy::PlacementRequest> TakePlacementRequest();

@@ -450,6 +450,8 @@ TEST_P(EdgeTest, APongShowsWhetherTheGatewayShouldBePreferred) {
   gateway.SetHasUplink(false);
   EXPECT_EQ(ping(), replica::kGatewayAdmits);
   gateway.SetHasUplink(true);
+  gateway.RecordStalledWorker(now);
+  EXPECT_EQ(ping(), 0);
   now += lease::kLeaseDuration;
   EXPECT_EQ(ping(), replica::kGatewayHasUplink);
   device_state = DeviceState::kLost;

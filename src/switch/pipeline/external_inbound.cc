@@ -190,7 +190,7 @@ PacketDisposition Inbound::TrackExternalPacket(const InboundPacket& packet, Inbo
 void Inbound::DeliverExternalPacket(const InboundPacket& packet, Orientations orientation, Slot connection,
                                     Slot counted_slot, lease::Lease lease) {
   Context& context = core_.context;
-  const LocalPort& port = *packet.port;
+  LocalPort& port = *packet.port;
   const policy::Assignment& assignment = *FindAssignment(port, packet.header.source_port);
   const size_t mtu = port.policy->mtu;
   if (IsTooBig(packet.ip, mtu)) [[unlikely]] {
@@ -210,6 +210,10 @@ void Inbound::DeliverExternalPacket(const InboundPacket& packet, Orientations or
     const std::span<uint8_t> bytes = context.worker->CopyBytes(packet.ip.bytes);
     packet::Translation translation{packet::Translation::End::kDestination, assignment.private_address};
     if (assignment.IsBlock()) translation.l4_port = packet.ip.tuple.ports.dst_port;
+    if (packet.ip.fragment != FragmentKind::kNone || bytes.size() > mtu) [[unlikely]] {
+      translation.ipv4_id = core_.port_states.GetIdTranslator(context.now, port, PortRowKind::kInboundIpv4Id)
+                                .TranslateInboundId(context.now, assignment, packet.ip);
+    }
     packet::TranslatePacket(translation, packet.ip, bytes);
     translated.ip.bytes = bytes;
   }

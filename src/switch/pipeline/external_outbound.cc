@@ -58,6 +58,8 @@ bool ExternalOutbound::TrySendEstablished(const OutboundPacket& packet) {
   const Slot slot = core_.tracker.FindCurrent(*packet.port, packet.key);
   if (slot == kNoSlot || MayConcernSynEntry(ip) || packet::GetHopLimit(ip.bytes.data()) <= 1) return false;
   const Entry& entry = table_.GetEntry(slot);
+  // Each segment of such a burst needs an ID from the block's range.
+  if (packet.frame.gso_size != 0 && entry.GetPublicL4Port() != 0 && !packet::IsAtomicDatagram(ip.bytes)) return false;
   if (!entry.IsExternal() || !entry.IsAllowed() || !entry.HasAll(Entry::kResolved | Entry::kReplicated) ||
       IsUnacknowledgedHandshake(entry) || !SendPacket(packet, entry).is_forward)
     return false;
@@ -153,7 +155,7 @@ PacketDisposition ExternalOutbound::TrackPacket(const OutboundPacket& packet, co
 }
 
 PacketDisposition ExternalOutbound::SendPacket(const OutboundPacket& packet, const Entry& entry) {
-  const LocalPort& port = *packet.port;
+  LocalPort& port = *packet.port;
   const policy::Assignment* const assignment = FindAssignment(port, entry.remote_port);
   if (assignment == nullptr) return HoldUntilFirstLease(core_, {DropReason::kNoAssignment});
   const Endpoint gateway = core_.gateways.SelectGateway(packet.key.key);
@@ -171,6 +173,11 @@ PacketDisposition ExternalOutbound::SendPacket(const OutboundPacket& packet, con
     packet::Translation translation{packet::Translation::End::kSource, assignment->public_address};
     ip.tuple.source = translation.address;
     if (assignment->IsBlock()) translation.l4_port = ip.tuple.ports.src_port = entry.GetPublicL4Port();
+    if (assignment->IsBlock() && !packet::IsAtomicDatagram(bytes)) {
+      const Instant now = core_.context.now;
+      translation.ipv4_id = core_.port_states.GetIdTranslator(now, port, PortRowKind::kOutboundIpv4Id)
+                                .TranslateOutboundId(now, *assignment, ip);
+    }
     packet::TranslatePacket(translation, ip, bytes, packet.frame.gso_size != 0);
   }
   const bool is_delayed =

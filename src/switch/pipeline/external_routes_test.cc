@@ -93,6 +93,34 @@ TEST_P(ExternalRoutesTest, SubnetAndRoutesOfADisabledInterfaceAreNotTheOutside) 
   EXPECT_FALSE(PassesOutbound(flow, kTcpSyn));
 }
 
+// Networks are separate address spaces, as in Neutron.
+TEST_P(ExternalRoutesTest, PortOfAnUnconnectedNetworkDoesNotAffectTheOutsideAddressThatItHas) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow(1, "10.1.0.2"), later_flow = MakeFlow(2, "10.1.0.2");
+  ASSERT_TRUE(ConnectOutbound(flow));
+  const Vm unconnected{.port = 12, .host_index = 1, .address = "10.1.0.2", .network = kOtherNetwork};
+  fleet.Commit(1, {unconnected.PutPort(), unconnected.PutRule(kIngress)});
+  ExpectUnchanged(flow);
+  EXPECT_TRUE(ConnectOutbound(later_flow));
+}
+
+TEST_P(ExternalRoutesTest, ConnectionToADetachedSubnetNeverContinuesOutside) {
+  AddFloatingIp();
+  const Vm server{.port = 12, .host_index = 1, .address = "10.1.0.2", .network = kOtherNetwork};
+  const InterfaceFields interface{vm.network, "10.0.0.254/24"};
+  fleet.Commit(
+      1, {server.PutPort(), server.PutRule(kIngress), PutSnatRouter({interface, {kOtherNetwork, "10.1.0.254/24"}})});
+  ExternalFlow flow = MakeFlow(1, "10.1.0.2");
+  SendFromVm(BuildPacket(flow.vm, flow.peer, kTcpSyn));
+  ASSERT_EQ(TakePackets(PortId{server.port}).size(), 1);
+  fleet.SendFrame(server.host_index,
+                  packet::BuildVmFrame(PortId{server.port}, BuildPacket(flow.peer, flow.vm, kTcpSynAck)));
+  ASSERT_EQ(TakePackets(PortId{vm.port}).size(), 1);
+  fleet.Commit(1, {PutSnatRouter({interface})});
+  // Longer than a blocked UDP flow's timeout.
+  for (int index = 0; index < 5; ++index) EXPECT_FALSE(PassesOutbound(flow, packet::kTcpAck, 50s));
+}
+
 TEST_P(ExternalRoutesTest, DefaultRouteOfADisabledRouterStopsAllButItsNextHop) {
   AddFloatingIp();
   for (const std::string& next_hop : {std::string("10.0.0.9"), vm.address}) {

@@ -8,9 +8,11 @@
 #include <vector>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "protocol/replication/rate_limiter.h"
 #include "switch/conntrack/key.h"
 #include "switch/pipeline/fragments.h"
+#include "switch/pipeline/ipv4_ids.h"
 
 namespace epochwall::datapath {
 
@@ -46,6 +48,13 @@ struct SnatIndex {
     Instant use_time;
   };
 
+  // Adds only the hints that packets wait for, which is much faster than the scan that adds all.
+  struct PriorityScan {
+    absl::flat_hash_set<uint64_t> tuple_digests;
+    uint32_t cursor = 0;
+    int remaining_pass_count = 0;
+  };
+
   static constexpr size_t kPartCount = 64;
 
   // The local L4 port is random, or the destination varies.
@@ -61,6 +70,15 @@ struct SnatIndex {
   uint32_t scan_cursor = 0;
   uint64_t scan_layout_version = 0;
   bool is_scan_after_restore = false;
+  PriorityScan priority_scan;
+};
+
+// Which blocks of a port the gateways have, as far as this process knows. A newer block has a higher number.
+struct GatewayBlocks {
+  uint64_t max_known_number = 0;
+  // This one takes its place once the gateways have applied `pending_epoch`.
+  uint64_t pending_number = 0;
+  Epoch pending_epoch = 0;
 };
 
 // See outside_opens.h.
@@ -79,8 +97,11 @@ struct OutsideOpens {
 
 struct ExternalState {
   SnatIndex snat;
+  GatewayBlocks gateway_blocks;
   OutsideOpens opens;
   std::unique_ptr<FragmentTracker> fragments;  // Of datagrams from the outside.
+  std::unique_ptr<Ipv4IdTranslator> outbound_ids;
+  std::unique_ptr<Ipv4IdTranslator> inbound_ids;
 };
 
 }  // namespace epochwall::datapath

@@ -28,6 +28,11 @@ Endpoint GatewaySelector::SelectGateway(const conntrack::Key& key) const {
   return {static_cast<uint32_t>(best.second >> 16), static_cast<uint16_t>(best.second)};
 }
 
+bool GatewaySelector::IsLive(HostNumber gateway) const {
+  const auto found = answers_.find(gateway);
+  return found != answers_.end() && found->second.ping_time + kMaxAnswerLag > newest_ping_time_;
+}
+
 void GatewaySelector::RefreshGateways() {
   const std::vector<const policy::Host*>& gateways = context_.store.ListGateways();
   std::erase_if(answers_, [&](const auto& answer) {
@@ -35,7 +40,7 @@ void GatewaySelector::RefreshGateways() {
   });
   const auto get_rank = [&](const policy::Host* gateway) {
     const auto found = answers_.find(gateway->number);
-    const bool is_live = found != answers_.end() && found->second.ping_time + kMaxAnswerLag > newest_ping_time_;
+    const bool is_live = IsLive(gateway->number);
     const auto has_flag = [&](uint8_t flag) {
       return is_live && (found->second.flags & (flag | replica::kGatewayHasRelay)) != 0;
     };
@@ -50,17 +55,23 @@ void GatewaySelector::RefreshGateways() {
     if (count < selected_.size() && selected_[count] != value) selected_[count] = value;
     ++count;
   };
+  Epoch min_epoch = UINT64_MAX;
   for (const policy::Host* gateway : gateways) {
-    if (get_rank(gateway) == best_rank) append(uint64_t{gateway->tunnel.address} << 16 | gateway->tunnel.port);
+    if (get_rank(gateway) != best_rank) continue;
+    append(uint64_t{gateway->tunnel.address} << 16 | gateway->tunnel.port);
+    min_epoch = std::min(min_epoch, IsLive(gateway->number) ? answers_[gateway->number].applied_epoch : 0);
   }
   append(0);
+  if (min_applied_epoch_ != min_epoch) min_applied_epoch_ = min_epoch;
 }
 
 bool GatewaySelector::HandlePong(packet::Reader body) {
   const auto [time, gateway] = ReadFields<2>(body);
   const auto flags = body.Read<uint8_t>();
   if (!body.is_valid()) return false;
-  RecordAnswer(HostNumber{gateway}, {Instant(Duration(time)), flags});
+  // Release 0.4.0 reports no epoch.
+  const Epoch applied_epoch = body.rest().empty() ? UINT64_MAX : body.Read<uint64_t>();
+  RecordAnswer(HostNumber{gateway}, {Instant(Duration(time)), flags, applied_epoch});
   return true;
 }
 
@@ -101,8 +112,12 @@ void GatewaySelector::Tick() {
     last_outage_ = context_.pages.progress().clock;
     has_live_gateway_ = false;
   }
-  const MessageWriter ping(MessageType::kGatewayPing, {static_cast<uint64_t>(now.time_since_epoch().count())});
-  for (const policy::Host* gateway : context_.store.ListGateways()) context_.outbox.Add(gateway->tunnel, ping);
+  for (const policy::Host* gateway : context_.store.ListGateways()) {
+    MessageWriter ping(MessageType::kGatewayPing, {static_cast<uint64_t>(now.time_since_epoch().count())});
+    const bool has_recent_answer = newest_ping_time_ + kMinOutageDuration >= now;
+    ping.Write<uint8_t>(has_recent_answer && !IsLive(gateway->number) ? 1 : 0);
+    context_.outbox.Add(gateway->tunnel, ping);
+  }
 }
 
 }  // namespace epochwall::datapath

@@ -21,13 +21,15 @@ class GatewaySelector {
 
   GatewaySelector(Context& context, const PortTable& ports) : context_(context), ports_(ports) {}
 
-  // These four are for any thread. Losing a gateway moves only its own flows. Zero if the cluster has no gateway.
+  // These five are for any thread. Losing a gateway moves only its own flows. Zero if the cluster has no gateway.
   Endpoint SelectGateway(const conntrack::Key& key) const;
   // Whether there is a choice, and the answers that decide it may be on their way.
   bool AwaitsAnswers(Instant now) const { return now < Instant(answer_deadline_) && selected_[1] != 0; }
   // The table's clock when no gateway last answered.
   uint32_t GetLastOutage() const { return last_outage_; }
   bool HasLiveGateway() const { return has_live_gateway_; }
+  // That of the selected gateway that lags most.
+  Epoch GetMinAppliedEpoch() const { return min_applied_epoch_; }
 
   // Returns false if `body` is malformed.
   bool HandlePong(packet::Reader body);
@@ -44,8 +46,10 @@ class GatewaySelector {
   struct Answer {
     Instant ping_time = Instant::min();
     uint8_t flags = 0;
+    Epoch applied_epoch = 0;
   };
 
+  bool IsLive(HostNumber gateway) const;
   void RecordAnswer(HostNumber gateway, Answer answer);
 
   Context& context_;
@@ -56,6 +60,7 @@ class GatewaySelector {
   Relaxed<Instant> answer_deadline_ = Instant::max();
   Relaxed<uint32_t> last_outage_;
   Relaxed<bool> has_live_gateway_;
+  Relaxed<Epoch> min_applied_epoch_;
   // Encoded endpoints, up to the first 0. A reader may see parts of two lists, each of which has only gateways.
   std::array<Relaxed<uint64_t>, kMaxSelectedCount> selected_{};
 };

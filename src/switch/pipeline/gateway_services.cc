@@ -41,14 +41,20 @@ void GatewayServices::RefreshTenant(TenantId id) {
 bool GatewayServices::HandlePing(Endpoint peer, packet::Reader body) {
   const auto nonce = body.Read<uint64_t>();
   if (!body.is_valid()) return false;
-  ping_time_ = context_.now;
+  // The host hears another gateway but not this one, so the path may work in one direction only. Release 0.4.0 omits
+  // it.
+  const bool are_pongs_lost = body.Read<uint8_t>() != 0;
+  if (!are_pongs_lost) ping_time_ = context_.now;
   if (!CanForward() || !has_uplink_.has_value() ||
       context_.worker->output.GetDeviceState(kExternalPort, {}) != DeviceState::kPresent)
     return true;
   MessageWriter pong(MessageType::kGatewayPong, {nonce, ToNumber(context_.host)});
-  const bool admits = context_.CanAdmit(context_.now);
-  pong.Write<uint8_t>((admits ? replica::kGatewayAdmits : 0) | (*has_uplink_ ? replica::kGatewayHasUplink : 0) |
-                      (admits && *has_uplink_ ? replica::kGatewayHasRelay : 0));
+  const bool is_stalled = context_.now < stall_time_ + kRecoveryDelay;
+  const bool admits = !is_stalled && context_.CanAdmit(context_.now);
+  const bool has_uplink = !is_stalled && *has_uplink_;
+  pong.Write<uint8_t>((admits ? replica::kGatewayAdmits : 0) | (has_uplink ? replica::kGatewayHasUplink : 0) |
+                      (admits && has_uplink ? replica::kGatewayHasRelay : 0));
+  pong.Write<uint64_t>(context_.GetAppliedEpoch());
   context_.outbox.Add(peer, pong);
   return true;
 }

@@ -16,6 +16,8 @@ class GatewayServices {
   void SetHasPendingTenants(bool has_pending_tenants) { has_pending_tenants_ = has_pending_tenants; }
   // Without one, hosts prefer the other gateways. While it is unknown, no ping is answered.
   void SetHasUplink(std::optional<bool> has_uplink) { has_uplink_ = has_uplink; }
+  // For a while, hosts and routers then prefer the other gateways. An overload may stall all, so none withdraws.
+  void RecordStalledWorker(Instant now) { fault_time_ = stall_time_ = now; }
   // Gives each held tenant its queues and counters. It needs exclusive access.
   void RefreshTenants(const TenantChanges& changes);
   // Returns false if `body` is malformed.
@@ -36,6 +38,7 @@ class GatewayServices {
   bool has_loaded_tenants_ = false;  // At any time since the start.
   std::optional<bool> has_uplink_ = true;
   Instant ping_time_{};
+  Instant stall_time_ = Instant::min();
   std::optional<Instant> fault_time_;  // The last at which it had a reason for a low preference.
 };
 

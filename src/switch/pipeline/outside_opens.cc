@@ -54,6 +54,9 @@ void ExpireExternalState(Instant now, LocalPort& port) {
   const Instant min_start_time = now - std::chrono::seconds(conntrack::kTcpHandshakeTimeoutSeconds);
   while (!handshakes.empty() && handshakes.front().start_time < min_start_time) handshakes.pop_front();
   if (state.fragments && state.fragments->IsIdle(now)) state.fragments.reset();
+  for (std::unique_ptr<Ipv4IdTranslator>* const ids : {&state.outbound_ids, &state.inbound_ids}) {
+    if (*ids && (*ids)->IsIdle(now)) ids->reset();
+  }
 }
 
 }  // namespace epochwall::datapath

@@ -18,7 +18,9 @@ enum class PortRowKind : uint8_t {
   kPreviousHost = 2,
   kRedirectOrder = 3,
   kSenderOrder = 4,
-  kOutsideFirstFragment = 5
+  kOutsideFirstFragment = 5,
+  kOutboundIpv4Id = 6,
+  kInboundIpv4Id = 7
 };
 
 struct PortPage {

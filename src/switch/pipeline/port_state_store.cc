@@ -16,6 +16,14 @@ std::unique_ptr<State> InheritState(Instant now, const PortStorage& storage, std
 
 }  // namespace
 
+Ipv4IdTranslator& PortStateStore::GetIdTranslator(Instant now, LocalPort& port, PortRowKind kind) {
+  ExternalState& state = port.GetExternalState();
+  std::unique_ptr<Ipv4IdTranslator>& ids =
+      kind == PortRowKind::kOutboundIpv4Id ? state.outbound_ids : state.inbound_ids;
+  if (!ids) ids = std::make_unique<Ipv4IdTranslator>(now, GetStorage(port), kind);
+  return *ids;
+}
+
 void PortStateStore::AttachState(LocalPort& port) {
   const Instant now = context_.now;
   const PortStorage storage = GetStorage(port);
@@ -27,6 +35,10 @@ void PortStateStore::AttachState(LocalPort& port) {
   port.fragments = InheritState(now, storage, std::move(port.fragments));
   port.redirect_order = InheritState(now, storage, std::move(previous.redirect_order));
   port.sender_order = InheritState(now, storage, std::move(previous.sender_order));
+  if (previous.outbound_ids) {
+    previous.outbound_ids->SetBinding(storage.binding);
+    port.GetExternalState().outbound_ids = std::move(previous.outbound_ids);
+  }
   for (const policy::Listing& listing : placement->holders) {
     if (!listing.is_exception) continue;
     if (!port.redirect_order) port.redirect_order = std::make_unique<RedirectOrder>(now, storage);
@@ -35,7 +47,8 @@ void PortStateStore::AttachState(LocalPort& port) {
 }
 
 void PortStateStore::DetachState(LocalPort& port) {
-  detached_states_[port.id] = {port.binding, std::move(port.redirect_order), std::move(port.sender_order)};
+  detached_states_[port.id] = {port.binding, std::move(port.redirect_order), std::move(port.sender_order),
+                               port.external ? std::move(port.external->outbound_ids) : nullptr};
 }
 
 void PortStateStore::FreeDetachedState() {

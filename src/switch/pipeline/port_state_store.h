@@ -1,4 +1,5 @@
-// Carries a port's FragmentTracker, RedirectOrder and SenderOrder over a restart, or a new binding on this host.
+// Carries a port's FragmentTracker, RedirectOrder, SenderOrder and Ipv4IdTranslator over a restart, or a new binding on
+// this host.
 #pragma once
 
 #include "switch/pipeline/ports.h"
@@ -10,6 +11,8 @@ class PortStateStore {
   explicit PortStateStore(Context& context) : context_(context), pool_(context.pages) {}
 
   PortStorage GetStorage(const LocalPort& port) { return {&pool_, port.id, port.binding}; }
+  // `kind` is kOutboundIpv4Id or kInboundIpv4Id.
+  Ipv4IdTranslator& GetIdTranslator(Instant now, LocalPort& port, PortRowKind kind);
   // After PortTable::Add.
   void AttachState(LocalPort& port);
   // Before PortTable::Erase. The port's next binding can have the state until FreeDetachedState.
@@ -23,6 +26,7 @@ class PortStateStore {
     Epoch binding = 0;
     std::unique_ptr<RedirectOrder> redirect_order;
     std::unique_ptr<SenderOrder> sender_order;
+    std::unique_ptr<Ipv4IdTranslator> outbound_ids;
   };
 
   Context& context_;

@@ -10,6 +10,9 @@ using conntrack::Key;
 constexpr Duration kMinScanInterval = 20ms;
 constexpr Duration kScanIntervalPerEntry = 100ns;
 constexpr size_t kPagesPerScanStep = 4;
+// The two scans then take about the same time for a step.
+constexpr size_t kPagesPerPriorityScanStep = 128;
+constexpr size_t kMaxPriorityTupleCount = 4096;
 // Trying every port costs a lookup for each, so further opens to that destination try only a few for this long.
 constexpr Duration kMinExhaustionRetryInterval = 20ms;
 constexpr Duration kExhaustionRetryIntervalPerPort = 16us;
@@ -18,6 +21,8 @@ constexpr uint32_t kVisitsPerLookup = 30;  // Of a hint and its entry, which mis
 constexpr Duration kSearchTimeout = 10s;
 constexpr PacketDisposition kSearchWait{
     .reason = DropReason::kSnatPortsExhausted, .timeout = kMaxWait, .retry_interval = 1ms, .awaits_budget = true};
+constexpr PacketDisposition kGatewayWait{
+    .reason = DropReason::kSnatPortsExhausted, .timeout = kMaxWait, .retry_interval = 10ms};
 constexpr size_t kMinPruneSize = 16;
 // A search meets this many used ports once a destination has about two thirds of them, and hardly ever below a third.
 constexpr uint32_t kGrowthProbeCount = 32;
@@ -72,14 +77,46 @@ void AddScannedHint(const Context& context, const LocalPort& port, Slot slot, Sn
   if (user == kNoSlot || GetRank(entry) >= GetRank(context.table.GetEntry(user))) hint = private_port;
 }
 
+// A collision only adds a hint sooner.
+uint64_t ComputeDigest(uint16_t public_l4_port, const Key& key) {
+  return key.addresses ^ uint64_t { ReplaceLocalPort(key.l4_ports, public_l4_port) } << 32;
+}
+
+void RequestPriorityScan(PublicEnd end, const Key& key, SnatIndex::PriorityScan& scan) {
+  if (scan.tuple_digests.size() < kMaxPriorityTupleCount &&
+      scan.tuple_digests.insert(ComputeDigest(end.l4_port, key)).second)
+    scan.remaining_pass_count = scan.cursor == 0 ? 1 : 2;
+}
+
+// Returns the number of entries that it has read.
+uint32_t ContinuePriorityScan(const Context& context, const LocalPort& port, SnatIndex& index) {
+  SnatIndex::PriorityScan& scan = index.priority_scan;
+  if (scan.remaining_pass_count == 0) return 0;
+  uint32_t entry_count = 0;
+  scan.cursor = context.table.Scan(*port.partition, scan.cursor, kPagesPerPriorityScanStep, [&](Slot slot) {
+    const uint16_t l4_port = context.table.GetEntry(slot).GetPublicL4Port();
+    if (l4_port != 0 && scan.tuple_digests.contains(ComputeDigest(l4_port, context.table.GetKey(slot))))
+      AddScannedHint(context, port, slot, index);
+    ++entry_count;
+    return true;
+  });
+  if (scan.cursor == conntrack::Table::kScanEnd) {
+    scan.cursor = 0;
+    --scan.remaining_pass_count;
+  }
+  return entry_count;
+}
+
 // Uses what is left of the tenant's slice.
 void ContinueScan(const Context& context, const LocalPort& port, SnatIndex& index) {
   const conntrack::Partition& partition = *port.partition;
   const bool is_restored = port.replicas->IsRestored();
   const bool have_entries_moved =
       std::exchange(index.scan_layout_version, partition.layout_version) != partition.layout_version;
-  if (std::exchange(index.is_scan_after_restore, is_restored) != is_restored || have_entries_moved)
-    index.scan_cursor = 0;
+  if (std::exchange(index.is_scan_after_restore, is_restored) != is_restored || have_entries_moved) {
+    index.scan_cursor = index.priority_scan.cursor = 0;
+    index.priority_scan.remaining_pass_count = index.priority_scan.tuple_digests.empty() ? 0 : 1;
+  }
   TenantClassifier& classifier = port.tenant_shard->classifier;
   while (index.scan_cursor != conntrack::Table::kScanEnd) {
     if (classifier.IsRevalidationThrottled(context.now)) return;
@@ -89,8 +126,10 @@ void ContinueScan(const Context& context, const LocalPort& port, SnatIndex& inde
       ++entry_count;
       return true;
     });
-    classifier.ChargeSlice(context.now, kVisitsPerLookup * entry_count, context.costly_tenants);
+    classifier.ChargeSlice(context.now, kVisitsPerLookup * entry_count + ContinuePriorityScan(context, port, index),
+                           context.costly_tenants);
   }
+  index.priority_scan = {};
   index.scan_cursor = 0;
   index.is_complete = is_restored;
   index.next_scan = context.now + kMinScanInterval + kScanIntervalPerEntry * partition.usage.entry_count;
@@ -109,6 +148,20 @@ void AddHint(const Context& context, const LocalPort& port, const Key& key, Publ
   part.private_ports[tuple] = key.l4_ports >> 16;
 }
 
+// Returns the highest number of a block whose replies the gateways can deliver.
+uint64_t UpdateGatewayBlocks(const Core& core, LocalPort& port, uint64_t newest_number) {
+  GatewayBlocks& blocks = port.GetExternalState().gateway_blocks;
+  if (newest_number <= blocks.max_known_number) return blocks.max_known_number;
+  const Epoch gateway_epoch = core.gateways.GetMinAppliedEpoch();
+  const Epoch epoch = std::min(port.scope->last_change(), port.GetAppliedEpoch(core.context));
+  if (gateway_epoch >= epoch) {
+    blocks = {newest_number, newest_number, epoch};
+  } else if (gateway_epoch >= blocks.pending_epoch) {
+    blocks = {blocks.pending_number, newest_number, epoch};
+  }
+  return blocks.max_known_number;
+}
+
 // Chooses a port for one open. The ports of all blocks of its source address are numbered from 0.
 class PortAllocator {
  public:
@@ -116,10 +169,12 @@ class PortAllocator {
       : core_(core), context_(core.context), port_(port), index_(port.GetExternalState().snat), key_(key), end_(end) {
     port.scope->assignment_table().VisitByPrivateAddress(port.network, key.ToTuple().source,
                                                          [&](const policy::Assignment& assignment) {
-                                                           if (!assignment.IsBlock()) return;
-                                                           blocks_.push_back(&assignment);
-                                                           port_count_ += assignment.l4_port_count;
+                                                           if (assignment.IsBlock()) blocks_.push_back(&assignment);
                                                          });
+    // They are in ascending order. The oldest has no alternative, and its creator can wait for its enforcement.
+    const uint64_t max_number = blocks_.size() > 1 ? UpdateGatewayBlocks(core, port, blocks_.back()->number) : 0;
+    for (; blocks_.size() > 1 && blocks_.back()->number > max_number; blocks_.pop_back()) has_pending_block_ = true;
+    for (const policy::Assignment* const block : blocks_) port_count_ += block->l4_port_count;
   }
 
   PacketDisposition AllocatePort() {
@@ -148,8 +203,8 @@ class PortAllocator {
     const bool is_outdated = search.retry_time != Instant::min() ? search.retry_time <= context_.now
                                                                  : search.use_time + kMaxWait < context_.now;
     if (is_outdated || search.port_count != port_count_) {
+      if (search.port_count == port_count_ && port_count_ > kGrowthProbeCount) RequestMorePorts();
       search = {.port_count = port_count_, .next_index = search.next_index};
-      if (port_count_ > kGrowthProbeCount) RequestMorePorts();
     }
     search.use_time = context_.now;
     if (ProbePorts(search, kMaxProbesPerPacket)) return kForward;
@@ -165,7 +220,8 @@ class PortAllocator {
         return kForward;
       }
     }
-    if (!search.tombstone_index) return {DropReason::kSnatPortsExhausted};
+    if (!search.tombstone_index)
+      return has_pending_block_ ? kGatewayWait : PacketDisposition{DropReason::kSnatPortsExhausted};
     Slot tombstone = kNoSlot;
     if (!IsFree(*search.tombstone_index, tombstone) &&
         (tombstone == kNoSlot || !port_.replicas->PollDeletion(tombstone)))
@@ -226,7 +282,7 @@ class PortAllocator {
   }
 
   void RequestMorePorts() {
-    if (port_count_ >= kMaxGrownPortCount) return;
+    if (has_pending_block_ || port_count_ >= kMaxGrownPortCount) return;
     core_.claims.RequestSnatPorts(context_.now, *port_.policy, std::min(2 * port_count_, kMaxGrownPortCount));
     context_.worker->deadline = std::min(context_.worker->deadline, core_.claims.GetNextDeadline());
   }
@@ -239,6 +295,7 @@ class PortAllocator {
   PublicEnd& end_;
   absl::InlinedVector<const policy::Assignment*, 8> blocks_;
   uint32_t port_count_ = 0;
+  bool has_pending_block_ = false;  // One that a gateway may lack, and that `blocks_` omits.
 };
 
 }  // namespace
@@ -249,12 +306,16 @@ std::optional<uint16_t> FindPrivatePort(Context& context, LocalPort& port, Publi
   const auto find_port = [&]() -> std::optional<uint16_t> {
     const auto& hints = index.GetPart(tuple).private_ports;
     const auto found = hints.find(tuple);
-    if (found == hints.end() || FindUser(context, port, tuple, found->second) == kNoSlot) return std::nullopt;
+    const Slot user = found != hints.end() ? FindUser(context, port, tuple, found->second) : kNoSlot;
+    if (user == kNoSlot) return std::nullopt;
+    // The scan may yet find a later connection with this public tuple.
+    if (!index.is_complete && context.table.GetEntry(user).GetType() == EntryType::kTombstone) return std::nullopt;
     return found->second;
   };
   const std::optional<uint16_t> private_port = find_port();
   if (private_port || index.is_complete || (context.now < index.next_scan && !port.replicas->IsRestored()))
     return private_port;
+  RequestPriorityScan(end, key, index.priority_scan);
   ContinueScan(context, port, index);
   return find_port();
 }

@@ -44,6 +44,25 @@ TEST_P(SnatTest, BusyDestinationRequestsTwiceThePorts) {
   EXPECT_EQ(requests[0].snat_port_count, 128);
 }
 
+TEST_P(SnatTest, NewBlockIsUsedOnlyOnceEveryGatewayHasIt) {
+  AddBlock(4);
+  fleet.Run(200ms);
+  fleet.SetRelay(inbound_gateway, false);
+  proto::Change block = policy::testing::PutAssignment(kBlock + 1, vm.network, vm.address, "203.0.113.2");
+  block.mutable_put_assignment()->set_first_l4_port(kFirstSnatPort + 4);
+  block.mutable_put_assignment()->set_l4_port_count(1000);
+  fleet.Commit(1, {block});
+  for (uint16_t l4_port = 1; l4_port <= 4; ++l4_port) {
+    ExternalFlow flow = MakeFlow(l4_port);
+    EXPECT_TRUE(ConnectOutbound(flow));
+  }
+  ExternalFlow waiting = MakeFlow(5);
+  EXPECT_FALSE(PassesOutbound(waiting, kTcpSyn, 300ms));
+  fleet.SetRelay(inbound_gateway, true);
+  EXPECT_EQ(TakePackets(kExternalPort, 300ms).size(), 1);
+  EXPECT_TRUE(ConnectOutbound(waiting));
+}
+
 TEST_P(SnatTest, OutsideOpensNothingThroughABlock) {
   AddBlock(1);
   ExternalFlow flow = MakeFlow();
@@ -261,9 +280,11 @@ TEST_P(SnatLargeTest, IndexIsRebuiltInSlicesAndWholly) {
   fleet.Run(1s);
 
   fleet.GetHost(vm.host_index).has_timers = false;
-  EXPECT_FALSE(PassesInbound(last)) << "one call has scanned the whole table";
+  EXPECT_TRUE(PassesInbound(last)) << "a reply has waited for the whole index";
+  ExternalFlow opened = MakeFlow(1, "198.51.100.2");
+  EXPECT_FALSE(PassesOutbound(opened, kTcpSyn)) << "two calls have scanned the whole table";
   fleet.GetHost(vm.host_index).has_timers = true;
-  EXPECT_EQ(TakePackets(PortId{vm.port}).size(), 1);
+  EXPECT_EQ(TakePackets(kExternalPort).size(), 1);
   l4_ports.merge(OpenFlows(10'000, 99, "198.51.100.1"));
   EXPECT_EQ(l4_ports.size(), kPortCount);
 }

@@ -16,6 +16,7 @@ from support.echo_clients import ECHO_PORT, start_echo_server
 from support.namespace_vm import Namespace, NamespaceVm
 from support.network import PrivateNetwork
 from support.outside import OUTSIDE_ADDRESS, Outside
+from support.threads import stop_thread
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -135,6 +136,20 @@ def test_connections_survive_each_failure_of_a_gateway(site: Site, private_netwo
     outside.wait_for_next_hops()
     cluster.start_nodes("gateway-1")
     site.exchange_data()
+
+
+def test_flows_leave_a_gateway_that_cannot_forward(site: Site, private_network: PrivateNetwork) -> None:
+    cluster = site.cluster
+    with private_network.partition(cluster, ["gateway-0"], cluster.get_node_names("switch"), one_way=True):
+        site.outside.wait_for_next_hops("gateway-1", "gateway-2")
+        site.exchange_data()
+    site.wait_for_gateways(*GATEWAYS)
+    with stop_thread(cluster.get_process_id("gateway-1"), "worker-1"):
+        site.outside.wait_for_next_hops("gateway-0", "gateway-2")
+        site.exchange_data()
+        wait_until(lambda: "worker thread" in cluster.run_command("status", check=False).stdout,
+                   "status reports the worker")
+    site.wait_for_gateways(*GATEWAYS)
 
 
 def test_connections_flow_while_either_end_is_cut_off_from_the_relays(site: Site,

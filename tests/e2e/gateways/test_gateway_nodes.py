@@ -3,6 +3,7 @@
 import os
 import subprocess
 from collections.abc import Callable
+from contextlib import closing
 
 import pytest
 from support.cluster import Cluster
@@ -63,3 +64,13 @@ def test_the_external_device_returns_to_a_restarted_gateway(start_cluster: Calla
         subprocess.run(["ip", "netns", "delete", own_namespace_name])
         namespace.close()
     wait_until(lambda: not has_device(), "the gateway has lost the deleted device")
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="attaching a gateway needs root")
+@pytest.mark.parametrize("underlay_mtu, expected_mtu", [(1450, 1350), (9000, 1400)])
+def test_the_external_device_fits_the_underlay(start_cluster: Callable[..., Cluster], underlay_mtu: int,
+                                               expected_mtu: int) -> None:
+    cluster = start_cluster(1, "--gateways", 1, "--underlay-mtu", underlay_mtu)
+    with closing(Namespace()) as namespace:
+        cluster.run_command("gateway", "attach", "gateway-0", "--netns", namespace.name)
+        assert f" mtu {expected_mtu} " in namespace.run("ip", "link", "show", "ew-gateway-0").stdout

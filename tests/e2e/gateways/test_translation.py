@@ -3,8 +3,9 @@
 import os
 import select
 import shutil
+import socket
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import closing
 from dataclasses import dataclass
 
@@ -13,8 +14,9 @@ import pytest
 from conftest import run_cluster
 from support.cluster import Cluster
 from support.external_record import PEER_ADDRESS, OutsidePeer
-from support.outside import Outside
-from support.packets import ACK, FIN, SYN, TCP, Packet, build_icmp, build_tcp, build_udp, parse_packet
+from support.network import enter_namespace
+from support.outside import OUTSIDE_ADDRESS, Outside
+from support.packets import ACK, FIN, SYN, TCP, Packet, build_fragments, build_icmp, build_tcp, build_udp, parse_packet
 from support.routers import add_network
 from support.vm import SILENCE_TIMEOUT, Tenant, Vm
 from support.waiting import DEFAULT_TIMEOUT, wait_until
@@ -183,6 +185,47 @@ def test_fragmentation_needed_reaches_a_private_vm_with_its_own_header(outside: 
     assert error and error.data[20:] == build_icmp(PEER_ADDRESS, vm.address, 3, 4, 1200, error.payload)[20:]
     original = build_tcp(vm.address, PEER_ADDRESS, 5000, 80, ACK, 5001, 5001, bytes(1300))
     assert error.payload[12:] == original[12:48]
+
+
+def send_datagram_between_fragments(outside: Outside, first_vm: Vm, second_vm: Vm,
+                                    change_senders: Callable[[], None] = lambda: None) -> list[set[int]]:
+    """Both VMs use one IPv4 ID. Return the byte values of each datagram that the outside's kernel has reassembled."""
+    def send_fragment(vm: Vm, index: int) -> None:
+        datagram = build_udp(vm.address, OUTSIDE_ADDRESS, 5000, server.getsockname()[1],
+                             (b"1" if vm is first_vm else b"2") * 2000)
+        vm.send(build_fragments(datagram[:26] + bytes(2) + datagram[28:], 1376, 1)[index])  # Without a UDP checksum.
+        # It follows the fragment on its flow's path.
+        vm.send(build_udp(vm.address, OUTSIDE_ADDRESS, 5000, server.getsockname()[1], b"marker"))
+        while (payload := server.recv(3000)) != b"marker":
+            datagrams.append(set(payload))
+
+    datagrams: list[set[int]] = []
+    with enter_namespace(outside.name):
+        server = socket.socket(type=socket.SOCK_DGRAM)
+    with server:
+        server.bind((OUTSIDE_ADDRESS, 0))
+        server.settimeout(DEFAULT_TIMEOUT)
+        send_fragment(first_vm, 0)
+        change_senders()
+        send_fragment(second_vm, 0)
+        send_fragment(second_vm, 1)
+    return datagrams
+
+
+def test_fragments_of_two_vms_behind_one_address_do_not_mix(outside: Outside, tenant: Tenant) -> None:
+    vms = create_private_vm(outside, tenant), tenant.create_vm(1, [tenant.create_security_group()])
+    assert send_datagram_between_fragments(outside, *vms) == [set(b"2")]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="see docs/known-issues.md")
+def test_fragments_of_a_floating_ips_two_owners_do_not_mix(outside: Outside, tenant: Tenant) -> None:
+    def move_floating_ip() -> None:
+        tenant.api.update_resource("floatingip", floating_ip["id"], port_id=vms[1].id)
+        tenant.api.wait_until_enforced()
+
+    vms = create_private_vm(outside, tenant), tenant.create_vm(1, [tenant.create_security_group()])
+    floating_ip = outside.create_floating_ip(tenant, vms[0].id)
+    assert send_datagram_between_fragments(outside, *vms, move_floating_ip) == [set(b"2")]
 
 
 def test_every_router_reaches_an_address_behind_its_new_router_at_once(outside: Outside, peer: OutsidePeer,

@@ -38,6 +38,25 @@ postpones a probe now.
 
 **No gain:** pushing the first change at once (12% more pushes), a flush after 100 ms, and no prefetch after a timer. Without any prefetch the CPU time rises by 3.3%.
 
+## Huge pages
+
+A third of the profile was in functions that do almost nothing, such as a virtual call or `clock_gettime`, but are the first to touch a page. [An earlier attempt](wake-ups.md#each-change-by-itself) had put the whole heap on huge pages, for 3 MB
+and a single malloc arena. Now the linker aligns the code, `AlignHeap` aligns the first 4 MiB of the main arena, and the storage thread collapses them with `MADV_COLLAPSE`. The code's pages stay in the page cache, and are shared.
+
+| On huge pages | Low load | Full load | Anonymous memory |
+| --- | --- | --- | --- |
+| the code alone, in a first experiment | -7.8% | | |
+| 2 MiB of the heap alone, in the same | -10.3% | | +0.3 MiB |
+| the code and 2 MiB of the heap, with the daemon's object | -8.8% | | +0.5 MiB |
+| the code and 4 MiB, chosen | -12.6% | -3.0% | +1.8 MiB |
+
+The first two rows add up to more than the third. Their reference was another link of the program, so they probably overstate the gain. The last two have the same program without the collapse as theirs.
+
+A page of the heap is collapsed only once a quarter of it is resident, so an idle switch hardly grows. `MADV_HUGEPAGE` would not do: `malloc_trim` splits the page after each start, and `khugepaged` restores eight pages in 10 s for the whole machine.
+`M_TOP_PAD` would freeze malloc's threshold for mappings. The alignment takes 9 of the 28 random bits from the program's address; the libraries' are unchanged.
+
+The list of lines to prefetch is now rebuilt every 5 s instead of every second, which had been 0.8% of the profile.
+
 ## Full load: the coalescing interval
 
 Of a switch's 513 wake-ups, 490 are its poll. An edit now ends that wait, so only packets pay for a longer one.
@@ -46,6 +65,7 @@ Of a switch's 513 wake-ups, 490 are its poll. An edit now ends that wait, so onl
 | --- | --- | --- |
 | 2 ms | 63.8 | 2.6 / 6.1 |
 | 4 ms, chosen | 51.1 | 4.6 / 9.2 |
+| 5 ms, in another run | 2.7% less than 4 ms | p50 6.7, against 5.1 |
 
 That is -20% with 8 hosts, and was -15% with 16. It applies only where switches outnumber the cores, and to a switch that would wake 500 times a second. `up` had counted the machine's cores and not those of its affinity or quota, so 16 switches
 confined to four cores did not coalesce, and took 99 ms against 71.

@@ -12,6 +12,7 @@
 #include "common/logging.h"
 #include "common/process.h"
 #include "common/segment_path.h"
+#include "switch/daemon/huge_pages.h"
 #include "switch/daemon/switch_metrics.h"
 #include "switch/io/flow_class.h"
 #include "switch/io/tun_backlog.h"
@@ -28,6 +29,9 @@ std::vector<packet::TunnelKey> ReadTunnelKeys(const proto::SwitchConfig& config)
 constexpr Duration kStorageDelay = 100ms;
 // Likewise checked by a poll, so that five renewal intervals end it.
 constexpr Duration kSegmentCheckInterval = 900ms;
+// The heap grows and is trimmed, mostly at the start. Each collapse disturbs all cores, so they become rarer.
+constexpr Duration kMinCollapseInterval = 3s;
+constexpr Duration kMaxCollapseInterval = 10min;
 // Longer than a compaction.
 constexpr Duration kMaxCacheStallTime = 10s;
 // Well below the timeouts of the messages between switches, which wait too.
@@ -165,6 +169,7 @@ SwitchDaemon::SwitchDaemon(Daemon& daemon, const Arguments& arguments)
   RegisterMonitoring();
   links_.Start(*this);
   MaintainSegment();
+  ScheduleCollapse(kMinCollapseInterval);
   if (arguments.takes_over) FinishTakeover(arguments.pid_file);
 }
 
@@ -258,6 +263,13 @@ void SwitchDaemon::MaintainSegment() {
       RecreateSegmentIfLost();
   }
   segment_->RefillReserve(std::max(daemon_.config().switch_().switches_on_machine(), 1U));
+}
+
+void SwitchDaemon::ScheduleCollapse(Duration delay) {
+  collapse_timer_.StartAfter(delay, [this, delay] {
+    storage_thread_->Post(CollapseHugePages);
+    ScheduleCollapse(std::min(4 * delay, kMaxCollapseInterval));
+  });
 }
 
 void SwitchDaemon::StartAttachServer(FileDescriptor listener) {

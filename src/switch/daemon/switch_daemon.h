@@ -76,6 +76,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   SwitchCore::Dependencies GetCoreDependencies() { return {*segment_, cache_file_, *io_, links_, *this}; }
   void RecreateSegmentIfLost();
   void MaintainSegment();
+  void ScheduleCollapse(Duration delay);
   void StartAttachServer(FileDescriptor listener);
   void StartHandoverServer(FileDescriptor listener);
   WorkerThread& GetThread(BackgroundQueue queue);
@@ -110,6 +111,7 @@ class SwitchDaemon final : private Environment, private replication::LinkEndpoin
   uint64_t keys_fingerprint_ = 0;
   Instant segment_check_time_{};
   bool is_offered_segment_current_ = false;
+  Timer collapse_timer_{daemon_.loop()};
   Timer poll_timer_;
   std::atomic<Instant> poll_deadline_ = Instant::max();
   Instant storage_wake_time_ = Instant::max();

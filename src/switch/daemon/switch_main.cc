@@ -7,12 +7,14 @@
 #include "common/daemon.h"
 #include "common/logging.h"
 #include "common/process.h"
+#include "switch/daemon/huge_pages.h"
 #include "switch/daemon/switch_daemon.h"
 
 namespace epochwall::vswitch {
 
 int RunSwitchMain(int argc, char** argv, Extension::Factory make_extension) {
   prctl(PR_SET_NAME, program_invocation_short_name);  // After ExecuteOwnProgram it is "exe".
+  AlignHeap();
   SwitchDaemon::Arguments arguments{.make_extension = std::move(make_extension)};
   const auto add_options = [&](CLI::App& application) {
     application.get_option("--config")->each([&](const std::string& path) { arguments.config_file = path; });
@@ -23,7 +25,7 @@ int RunSwitchMain(int argc, char** argv, Extension::Factory make_extension) {
   int exit_code = 0;
   const auto run = [&](Daemon& daemon) {
     try {
-      SwitchDaemon(daemon, arguments).Run();
+      std::make_unique<SwitchDaemon>(daemon, arguments)->Run();  // The stack has no huge page.
     } catch (const HandoverUnavailable& error) {
       spdlog::warn("cannot take over: {}", error.what());
       exit_code = kHandoverUnavailableExitCode;

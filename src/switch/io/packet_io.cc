@@ -16,6 +16,7 @@ constexpr size_t kMinReceiveBufferSize = 4 << 20;
 constexpr Duration kDefaultCoalescingInterval = 200us;
 constexpr Duration kBatchingInterval = 300us;
 constexpr Duration kMaintenanceInterval = 1s;
+constexpr size_t kMaintenancesPerPrefetchList = 5;
 constexpr Duration kCleanupInterval = 60s;
 constexpr Duration kBalanceInterval = 100ms;
 // For workers that have just answered a probe. It doubles with each failure, so that a busy machine succeeds too.
@@ -360,7 +361,7 @@ void PacketIo::Maintain(Instant now) {
   for (const auto& [port, count] : std::exchange(early_overflow_counts_, {})) tun_ports_.ReportOverflow(port, count);
   tun_ports_.slow_writers().ExpireInheritedMessages(now);
   // A switch that has several cores keeps their caches.
-  if (workers_.size() == 1) {
+  if (workers_.size() == 1 && maintenance_count_++ % kMaintenancesPerPrefetchList == 0) {
     PrefetchList list;
     list.AddVirtualTable(*this);
     first_worker_->ListHotMemory(list);

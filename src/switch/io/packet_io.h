@@ -153,6 +153,7 @@ class PacketIo final : public datapath::Output {
   Instant last_balance_time_ = BootClock::now();
   uint64_t queue_move_count_ = 0;
   Instant maintenance_time_{};
+  size_t maintenance_count_ = 0;
   Instant cleanup_time_{};
 };
 

@@ -96,6 +96,18 @@ TEST_F(LargeTransferTest, PreloadAt200KilobitsLetsNoLeaseLapse) {
   EXPECT_TRUE(HasScope(kLargeTenant));
 }
 
+TEST_F(LargeTransferTest, SlowPreloadStaysOnItsRelay) {
+  StartRack(1, 0);
+  network.bottleneck_time_per_byte = 40us;
+  network.has_queue_per_sender = true;
+  const std::string relay_name = switches[1]->subscriber.GetRelayName();
+  Append({AddAddresses(kLargeTenant, 0, 44'000), PutPort(kLargeTenant, kPort, 1)});
+  RunFor(1500ms);
+  network.bottleneck_time_per_byte = 70us;  // The smallest fragment then outlasts kFailoverTimeout.
+  RunUntil(30s, [&] { return HasScope(kLargeTenant) || switches[1]->subscriber.GetRelayName() != relay_name; });
+  EXPECT_TRUE(HasScope(kLargeTenant));
+}
+
 TEST_F(LargeTransferTest, LinkThatSlowsWithAFullWindowLetsNoLeaseLapse) {
   StartRack(1, 0);
   Append({AddAddresses(kLargeTenant, 0, 2 * kAddressCount), PutPort(kLargeTenant, kPort, 1)});

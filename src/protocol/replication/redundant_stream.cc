@@ -10,6 +10,7 @@ constexpr size_t kLengthBytes = 4;
 constexpr size_t kMaxDataBytes = 1200;
 constexpr size_t kDatagramOverheadBytes = 90;
 constexpr size_t kMaxSmallMessageBytes = 4096;
+constexpr Duration kMaxFragmentInterval = 1s;
 constexpr size_t kWindowBytes = size_t{1} << 20;
 // At 20% loss, one piece in two million loses them all.
 constexpr int kCopyCount = 9;
@@ -39,12 +40,16 @@ void RedundantStream::AddMessage(Instant now, std::string_view message) {
   unsigned char length[kLengthBytes];
   boost::endian::store_big_u32(length, message.size());
   unacknowledged_bytes_.append(reinterpret_cast<const char*>(length), kLengthBytes).append(message);
+  // A transfer's last fragment may have any size, and its copies would delay the grants as much as any other's.
+  const bool is_large =
+      message.size() > (now < large_message_time_ + kMaxFragmentInterval ? kMaxDataBytes : kMaxSmallMessageBytes);
+  if (message.size() > kMaxSmallMessageBytes) large_message_time_ = now;
   for (const uint64_t end = sent_offset_ + kLengthBytes + message.size(); sent_offset_ < end;) {
     const size_t size = std::min(kMaxDataBytes, end - sent_offset_);
-    pieces_.push_back({sent_offset_, size, now, message.size() > kMaxSmallMessageBytes});
+    pieces_.push_back({sent_offset_, size, now, is_large});
     sent_offset_ += size;
   }
-  if (message.size() > kMaxSmallMessageBytes) large_message_end_offset_ = sent_offset_;
+  if (is_large) large_message_end_offset_ = sent_offset_;
 }
 
 void RedundantStream::AcknowledgeBytes(uint64_t end_offset) {

@@ -88,6 +88,7 @@ class RedundantStream {
   std::deque<Piece> pieces_;  // They cover `unacknowledged_bytes_`.
   uint64_t sent_offset_ = 0;
   uint64_t large_message_end_offset_ = 0;
+  Instant large_message_time_ = Instant::min();
   uint64_t sent_datagram_count_ = 0;
   Instant last_request_time_ = Instant::min();  // Of a datagram that needs an answer.
   Instant last_answer_time_ = Instant::min();   // Of one that does not.

@@ -143,6 +143,17 @@ TEST_F(RedundantStreamTest, LargeMessageIsNotRepeatedOnALosslessLink) {
   EXPECT_EQ(data_byte_count_, 0);
 }
 
+TEST_F(RedundantStreamTest, LastFragmentOfATransferIsNotRepeatedOnALosslessLink) {
+  loss_share_ = 0;
+  SendMessage(8192);
+  RunFor(400ms);
+  sender_.AcknowledgeBytes(UINT64_MAX);
+  DeliverByTcp(1);
+  SendMessage(3600);
+  RunFor(2s);
+  EXPECT_EQ(data_byte_count_, 0);
+}
+
 TEST_F(RedundantStreamTest, SilentPeerGetsOnlyProbesUntilItAnswers) {
   loss_share_ = 1;
   RunFor(3s, 100);

@@ -169,16 +169,10 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
         Duration(message->lease_grant().remaining_nanoseconds()) >= lease::kFreshGrantRemaining;
   }
   if (link == subscribed_link_) {
-    // Moving would start a large message again, or add to the load. So if the relay's grants are merely late, the
-    // switch stays until its lease has time for just one failover. If it has moved once for that reason, its own
-    // link is the slow part, and it stays until the message has arrived.
     const bool is_receiving =
         (found->second.decoder.is_between_fragments() || message->has_preload_piece()) && found->second.has_fresh_lease;
-    if (is_receiving || (message->is_overloaded() && lease_expiry_)) {
-      const bool stays = !lease_expiry_ || (is_receiving && abandoned_transfer_count_ > 0);
-      const Instant last_failover_time = stays ? Instant::max() : *lease_expiry_ - lease::kFailoverTimeout;
-      fresh_until_ = std::max(fresh_until_, std::min(now + GetFailoverTimeout(), last_failover_time));
-    }
+    if (is_receiving || (message->is_overloaded() && lease_expiry_))
+      DeferFailover(now + GetFailoverTimeout(), is_receiving);
     // A slow link does not explain a relay that has no fresh lease to grant.
     if (!found->second.has_fresh_lease) fresh_until_ = std::min(fresh_until_, now + lease::kFailoverTimeout);
     if (message->has_preload_piece() && !HandlePreloadPiece(now, *message->mutable_preload_piece()))

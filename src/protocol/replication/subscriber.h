@@ -167,7 +167,10 @@ class Subscriber final : public LinkEndpoint {
   bool IsLeafLink(LinkId link) const;
   bool IsFresh(Instant now) const;
   bool IsSlow() const;
+  // Whether a preload is arriving on a slow link, from a relay that has fresh leases.
+  bool IsReceivingSlowly() const;
   Duration GetFailoverTimeout() const;
+  void DeferFailover(Instant time, bool is_receiving);
   bool IsPreloadStalled() const;
   void HandleLeafNotice(Instant now, LinkId link);
   void TryNextRelay(Instant now);

@@ -40,10 +40,25 @@ bool Subscriber::IsSlow() const {
   return subscribed_link_ != LinkId::kNone && links_.at(subscribed_link_).round_trips.IsSlow();
 }
 
+bool Subscriber::IsReceivingSlowly() const {
+  return IsSlow() && preload_ && preload_->link == subscribed_link_ && preload_state_ == PreloadState::kReceiving &&
+         links_.at(subscribed_link_).has_fresh_lease;
+}
+
 // Grants wait behind a fragment, which on a slow link outlasts kFailoverTimeout. Every relay would then seem silent,
-// and every move would restart the transfer.
+// and every move would restart the transfer. Slow renewals during a transfer show such a link before the first move.
 Duration Subscriber::GetFailoverTimeout() const {
-  return std::min<Duration>((1 + abandoned_transfer_count_) * lease::kFailoverTimeout, kMaxFailoverTimeout);
+  const int extension_count = std::max(abandoned_transfer_count_, IsReceivingSlowly() ? 1 : 0);
+  return std::min<Duration>((1 + extension_count) * lease::kFailoverTimeout, kMaxFailoverTimeout);
+}
+
+// Moving would start a large message again, or add to the load. So if the relay's grants are merely late, the switch
+// stays until its lease has time for just one failover. If it has moved once for that reason, its own link is the slow
+// part, and it stays until the message has arrived.
+void Subscriber::DeferFailover(Instant time, bool is_receiving) {
+  const bool stays = !lease_expiry_ || (is_receiving && abandoned_transfer_count_ > 0);
+  const Instant last_failover_time = stays ? Instant::max() : *lease_expiry_ - lease::kFailoverTimeout;
+  fresh_until_ = std::max(fresh_until_, std::min(time, last_failover_time));
 }
 
 bool Subscriber::IsPreloadStalled() const {

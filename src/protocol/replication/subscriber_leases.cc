@@ -63,6 +63,11 @@ void Subscriber::HandleGrant(Instant now, LinkId link, const proto::LeaseGrant& 
   const auto is_ahead_by = [&](Duration margin) {
     return subscribed_link_ == LinkId::kNone || links_.at(subscribed_link_).lease_expiry + margin < lease->expiry;
   };
+  // A move would repeat a part of a slow transfer, and any relay's lease that is of use without an update can spare it.
+  if (IsReceivingSlowly() && lease->epoch <= updates_.received().position.epoch) {
+    const Instant last_message_time = links_.at(subscribed_link_).deadline - lease::kSwitchLinkTimeout;
+    DeferFailover(last_message_time + GetFailoverTimeout(), /*is_receiving=*/false);
+  }
   const bool was_fresh = IsFresh(now);
   if (lease->expiry < now + lease::kFreshGrantRemaining) {
     // Where quorum leases are slow no grant is fresh, but a lease is of use only with the updates that satisfy it.

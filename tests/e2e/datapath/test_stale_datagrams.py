@@ -64,17 +64,21 @@ def test_datagrams_that_waited_in_a_device_do_not_pass(
     client_group, server_group = create_groups(tenant)
     client, server = tenant.create_vm(0, [client_group]), attach_vm(1, [server_group])
     cluster.wait_until_switches_recovered()
-    with keep_stopped(cluster, fault, "switch-1"):
-        process = server.start(sys.executable, "-uc", f"""
+    # Before the fault, because a killed switch's sockets are kept for only 2 s.
+    process = server.start(sys.executable, "-uc", f"""
 import socket
 server = socket.socket(type=socket.SOCK_DGRAM)
 server.bind(("", {SERVER_PORT}))
+input("ready\\n")
 for port in {CLIENT_PORTS}:
     server.sendto(b"denied", ("{client.address}", port))
 print("sent")
 while True:
     server.sendto(b"reply", server.recvfrom(100)[1])""")
-        assert process.stdout and process.stdout.readline() == "sent\n"
+    assert process.stdout and process.stdout.readline() == "ready\n"
+    with keep_stopped(cluster, fault, "switch-1"):
+        print(file=process.stdin, flush=True)
+        assert process.stdout.readline() == "sent\n"
         time.sleep(GAP_SECONDS)
         for port in CLIENT_PORTS:
             client.send(build_udp(client.address, server.address, port, SERVER_PORT))

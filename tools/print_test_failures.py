@@ -1,8 +1,9 @@
 #!/usr/bin/python3
-"""Print the failed tests of pytest's and CTest's JUnit reports, and the ends of logs, within a limit of size."""
+"""Print the slowest and the failed tests of JUnit reports, and the ends of logs, within a limit of size."""
 
 import argparse
 import re
+from collections import Counter
 from pathlib import Path
 from xml.etree import ElementTree
 
@@ -25,6 +26,15 @@ def list_failures(report_path: Path) -> list[tuple[str, str]]:
     return failures
 
 
+def describe_slowest_tests(report_path: Path) -> str:
+    """A test case's class is its file in pytest, and its name in CTest."""
+    seconds: Counter[str] = Counter()
+    for test_case in ElementTree.parse(report_path).iter("testcase"):
+        seconds[test_case.get("classname", "").rpartition(".")[2]] += round(float(test_case.get("time", 0)))
+    slowest = ", ".join(f"{name} {duration}" for name, duration in seconds.most_common(6))
+    return f"{report_path.stem}: {seconds.total()} s in all; {slowest}"
+
+
 def shorten_text(text: str, max_length: int) -> str:
     """Keep the start, which has a test's traceback, and the end, which has a crash or a build's error."""
     if len(text) <= max_length:
@@ -37,7 +47,9 @@ def main() -> None:
     parser.add_argument("paths", nargs="+", type=Path,
                         help="reports named STAGE-*.xml, and STAGE.log of each failed stage")
     paths = parser.parse_args().paths
-    failures = [failure for path in paths if path.suffix == ".xml" for failure in list_failures(path)]
+    report_paths = sorted(path for path in paths if path.suffix == ".xml")
+    print(*map(describe_slowest_tests, report_paths), sep="\n")
+    failures = [failure for path in report_paths for failure in list_failures(path)]
     # A failed stage without a failed test has failed in a build, a linter or another tool.
     failures += [(f"end of {path.name}", path.read_text(errors="replace")[-MAX_OUTPUT_LENGTH // 3:])
                  for path in paths if path.suffix == ".log"

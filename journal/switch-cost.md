@@ -29,12 +29,21 @@ The single figures are from halves of one cluster that swapped a flag every seco
 | The pause detector ticks when the thread is awake anyway. Its timer fires only after 90 to 130 ms without a wake-up. | not timed alone | It still finds every pause of 200 ms. |
 | The poll timer is postponed when its reason has ended, such as the retransmission of an acknowledged push. | -1.3% | Only with one worker: another thread may have compared its deadline with the old one. |
 | The ports are polled together once a second, and so share the probes of their sockets. The segment's reserve allocates only its new pages, in a poll that happens anyway. | -1.8% | The first attempt refilled after 256 KiB, which would have lowered the reserve. |
-| A holder is not probed while it answers other ports. | 2 to 3 fewer datagrams | The longest time without a request stays 2 s. |
-| A port pushes early at 512 changes, and at [64](packet-costs.md#handshakes) only once the switch has 1,024 in one flush. | -3% of a set-up | |
-| Idle sessions keep their keys for 10 minutes. | 0.8 fewer derivations of 60 us; 2.6 by a model of 2,000 hosts | 2,048 keys of about 1 KiB |
+| An idle session's key is evicted only at every tenth minute. | 0.8 fewer derivations of 60 us; 2.6 by a model of 2,000 hosts | 2,048 keys of about 1 KiB |
 
-**A failed attempt** counted the probe's interval from any answer, the port's own included. At a round trip of 800 ms the probes then drifted, and one was outstanding when `SlowUnderlayTest` reversed a flow. Only a later request of another port
-postpones a probe now.
+**Built, and not kept:**
+
+| Change | Gain |
+| --- | --- |
+| A holder is not probed while it answers other ports. The longest time without a request stayed 2 s. | 2 to 3 fewer datagrams; the CPU time was not resolved |
+| A port pushes early at 512 changes, and at [64](packet-costs.md#handshakes) only once the switch has 1,024 in one flush. | -3% of a set-up, and nothing later |
+
+The first version counted the probe's interval from any answer, the port's own included. At a round trip of 800 ms the probes then drifted, and one was outstanding when `SlowUnderlayTest` reversed a flow. The second passed the unit tests, but
+on top of e4bc8889 three of the simulator's 6,800 seeds failed. They were not traced to their ends, so the changes may have caused them, or only have moved the seeds onto older bugs:
+
+- `zones`: a port's old host, which had been cut off, reversed a TCP entry 4 ms after the port's migration was committed. The new host delivered under it while a listed holder still had the old orientation, for 20 ms.
+- `workers`: a UDP flow's first packets waited for 0.7 s at their receiver, outside a fault.
+- `flow-logs`: a `close` record named an epoch with the opposite verdict.
 
 **No gain:** pushing the first change at once (12% more pushes), a flush after 100 ms, and no prefetch after a timer. Without any prefetch the CPU time rises by 3.3%.
 

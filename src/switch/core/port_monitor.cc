@@ -5,7 +5,7 @@ namespace {
 
 // Just below the interval of the reports that go with lease renewals.
 constexpr Duration kMinPollInterval = 150ms;
-// Each active port is polled about once a second, and each other port with every report.
+// Each active port is polled at least once a second, and each other port with every report.
 constexpr size_t kActivePortDivisor = 5;
 // Each takes a system call on a forwarding thread.
 constexpr size_t kMaxPolledPortCount = 128;
@@ -27,7 +27,14 @@ const proto::PortReport& PortMonitor::UpdateReport() {
   if (now_ >= next_poll_time_) {
     next_poll_time_ = now_ + kMinPollInterval;
     PollPorts(down_, down_.ports.size());
-    PollPorts(active_, (active_.ports.size() + kActivePortDivisor - 1) / kActivePortDivisor);
+    const size_t count = active_.ports.size();
+    // With those that are down, so that the rate does not fall while many lose their devices.
+    if (const size_t total_count = count + down_.ports.size(); total_count > kMaxPolledPortCount) {
+      PollPorts(active_, std::min(count, (total_count + kActivePortDivisor - 1) / kActivePortDivisor));
+    } else if (++poll_count_ >= std::min(count, kActivePortDivisor)) {
+      poll_count_ = 0;
+      PollPorts(active_, count);  // Together, so that they share the probes of their sockets.
+    }
   }
   socket_states_.clear();
   if (std::exchange(is_report_stale_, false)) EncodeDownPorts();

@@ -1,5 +1,5 @@
 // Which of this host's ports cannot pass packets, for the switch's reports. The kernel announces neither a closed UDP
-// socket nor a device that goes down in another namespace, so each report polls a part of the devices.
+// socket nor a device that goes down in another namespace, so the reports poll the devices.
 #pragma once
 
 #include "absl/container/btree_set.h"
@@ -46,6 +46,7 @@ class PortMonitor {
   absl::flat_hash_map<Endpoint, bool> socket_states_;  // During one UpdateReport().
   Instant now_{};
   Instant next_poll_time_ = Instant::min();
+  size_t poll_count_ = 0;  // Since all of `active_` were polled.
   proto::PortReport report_;
 };
 

@@ -403,10 +403,20 @@ bool TunnelCodec::AcceptSequence(ReceiveSession& session, const SealedDatagram& 
   return session.page && session.page->AddSequence(sequence);
 }
 
+// Deriving a key costs as much as a wake-up, and most peers of a large fleet send seldom. A key takes about 1 KiB.
 void TunnelCodec::SweepSessions(Instant now) {
-  sweep_time_ = now + ReplayWindows::kPeriod;
+  constexpr Duration kEvictionInterval = 10min;
+  constexpr size_t kMaxKeptSessionCount = 2048;
+  const Instant previous_time = std::exchange(sweep_time_, now + ReplayWindows::kPeriod) - ReplayWindows::kPeriod;
+  const bool evicts =
+      receive_sessions_.size() > kMaxKeptSessionCount ||
+      now.time_since_epoch() / kEvictionInterval != previous_time.time_since_epoch() / kEvictionInterval;
   state_->windows().AdvanceTime(now);
-  absl::erase_if(receive_sessions_, [](auto& entry) { return !std::exchange(entry.second.is_used, false); });
+  absl::erase_if(receive_sessions_, [&](auto& entry) {
+    if (std::exchange(entry.second.is_used, false)) return false;
+    entry.second.page.reset();  // So that its window counts as idle.
+    return evicts;
+  });
 }
 
 void TunnelCodec::ListHotMemory(PrefetchList& list) const {

@@ -286,6 +286,8 @@ TEST_F(TunnelTest, WindowClosesByRunningTimeAndNotByAPause) {
 TEST_F(TunnelTest, IdleSessionStillRejectsReplays) {
   const Bytes bytes = SealMessages(sender);
   ASSERT_EQ(OpenDatagram(bytes), Kind::kMessage);
+  for (int count = 1; count < 10; ++count) receiver.AdvanceTime(Instant(count * ReplayWindows::kPeriod));
+  EXPECT_EQ(OpenDatagram(bytes), Kind::kReplayed) << "with the key, but without its page";
   for (int hour = 1; hour < 10; ++hour) receiver.AdvanceTime(Instant(hour * 1h));
   EXPECT_EQ(OpenDatagram(bytes), Kind::kReplayed);
   EXPECT_EQ(OpenDatagram(SealMessages(sender)), Kind::kMessage);

@@ -73,7 +73,7 @@ Three alternating runs of `34aa2a4` and `86e585c` on an otherwise idle machine, 
 
 Kept. It costs 1 to 3% of the switches' CPU time and some forwarding latency on this overloaded machine; the two parts were not measured apart,
 and neither was a switch with a core of its own. The late hosts that remain are all denies, which suggests a preemption between the verdict and the send.
-Judging those frames again would close most of that window, and was not built.
+Judging those frames again closes most of that window, and [was built later](edits-before-packets.md#between-a-verdict-and-its-send).
 
 The first version began a new round of its sources after a deferred batch, so it judged a second batch of the same socket without looking at the time, ahead of
 a waiting edit. An older unit test showed this once, when its process was preempted for 3 ms. A round now continues where it stopped, and a test forces the delay.

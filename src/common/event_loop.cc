@@ -169,6 +169,9 @@ struct EventLoop::State {
       ThrowSystemError("epoll_pwait2");
   }
 
+  // The thread may have been preempted on its return from epoll_wait, which no clock reading shows.
+  bool HasPriorityInput() { return epoll_wait(priority_epoll.get(), events.data(), kMaxEventCount, 0) != 0; }
+
   void ArmTimer(Instant deadline) {
     if (std::exchange(armed_deadline, deadline) == deadline) return;
     const itimerspec setting{.it_value = ToTimespec(deadline == Instant::max() ? 0s : deadline.time_since_epoch())};
@@ -205,7 +208,7 @@ struct EventLoop::State {
           handler();
           return true;
         }
-        if (!has_worked) due_task_count = tasks.size();
+        if (!has_worked && due_task_count < tasks.size() && !HasPriorityInput()) due_task_count = tasks.size();
         phase = Phase::kDeferred;
         [[fallthrough]];
       case Phase::kDeferred:

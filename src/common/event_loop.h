@@ -106,7 +106,7 @@ class DeferredTask {
   ~DeferredTask();
 
   // For a handler that does nothing else that takes time. If a turn has only such handlers, the task runs at its end,
-  // without another check of the descriptors. Returns false if the task was scheduled already.
+  // unless a watcher with EPOLLPRI has new input. Returns false if the task was scheduled already.
   bool Schedule();
 
  private:

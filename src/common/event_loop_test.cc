@@ -113,6 +113,22 @@ TEST(DeferredTaskTest, FollowsInputThatArrivedDuringAnotherHandler) {
   EXPECT_EQ(order, "input task");
 }
 
+TEST(DeferredTaskTest, FollowsPriorityInputThatArrivedAfterTheWait) {
+  EventLoop loop;
+  const FileDescriptor control_event(eventfd(0, EFD_NONBLOCK));
+  std::string order;
+  const DescriptorWatcher watcher(loop, control_event.get(), EPOLLIN | EPOLLPRI, [&](uint32_t) {
+    if (eventfd_t count = 0; eventfd_read(control_event.get(), &count) == 0) order += "input ";
+  });
+  DeferredTask task(loop, [&] { order += "task"; });
+  loop.Post([&] {
+    eventfd_write(control_event.get(), 1);
+    task.Schedule();
+  });
+  loop.Poll();
+  EXPECT_EQ(order, "input task");
+}
+
 TEST(EventLoopTest, EveryPostFromAnotherThreadWakesTheLoop) {
   EventLoop loop;
   const LoopThread thread(loop);

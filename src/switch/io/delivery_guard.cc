@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <algorithm>
+
 #include "common/files.h"
 
 namespace epochwall::vswitch {
@@ -62,7 +64,7 @@ void DeliveryGuard::Publish(std::span<iovec> buffers, Instant deadline) {
 void DeliveryGuard::VoidIfExpired() {
   if (!is_pending_.load(std::memory_order_relaxed)) return;
   std::atomic_signal_fence(std::memory_order_seq_cst);
-  if (BootClock::now() < deadline_) return;
+  if (BootClock::now() < std::min(deadline_, start_deadline_)) return;
   for (iovec& buffer : buffers_) buffer.iov_base = nullptr;
 }
 

@@ -28,6 +28,8 @@ class DeliveryGuard {
   ~DeliveryGuard();
 
   void MoveToCurrentThread();
+  // A send that starts at `time` or later is voided too. No timer is armed for it.
+  void set_start_deadline(Instant time) { start_deadline_ = time; }
   // Runs `send`, which passes `buffers` to the kernel. From `deadline` on, every iov_base in `buffers` is null.
   template <typename Send>
   void RunGuarded(std::span<iovec> buffers, Instant deadline, Send&& send) {
@@ -47,6 +49,7 @@ class DeliveryGuard {
   timer_t timer_{};
   std::span<iovec> buffers_;
   Instant deadline_{};  // The timer is armed for it.
+  Instant start_deadline_ = Instant::max();
   std::atomic<bool> is_pending_ = false;
 };
 

@@ -9,8 +9,8 @@ using Link = PacketSource::Link;
 
 // How long a pass may keep edits waiting, besides its sending.
 constexpr Duration kMaxPassTime = 500us;
-// Packets are judged this long after their pass was scheduled at most, unless they have been deferred too often
-// already.
+// Packets are judged and sent this long after their pass was scheduled at most, unless they have been deferred too
+// often already.
 constexpr Duration kMaxPassDelay = 3ms;
 constexpr int kMaxDeferralCount = 2;
 constexpr Duration kRevalidationInterval = 1ms;
@@ -91,7 +91,7 @@ Instant IoWorker::Flush() {
   const Instant now = BootClock::now();
   if (pauses_.Tick(now)) StartPauseTimer();
   return RunChargedSend(now, [&] {
-    vm_output_.Flush();
+    if (!vm_output_.HasDeferredFrames()) vm_output_.Flush();  // Otherwise a pass is scheduled.
     tunnel_output_.FlushPromptQueue();
   });
 }
@@ -148,16 +148,29 @@ void IoWorker::SchedulePass() {
   if (pass_.Schedule()) schedule_time_ = BootClock::now();
 }
 
+void IoWorker::FlushFrames() {
+  const bool can_defer = index_ == 0 && frame_deferral_count_ < kMaxDeferralCount;
+  vm_output_.Flush(can_defer ? schedule_time_ + kMaxPassDelay : Instant::max());
+}
+
 void IoWorker::RunPass() {
   is_in_pass_ = true;
   const Instant start_time = BootClock::now();
   Instant now = start_time;
   busy_poller_.EndIdlePeriod(now);
+  if (vm_output_.HasDeferredFrames()) [[unlikely]] {
+    ++frame_deferral_count_;
+    now = RunChargedSend(now, [&] {
+      vm_output_.RevalidateDeferredFrames();
+      FlushFrames();
+    });
+  }
+  if (!vm_output_.HasDeferredFrames()) frame_deferral_count_ = 0;
   if (const auto turn = std::exchange(deferred_turn_, std::nullopt))
     now = ProcessDatagrams(work_meter_.TakeReading(now), *turn);
-  while (!deferred_turn_ && scheduler_.HasSource() && now < start_time + kMaxPassTime) now = RunTurn(now);
+  while (!HasDeferredPackets() && scheduler_.HasSource() && now < start_time + kMaxPassTime) now = RunTurn(now);
   now = RunChargedSend(now, [&] {
-    vm_output_.Flush();
+    FlushFrames();
     tunnel_output_.FlushPromptQueue();
     if (HasInput() ? tunnel_output_.IsBulkDue(now) : tunnel_output_.HasBulk()) tunnel_output_.SendBulkSlice();
   });
@@ -182,7 +195,7 @@ Instant IoWorker::RunTurn(Instant now) {
       return RunChargedSend(now, [&] { tunnel_output_.SendBulkSlice(); });
     }
     if (turn.account != vm_output_.heavy_account()) {
-      now = RunChargedSend(now, [&] { vm_output_.Flush(); });
+      now = RunChargedSend(now, [&] { FlushFrames(); });
       vm_output_.SetHeavyAccount(turn.account);
     }
   }
@@ -233,7 +246,7 @@ Instant IoWorker::ProcessDatagrams(const WorkMeter::Reading& start, const FairSc
         .GetQueue(turn.source.index)
         .FinishBatch(now - start_time + flush_time, input_time + flush_time);
   }
-  if (vm_output_.IsFull()) now = RunChargedSend(now, [&] { vm_output_.Flush(); });
+  if (vm_output_.IsFull()) now = RunChargedSend(now, [&] { FlushFrames(); });
   if (tunnel_output_.IsPromptQueueFull()) now = RunChargedSend(now, [&] { tunnel_output_.FlushPromptQueue(); });
   return now;
 }

@@ -2,7 +2,7 @@
 //
 // A readable socket or device only schedules a pass, which runs after the loop's other ready handlers. So a worker 0
 // that was descheduled applies the edits that arrived meanwhile before it judges the packets that did. If that happens
-// during a pass, the packets that it has read wait for another turn of the loop. See journal/slowest-host.md.
+// during a pass, the packets that it has read or judged wait for another turn of the loop. See journal/slowest-host.md.
 //
 // A pass reads its sources, in the FairScheduler's order, until they are empty and only then sends. An idle switch
 // therefore forwards one packet at once, and a busy one finds a backlog, which it groups by destination: the batch
@@ -75,7 +75,8 @@ class IoWorker final : public datapath::Output {
 
  private:
   LinkReader MakeReader(PacketSource::Link link, const Shared& shared);
-  bool HasInput() const { return deferred_turn_ || scheduler_.HasSource(); }
+  bool HasDeferredPackets() const { return deferred_turn_ || vm_output_.HasDeferredFrames(); }
+  bool HasInput() const { return HasDeferredPackets() || scheduler_.HasSource(); }
   TunReader::Handlers MakeTunHandlers();
   // `source` is readable, and not yet added.
   void AddSource(TenantId account, PacketSource source);
@@ -83,6 +84,8 @@ class IoWorker final : public datapath::Output {
   void ScheduleRevalidation(Duration delay);
   void SchedulePass();
   void RunPass();
+  // For use in a pass.
+  void FlushFrames();
   // These three take the current time and return it.
   Instant RunTurn(Instant now);
   Instant ProcessDatagrams(const WorkMeter::Reading& start, const FairScheduler::Turn& turn);
@@ -109,6 +112,7 @@ class IoWorker final : public datapath::Output {
   Instant schedule_time_{};                           // A pass follows the handlers of whatever arrived before this.
   std::optional<FairScheduler::Turn> deferred_turn_;  // It has left `datagrams_` to the next pass.
   int deferral_count_ = 0;
+  int frame_deferral_count_ = 0;
   uint64_t last_tun_packet_count_ = 0;  // Written until the last idle period.
   size_t pass_datagram_count_ = 0;      // From sockets.
   const Duration batching_interval_;

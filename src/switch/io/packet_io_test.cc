@@ -37,6 +37,12 @@ class PacketIoTest : public testing::Test, protected PacketProcessor {
     if (on_datagrams_) std::exchange(on_datagrams_, nullptr)();
   }
   void FinishPass() override {}
+  datapath::DeliveryVerdict RevalidateDelivery(const datapath::DeliveryRecord& /*record*/) override {
+    return {.drop_reason = datapath::DropReason::kConnectionBlocked};
+  }
+  void RecordIoDrop(const datapath::IoDrop& drop) override {
+    if (drop.reason == datapath::DropReason::kConnectionBlocked) events_ += 'd';
+  }
 
   void Send(Endpoint destination, size_t count = 1) const {
     const sockaddr_in address = destination.ToSocketAddress();
@@ -168,6 +174,21 @@ TEST_F(PacketIoTest, EditThatArrivesWhileAPassIsDescheduledPrecedesItsOtherPacke
   };
   ASSERT_TRUE(WaitForReplies(2));
   EXPECT_EQ(events_, "tev");
+}
+
+TEST_F(PacketIoTest, EditThatArrivesBetweenAVerdictAndItsSendDropsTheFrame) {
+  const ReadWatcher watcher(loop_, control_.get(), [this] {
+    if (char byte = 0; read(control_.get(), &byte, 1) == 1) io_.StartDeliveryBarrier();
+    io_.Flush();
+  });
+  Send(options_.tunnel_address);
+  on_datagrams_ = [&] {
+    *io_.ReserveDelivery({}, GetLocalEndpoint(client_), 1, 0, {0, Instant::max()}, {}) = 0;
+    Send(GetLocalEndpoint(control_));
+    usleep(10'000);
+  };
+  EXPECT_TRUE(WaitForReplies(1));
+  EXPECT_EQ(events_, "td");
 }
 
 TEST_F(PacketIoTest, TenantsShareNeitherAMessageNorASourcePort) {

@@ -57,13 +57,20 @@ void VmOutput::ClearCaches() {
   tun_writer_.ForgetTenants();
 }
 
-void VmOutput::Flush() {
+void VmOutput::Flush(Instant start_deadline) {
+  if (HasDeferredFrames()) [[unlikely]] {
+    if (start_deadline != Instant::max()) return;
+    SendBatch(Instant::min());
+    HandleVoidedFrames();
+  }
   if (const int64_t frame_count = frame_count_; frame_count >= kMinTimedFrameCount) {
     const Instant start_time = BootClock::now();
-    SendFrames();
+    SendFrames(start_deadline);
+    if (HasDeferredFrames()) return;
     frame_time_ = (BootClock::now() - start_time) / frame_count;
   } else {
-    SendFrames();
+    SendFrames(start_deadline);
+    if (HasDeferredFrames()) return;
   }
   frame_count_ = 0;
   passed_barrier_.store(UINT64_MAX, std::memory_order_release);
@@ -83,15 +90,43 @@ void VmOutput::CountSlowWrites() {
 }
 
 // Once the deadline has passed, the rest of the batch is voided too, so the frames stay in order.
-void VmOutput::SendFrames() {
+void VmOutput::SendFrames(Instant start_deadline) {
   while (!grants_.empty()) {
-    const Instant deadline = std::exchange(deadline_, Instant::max());
-    queue_.SetDeadline(deadline);
-    queue_.Flush();
-    tun_writer_.Flush(guard_, deadline, grants_, passed_barrier_.load(std::memory_order_relaxed), *this);
-    grants_.clear();
-    for (VoidedFrame& frame : std::exchange(voided_frames_, {})) HandleVoidedFrame(std::move(frame));
+    SendBatch(start_deadline);
+    if (voided_frames_.empty() || BootClock::now() >= start_deadline) return;
+    HandleVoidedFrames();
   }
+}
+
+// A `start_deadline` of Instant::min() moves the whole batch to `voided_frames_`.
+void VmOutput::SendBatch(Instant start_deadline) {
+  const Instant deadline = std::exchange(deadline_, Instant::max());
+  guard_.set_start_deadline(start_deadline);
+  queue_.SetDeadline(deadline);
+  queue_.Flush();
+  tun_writer_.Flush(guard_, deadline, grants_, passed_barrier_.load(std::memory_order_relaxed), *this);
+  grants_.clear();
+}
+
+void VmOutput::HandleVoidedFrames() {
+  for (VoidedFrame& frame : std::exchange(voided_frames_, {})) HandleVoidedFrame(std::move(frame));
+}
+
+// Every applied update starts a barrier.
+void VmOutput::RevalidateDeferredFrames() {
+  SendBatch(Instant::min());
+  const bool has_update = passed_barrier_ != last_barrier_;
+  for (VoidedFrame& frame : std::exchange(voided_frames_, {})) {
+    has_update&& IsDenied(frame.grant) ? DropFrame(frame, DropReason::kConnectionBlocked)
+                                       : HandleVoidedFrame(std::move(frame));
+  }
+}
+
+// The frame's own lease still admits it, so only a rule's denial counts. A hairpinned frame would need an answer from
+// its sender's host.
+bool VmOutput::IsDenied(const DeliveryGrant& grant) {
+  return grant.record && grant.record->hairpin.epoch == 0 &&
+         processor_.RevalidateDelivery(*grant.record).drop_reason == DropReason::kConnectionBlocked;
 }
 
 void VmOutput::ReserveAgain(const VoidedFrame& frame) {

@@ -4,6 +4,9 @@
 // sent again if its own lease, or a later one for its epoch, is still valid. Otherwise it waits for a new verdict, with
 // its flow's later frames behind it, because the flush may be under a shard's lock.
 //
+// A thread that is descheduled between a verdict and its send may have an unread edit. Flush then defers the frames,
+// and those that the edit denies are dropped. See journal/edits-before-packets.md.
+//
 // A frame takes from 40 ns, in a GSO message to a socket with GRO, to 4 us, into a TUN device. So a heavy tenant's
 // batch is limited by how long its frames took last time.
 #pragma once
@@ -48,7 +51,11 @@ class VmOutput final : private SendListener {
   // hold no shard's lock.
   void RevalidateWaitingFrames(bool may_wait);
   bool HasWaitingFrames() const { return !waiting_flows_.empty(); }
-  void Flush();
+  // Defers the frames whose send has not started by `start_deadline`. Without one, sends the deferred frames too.
+  void Flush(Instant start_deadline = Instant::max());
+  bool HasDeferredFrames() const { return !voided_frames_.empty(); }
+  // Reserves them again, unless an edit has denied them meanwhile. The caller must hold no shard's lock.
+  void RevalidateDeferredFrames();
   bool IsFull() const;
   // As in datapath::Output, with rising numbers. Any thread may call these two.
   void StartBarrier(uint64_t barrier) { last_barrier_ = barrier; }
@@ -103,7 +110,10 @@ class VmOutput final : private SendListener {
   // Reserves or drops the first of `frames`, unless it has to wait.
   bool TryReleaseFrame(std::deque<VoidedFrame>& frames, bool may_wait);
   void DropFrame(const VoidedFrame& frame, datapath::DropReason reason);
-  void SendFrames();
+  void HandleVoidedFrames();
+  bool IsDenied(const DeliveryGrant& grant);
+  void SendFrames(Instant start_deadline);
+  void SendBatch(Instant start_deadline);
   void CountSlowWrites();
   void HandleSent(uint32_t tag, Endpoint destination, size_t packet_count) override;
   void HandleUnsent(const OutgoingPacket& packet, SendResult result) override;
@@ -118,7 +128,7 @@ class VmOutput final : private SendListener {
   TunWriter tun_writer_;
   std::vector<DeliveryGrant> grants_;  // Indexed by the frames' tags.
   Instant deadline_ = Instant::max();
-  std::vector<VoidedFrame> voided_frames_;
+  std::vector<VoidedFrame> voided_frames_;                     // They precede the reserved ones.
   std::map<uint32_t, std::deque<VoidedFrame>> waiting_flows_;  // By flow hash. Their frames have records.
   int64_t frame_count_ = 0;
   std::atomic<uint64_t> last_barrier_ = 0;

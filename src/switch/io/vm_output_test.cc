@@ -134,6 +134,37 @@ TEST_F(VmOutputTest, BarrierWaitsOnlyForEarlierFrames) {
   EXPECT_TRUE(output_.HasPassedBarrier(2));
 }
 
+TEST_F(VmOutputTest, DeferredFramesKeepTheirOrderAndBarrierAndOnlyDeniedOnesAreDropped) {
+  get_verdict_ = [](const datapath::DeliveryRecord& record) {
+    return datapath::DeliveryVerdict{.drop_reason = record.port == PortId{2} ? DropReason::kConnectionBlocked
+                                                                             : DropReason::kLeaseExpired};
+  };
+  EnqueueDelivery(1, /*flow=*/1, {8, now_ + 1h});
+  EnqueueDelivery(2, /*flow=*/2, {8, now_ + 1h});
+  Enqueue(3, vm_address_, {8, now_ + 1h});
+  output_.Flush(now_);
+  output_.StartBarrier(1);
+  EnqueueDelivery(4, /*flow=*/1, {9, now_ + 1h});
+  output_.Flush(now_ + 1h);
+  EXPECT_THAT(ReceiveTenants(), testing::IsEmpty());
+  EXPECT_FALSE(output_.HasPassedBarrier(1));
+
+  output_.RevalidateDeferredFrames();
+  output_.Flush(now_ + 1h);
+  EXPECT_THAT(ReceiveTenants(), ElementsAre(1, 3, 4));
+  EXPECT_THAT(drops_, ElementsAre(Pair(2, DropReason::kConnectionBlocked)));
+  EXPECT_TRUE(output_.HasPassedBarrier(1));
+}
+
+TEST_F(VmOutputTest, FlushWithoutADeadlineSendsDeferredFramesFirst) {
+  Enqueue(1, vm_address_, {8, now_ + 1h});
+  output_.Flush(now_);
+  Enqueue(2, vm_address_, {8, now_ + 1h});
+  output_.Flush();
+  EXPECT_THAT(ReceiveTenants(), ElementsAre(1, 2));
+  EXPECT_THAT(drops_, testing::IsEmpty());
+}
+
 TEST_F(VmOutputTest, FramesWithoutADeviceAreDropsAndNotDelivered) {
   vm_ = FileDescriptor();
   if (!output_.listeners().is_available()) GTEST_SKIP() << "the kernel has no udp_diag";

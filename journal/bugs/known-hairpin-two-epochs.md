@@ -16,6 +16,6 @@ Through a gateway of 0.4.0, or to a switch of 0.4.0, the bug remains until that 
 **Rejected.**
 - Holding every packet whose sender's epoch is newer than the receiver's: each edit of any tenant would delay established connections, and stall them on a cut-off host.
 - Letting the gateway drop what either half denies: it does not know the receiver's orientation, and the receiver counts and logs its own denials.
-- Relying on `last_change` alone: an edit and its undo may arrive in one update. It is still the fallback, which a cut-off gateway needs, and has that gap there.
+- Relying on `last_change` alone: an edit and its undo may arrive in one update. The fallback therefore uses [the tenant's last update](fix2-cut-off-gateway-drops-hairpins.md).
 
 **Test.** `HairpinTest.*DoNotCombine` and `AllowedFlowLosesNothingWhicheverNodeLags`. The simulator's oracle now requires one epoch for both halves.

@@ -10,14 +10,27 @@ where the client's tentative entry admitted it.
 **Fix.** `ReplyOrder` (`src/switch/pipeline/reply_order.h`):
 
 1. An open waits until the older input of the opposite direction has been judged: in sockets, in devices, in a worker's batch, in a shard's backlog and in the hold queue.
-   It does not wait if that direction is allowed. `ReadProgress` answers for each queue, and polls an idle one at most every 20 ms.
+   It does not wait if that direction is allowed. `ReadProgress` answers for each queue, and polls one that it has not read since the request arrived.
 2. A datagram without an entry needs an opener's entry that was confirmed before the datagram arrived.
 3. For 250 ms after such a datagram its switch sends no confirmation message on that tuple, because one could overtake it. Replies confirm in order.
 
 The order needs no state that a kill could lose: the entry does not exist until the older frames are gone.
 
-**What remains.** A datagram that arrives within 20 ms before the request counts as concurrent with it. So does one in the backlog of a device that is read without a gap,
-and one that the underlay delays for over 250 ms. After a restart, opens wait only 1 s for a device to be attached again.
+At first, a VM's frames of the last 20 ms counted as concurrent with the request, to save those polls. A pause of 8 ms then passed a denied datagram at the first try.
+Without that allowance, three alternating runs with 2,000 UDP opens and 40,000 packets a second took 0.22, 0.25 and 0.22 cores instead of 0.24, 0.21 and 0.21, with the same p99 of 8.2 ms.
+An idle open between hosts took 54, 35 and 39 µs instead of 33.
+
+**What remains.** After a restart, opens wait only 1 s for a device to be attached again. And a datagram passes if it waited in one of these places:
+
+| Place | Why |
+| --- | --- |
+| its VM's kernel, a device's backlog that is read without a gap, or the outside | No fix exists. Take one run in which the datagram is sent before the request and delayed there, and one in which it is a reply with the same bytes. Switches and gateways get the same input at the same times in both, and must deliver the second. |
+| a gateway or the sender's switch, for under about 200 ms, or the receiver's tunnel socket, for under 20 ms, with a public address | The same argument covers a delay just before the gateway, so only long pauses are worth marking. |
+| the underlay, until a reply or, after 250 ms, a confirmation overtakes it | Open. It looks like a reply from a responder that has lost its entry, which P2 requires to pass. |
+
+For the underlay I tried sending a denied datagram without an entry only from a port that may have had another table, after a wipe or a migration. That broke P2: one end can also lose its entry to a timeout
+or a deletion, and `ConnectionWithoutTheRespondersEntryHasNoDrops` and `RepliesReachAnyOfThousandsOfOwners` failed. Every server's entries time out, so no flag for a port can tell.
+Still to try: the sender holds the datagram, and asks whether the other end has a confirmed entry. Step 1 then keeps the request behind it. That costs a round trip and queue space for every denied datagram.
 
 **Cost.** While a worker is paused with unread frames of a VM, new UDP and ICMP flows to that VM wait, for up to 2 s. If the responder's switch is wiped before it has either confirmed or replicated a flow, its replies pass only after the next request.
 
@@ -28,3 +41,4 @@ and one that the underlay delays for over 250 ms. After a restart, opens wait on
 - Waiting for a whole round of a device's 4,096 messages in every backlog: a VM's bulk TCP would delay each open to it by 0.25 s or more (calculated).
 
 **Test.** `ReplyOrderTest`, `RemoteReplyOrderTest`, `ExternalReplyOrderTest` and `tests/e2e/datapath/test_stale_datagrams.py`. The audit's long pause is back.
+`test_a_datagram_that_waited_in_the_underlay_does_not_pass` is expected to fail.

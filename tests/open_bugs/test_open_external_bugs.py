@@ -6,7 +6,6 @@ test_open_bug = make_test(
     deterministic_names=[
         "fix5-one-dead-holder-stops-address-pair",
         "fix5-two-dead-holders-stop-opens",
-        "known-floating-ip-diverts-connection",
         "known-floating-ip-tuple-in-use",
         "known-new-owner-syn-times-out",
         "reports-half-range-pairs-cut-off-network",

@@ -153,6 +153,8 @@ class Store::Committer {
       Scope& tenant = *state_.scopes.at(referrer->second);
       tenant.LinkSharedGroup(group, definition);
       if (is_change) RecordChange(tenant, EditReach::MakeUnbounded());
+      // The group may have differed at an epoch within this update, which matters between two public addresses.
+      if (!is_change && tenant.HasAssignments()) RecordChange(tenant, {});
     }
   }
 

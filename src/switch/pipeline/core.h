@@ -54,7 +54,7 @@ struct Core {
   PendingDrops pending_drops{context, ports, drops};
   HoldQueue held{context, ports};
   ReplyOrder reply_order;
-  HairpinGate hairpins{context, gateways, held};
+  HairpinGate hairpins{context, ports, gateways, held};
   PeerExchange exchange{context, ports, tracker, held, reply_order};
   EntryQueries entry_queries{context, ports, locations, tracker, pending_drops};
 };

@@ -276,7 +276,9 @@ bool Edge::HandleMessage(const PeerMessage& message) {
                            std::get<FlowMessage::VerdictRequest>(request->body).is_receiver_initiator);
     }
   } else if (message.type == MessageType::kHairpinQuery) {
-    if (const HairpinQuery query = HairpinQuery::Read(body); body.is_valid()) AnswerHairpinQuery(message.peer, query);
+    const HairpinQuery query = HairpinQuery::Read(body);
+    if (const auto min_epoch = body.Read<uint64_t>(); body.is_valid())
+      AnswerHairpinQuery(message.peer, query, min_epoch);
   }
   return body.is_valid();
 }
@@ -304,7 +306,7 @@ Edge::Subject Edge::FindSubject(PortId port, const packet::Tuple& tuple) const {
   return subject;
 }
 
-void Edge::AnswerHairpinQuery(Endpoint peer, const HairpinQuery& query) {
+void Edge::AnswerHairpinQuery(Endpoint peer, const HairpinQuery& query, Epoch min_epoch) {
   const packet::Tuple tuple = query.key.ToTuple();
   const Subject receiver = FindSubject(query.port, tuple);
   const Subject sender = FindSubject(query.source_port, tuple.Reverse());
@@ -315,9 +317,17 @@ void Edge::AnswerHairpinQuery(Endpoint peer, const HairpinQuery& query) {
   HairpinAnswer answer{std::min(GetTenantEpoch(*receiver.tenant), GetTenantEpoch(*sender.tenant)), sender.port->binding,
                        receiver.assignment != nullptr && PortId{receiver.assignment->number} == query.assignment &&
                            sender.assignment != nullptr};
+  // While one tenant lags, the other's verdicts are those of a later epoch.
+  if (answer.epoch < min_epoch || GetTenantEpoch(*receiver.tenant) != GetTenantEpoch(*sender.tenant)) {
+    if (sender.assignment == nullptr) return;
+    MessageWriter message(MessageType::kHairpinSourceQuery);
+    HairpinSourceQuery{PortId{sender.assignment->number}, peer, query}.Write(message);
+    const policy::Port& port = *sender.port;
+    return context_.outbox.Add(core_.locations.Resolve(port.id, {port.binding, context_.store.GetTunnel(port)}).peer,
+                               message);
+  }
   for (const policy::Scope* const tenant : {receiver.tenant, sender.tenant}) {
-    // While one tenant lags, the other's verdicts may be those of a later epoch.
-    if (tenant->last_change() > answer.epoch || GetClassifier(tenant->id()).IsThrottled(context_.now)) return;
+    if (GetClassifier(tenant->id()).IsThrottled(context_.now)) return;
   }
   for (const Orientations orientation : {kSourceOpened, kDestinationOpened}) {
     const bool is_source_initiator = orientation == kSourceOpened;

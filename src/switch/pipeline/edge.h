@@ -68,7 +68,8 @@ class Edge {
   // Returns false if `message` is malformed.
   bool HandleMessage(const PeerMessage& message);
   void AnswerVerdictRequest(Endpoint peer, const FlowMessage& request, bool is_outside_initiator);
-  void AnswerHairpinQuery(Endpoint peer, const HairpinQuery& query);
+  // Passes it on to the host of its source port if this gateway has no answer at `min_epoch` or later.
+  void AnswerHairpinQuery(Endpoint peer, const HairpinQuery& query, Epoch min_epoch);
   // Without an assignment if the tenant of `port` does not have the destination of `tuple`. Empty if `port` is unknown.
   Subject FindSubject(PortId port, const packet::Tuple& tuple) const;
 

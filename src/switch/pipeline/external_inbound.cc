@@ -82,6 +82,45 @@ bool HasOutsideSource(Core& core, const InboundPacket& packet) {
   return IsOutsideAddress(MakeReceiverQuery(*packet.port, packet.ip.tuple.Reverse()));
 }
 
+// A gateway sends to an address's active owner, but a TCP connection stays with the owner of its handshake. So a
+// segment without a connection visits the other owners, in ascending order of their numbers. Returns false at the last.
+bool TryPassToNextOwner(Core& core, Ingress& ingress, const InboundPacket& packet) {
+  Context& context = core.context;
+  const LocalPort& port = *packet.port;
+  const IpAddress& address = packet.ip.tuple.destination;
+  PacketHeader header = packet.header;
+  const policy::Port* const active = port.scope->FindPortByAddress(port.network, address);
+  const PortId visited_port = header.Has(PacketHeader::kRedirected) ? port.id : PortId{};
+  const policy::Port* next = nullptr;
+  for (const PortId id : port.scope->ListOtherOwners(port.network, address, port.id)) {
+    const policy::Port* const owner = port.scope->FindPort(id);
+    const bool is_visited = header.Has(PacketHeader::kRedirected) && owner == active;
+    if (id > visited_port && !is_visited && (next == nullptr || id < next->id) &&
+        policy::GetMatchLength(*owner, address) == policy::GetMatchLength(*active, address))
+      next = owner;
+  }
+  if (next == nullptr) return false;
+  const Endpoint peer = core.locations.Resolve(next->id, {next->binding, context.store.GetTunnel(*next)}).peer;
+  if (peer == Endpoint{}) return false;
+  header.destination_port = next->id;
+  header.destination_binding = next->binding;
+  header.stamp = std::max(header.stamp, next->binding);
+  // The gateway's verdict was about this port, and the next one resolves a fragment again.
+  header.flags &= ~(PacketHeader::kConnectionFlags | PacketHeader::kHairpinJudged | PacketHeader::kUnsavedLocation |
+                    PacketHeader::kHasInferredPorts | PacketHeader::kSynFragment);
+  header.flags |= PacketHeader::kRedirected;
+  ++context.counters.redirected_packets;
+  const packet::ByteSpan bytes = context.worker->CopyBytes(packet.ip.bytes);
+  if (peer != context.address) {
+    context.worker->QueueTunnelPacket(kUnknownTenant, peer, header, bytes, header.flow_hash);
+  } else if (!context.IsInShard(next->id)) {
+    context.worker->QueueLocalPacket(header, bytes);
+  } else if (IpPacket ip; ParseWithHeader(bytes, header, ip)) {
+    ingress.ProcessPacket(header, ip);
+  }
+  return true;
+}
+
 // Only the SYN's real source knows the number of the SYN-ACK.
 bool MayBeForged(const Entry& entry, const IpPacket& ip) {
   if (!IsUnacknowledgedHandshake(entry) || ip.is_icmp_error || ip.fragment == FragmentKind::kLater ||
@@ -130,6 +169,10 @@ void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
   // The verdict refuses a datagram from a private address before AdmitOutsideOpen can name the reason.
   if (is_open && result.reason == DropReason::kNoRoute && !HasOutsideSource(core_, packet))
     result.reason = DropReason::kSpoofedSource;
+  if (!result.is_forward && result.reason == DropReason::kNoConnection && result.timeout == Duration() &&
+      packet.key.key.IsTcp() && !is_open && connection == kNoSlot && packet.public_l4_port == 0 &&
+      TryPassToNextOwner(core_, ingress_, packet))
+    return;
   if (result.is_forward) result = CheckLease(core_, packet, plan.orientations, plan.gate_epoch, lease);
   if (result.is_forward) result = is_open ? AdmitOutsideOpen(packet, plan) : TrackExternalPacket(packet, plan, slots);
   // A packet that has used its SYN entry could not be judged again.

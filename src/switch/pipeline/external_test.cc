@@ -156,6 +156,37 @@ TEST_P(FloatingIpTest, FloatingIpFollowsTheOwnerOfAVirtualAddress) {
   EXPECT_TRUE(ConnectInbound(second));
 }
 
+TEST_P(FloatingIpTcpTest, ConnectionStaysWithTheOwnerOfItsHandshake) {
+  const auto claim_address = [&](const Vm& owner) {
+    proto::Change change = owner.PutPort();
+    proto::AddressClaim& claim = *change.mutable_put_port()->add_claims();
+    claim.set_address(owner.GetAddress().Encode());
+    claim.set_epoch(fleet.Commit(1, {}) + 1);
+    fleet.Commit(1, {change, owner.PutRule(kIngress)});
+    vm = owner;
+  };
+  AddFloatingIp();
+  const std::array<Vm, 4> owners{{{14, 2, vm.address}, {13, 2, vm.address}, {12, 1, vm.address}, {15, 3, vm.address}}};
+  std::vector<ExternalFlow> flows;
+  for (const Vm& owner : owners) {
+    claim_address(owner);
+    fleet.Run(200ms);
+    ASSERT_TRUE(ConnectInbound(flows.emplace_back(MakeFlow(owner.port))));
+  }
+  for (size_t index = 0; index < owners.size(); ++index) {
+    vm = owners[index];
+    ExpectUnchanged(flows[index]);
+  }
+  EXPECT_FALSE(PassesInbound(MakeFlow(99)));
+  uint64_t drop_count = 0;
+  for (vm.host_index = 0; vm.host_index < kHostCount; ++vm.host_index)
+    drop_count += CountDrops(DropReason::kNoConnection);
+  EXPECT_EQ(drop_count, 1);
+  vm = owners[0];
+  fleet.Commit(1, {vm.DeleteRule(kIngress)});
+  ExpectBlocked(flows[0]);
+}
+
 TEST_P(FloatingIpTest, RoutedPrefixIsNotTranslated) {
   vm = {12, 1, "2001:db8:1::5"};
   fleet.Commit(

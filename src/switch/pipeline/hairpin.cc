@@ -54,12 +54,28 @@ void HairpinAnswer::Write(packet::Writer& writer) const {
   writer.Write<uint8_t>(is_allowed ? 1 : 0);
 }
 
+// The source port comes first, because it selects the shard.
+HairpinSourceQuery HairpinSourceQuery::Read(packet::Reader& reader) {
+  const auto [source_port, source_assignment] = ReadFields<2>(reader);
+  HairpinSourceQuery result{
+      PortId{source_assignment}, {reader.Read<uint32_t>(), reader.Read<uint16_t>()}, HairpinQuery::Read(reader)};
+  result.query.source_port = PortId{source_port};
+  return result;
+}
+
+void HairpinSourceQuery::Write(packet::Writer& writer) const {
+  for (const PortId number : {query.source_port, source_assignment}) writer.Write<uint64_t>(ToNumber(number));
+  writer.Write<uint32_t>(receiver.address);
+  writer.Write<uint16_t>(receiver.port);
+  query.Write(writer);
+}
+
 bool HairpinGate::HasCommonEpoch(const InboundPacket& packet, Orientations orientations, Epoch verdict_epoch) const {
   const PacketHeader& header = packet.header;
   if (header.Has(PacketHeader::kHairpinJudged)) return (header.flags & orientations) == orientations;
   // Before cluster version 5, no query could admit an allowed packet that has crossed an edit.
   if (header.hairpin_source_port == PortId{} || header.hairpin_epoch == verdict_epoch) return true;
-  return verdict_epoch == packet.port->GetAppliedEpoch(context_) && packet.port->last_change <= header.hairpin_epoch &&
+  return verdict_epoch == packet.port->GetAppliedEpoch(context_) && packet.port->last_update <= header.hairpin_epoch &&
          header.hairpin_epoch < verdict_epoch;
 }
 
@@ -106,16 +122,17 @@ std::optional<Epoch> HairpinGate::PollAnswer(const LocalPort& port, const Delive
     if (!found->second.is_allowed || found->second.source_binding > source.epoch) return std::nullopt;
     epoch = found->second.epoch;
   }
-  const bool is_queued = !unsent_queries_.empty() && unsent_queries_.back() == query;
+  const bool is_queued = !unsent_queries_.empty() && unsent_queries_.back().first == query;
   if (!is_queued && (epoch == 0 || context_.leases.GetDeliveryExpiry(epoch) <= needed_time))
-    unsent_queries_.push_back(*query);
+    unsent_queries_.emplace_back(*query, std::max(source.epoch, epoch + 1));
   return epoch;
 }
 
 void HairpinGate::SendQueries() {
-  for (const HairpinQuery& query : std::exchange(unsent_queries_, {})) {
+  for (const auto& [query, min_epoch] : std::exchange(unsent_queries_, {})) {
     MessageWriter message(MessageType::kHairpinQuery);
     query.Write(message);
+    message.Write<uint64_t>(min_epoch);
     context_.outbox.Add(gateways_.SelectGateway(query.key), message);
   }
 }
@@ -125,6 +142,53 @@ bool HairpinGate::HandleAnswer(packet::Reader body) {
   const HairpinAnswer answer = HairpinAnswer::Read(body);
   if (body.is_valid()) AddAnswer(query, answer);
   return body.is_valid();
+}
+
+std::optional<bool> HairpinGate::IsHalfAllowed(const LocalPort& port, PortId assignment_number, packet::Tuple tuple,
+                                               Orientations orientations, Orientations local_orientation) const {
+  if (port.tenant_shard->classifier.IsThrottled(context_.now)) return std::nullopt;
+  const policy::Assignment* const assignment = FindAssignment(port, assignment_number);
+  if (assignment == nullptr || !assignment->HasPublicAddress(tuple.source)) return false;
+  if (assignment->IsTranslated()) tuple.source = assignment->private_address;
+  return std::ranges::all_of(std::array{kSourceOpened, kDestinationOpened}, [&](Orientations orientation) {
+    return (orientations & orientation) == 0 ||
+           ClassifyExternal(context_, port, tuple, assignment, orientation == local_orientation, VerdictUse::kPacket)
+               .IsAllowed();
+  });
+}
+
+bool HairpinGate::HandleSourceQuery(packet::Reader body) {
+  const auto [assignment, receiver, query] = HairpinSourceQuery::Read(body);
+  const LocalPort* const port = body.is_valid() ? ports_.Find(query.source_port) : nullptr;
+  // A gateway that lags may name an assignment that a newer one has replaced.
+  if (port == nullptr || FindAssignment(*port, assignment) == nullptr) return body.is_valid();
+  if (const auto is_allowed =
+          IsHalfAllowed(*port, assignment, query.key.ToTuple(), query.source_orientations, kSourceOpened)) {
+    MessageWriter message(MessageType::kHairpinSourceAnswer);
+    query.Write(message);
+    HairpinAnswer{port->GetAppliedEpoch(context_), port->binding, *is_allowed}.Write(message);
+    message.Write<uint64_t>(port->last_update);
+    receiver == context_.address ? context_.worker->QueueLocalMessage(receiver, message)
+                                 : context_.outbox.Add(receiver, message);
+  }
+  return true;
+}
+
+bool HairpinGate::HandleSourceAnswer(packet::Reader body) {
+  const HairpinQuery query = HairpinQuery::Read(body);
+  HairpinAnswer answer = HairpinAnswer::Read(body);
+  const auto source_update = body.Read<uint64_t>();
+  const LocalPort* const port = body.is_valid() ? ports_.Find(query.port) : nullptr;
+  if (port == nullptr) return body.is_valid();
+  // Each verdict holds from its port's last update to its applied epoch. Without an overlap, the query is repeated.
+  answer.epoch = std::min(answer.epoch, port->GetAppliedEpoch(context_));
+  if (answer.epoch < std::max(source_update, port->last_update)) return true;
+  if (const auto is_allowed = IsHalfAllowed(*port, query.assignment, query.key.ToTuple().Reverse(), query.orientations,
+                                            kDestinationOpened)) {
+    answer.is_allowed &= *is_allowed;
+    AddAnswer(query, answer);
+  }
+  return true;
 }
 
 void HairpinGate::AddAnswer(const HairpinQuery& query, const HairpinAnswer& answer) {

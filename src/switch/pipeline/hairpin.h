@@ -2,8 +2,9 @@
 // delivered only under a lease for an epoch that is known to allow both halves. One of these shows that epoch:
 //
 //   the gateway's verdict    it has judged the receiver's half at the sender's epoch, as for nearly every packet
-//   the receiver's verdict   its port has not changed since the sender's epoch
+//   the receiver's verdict   its tenant has had no update since the sender's epoch
 //   a query                  a gateway judges both halves again, at its current epoch
+//   the sender's verdict     a gateway that lags passes the query on, and each host judges its own half
 //   a later packet           of the same flow and source port has such an epoch
 //
 // The query also serves a packet that has waited until the lease for its epoch has expired.
@@ -44,6 +45,16 @@ struct HairpinAnswer {
   bool is_allowed = false;
 };
 
+// A query that a gateway has passed on to the host of its source port.
+struct HairpinSourceQuery {
+  static HairpinSourceQuery Read(packet::Reader& reader);
+  void Write(packet::Writer& writer) const;
+
+  PortId source_assignment{};
+  Endpoint receiver;  // Its host.
+  HairpinQuery query;
+};
+
 // In the header of a hairpin packet.
 inline constexpr int kHairpinOrientationShift = 9;
 static_assert(kSourceOpened << kHairpinOrientationShift == PacketHeader::kHairpinSourceOpened &&
@@ -61,8 +72,8 @@ inline HairpinSource GetHairpinSource(const InboundPacket& packet) {
 // One shard's part of the delivery gate for hairpin packets.
 class HairpinGate {
  public:
-  HairpinGate(Context& context, const GatewaySelector& gateways, HoldQueue& held)
-      : context_(context), gateways_(gateways), held_(held) {}
+  HairpinGate(Context& context, const PortTable& ports, const GatewaySelector& gateways, HoldQueue& held)
+      : context_(context), ports_(ports), gateways_(gateways), held_(held) {}
 
   // For a packet whose own half `orientations` allow at `lease.epoch`. Returns kForward unless it must wait or be
   // dropped, and then has lowered `lease` to cover the sender's half too.
@@ -73,8 +84,10 @@ class HairpinGate {
 
   bool HasUnsentQueries() const { return !unsent_queries_.empty(); }
   void SendQueries();
-  // Returns false if `body` is malformed.
+  // These three return false if `body` is malformed.
   bool HandleAnswer(packet::Reader body);
+  bool HandleSourceQuery(packet::Reader body);
+  bool HandleSourceAnswer(packet::Reader body);
 
  private:
   bool HasCommonEpoch(const InboundPacket& packet, Orientations orientations, Epoch verdict_epoch) const;
@@ -82,10 +95,15 @@ class HairpinGate {
   std::optional<Epoch> PollAnswer(const LocalPort& port, const DeliveryRecord& record, Instant needed_time);
   void AddAnswer(const HairpinQuery& query, const HairpinAnswer& answer);
 
+  // `tuple` is as the VM of `port` sends it, from the public address. Returns nothing while the tenant is throttled.
+  std::optional<bool> IsHalfAllowed(const LocalPort& port, PortId assignment_number, packet::Tuple tuple,
+                                    Orientations orientations, Orientations local_orientation) const;
+
   Context& context_;
+  const PortTable& ports_;
   const GatewaySelector& gateways_;
   HoldQueue& held_;
-  std::vector<HairpinQuery> unsent_queries_;
+  std::vector<std::pair<HairpinQuery, Epoch>> unsent_queries_;  // With the lowest epoch of a useful answer.
   absl::flat_hash_map<HairpinQuery, HairpinAnswer> answers_;
   Instant answer_time_{};  // Of the last.
 };

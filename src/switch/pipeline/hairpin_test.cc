@@ -111,6 +111,36 @@ TEST_P(HairpinTest, LaterPacketAdmitsOneThatCrossedAnEditBehindACutOffGateway) {
   EXPECT_EQ(CountDeliveries(), 2);
 }
 
+TEST_P(HairpinTest, SinglePacketThatCrossesAnEditPassesBehindACutOffGateway) {
+  SetGatewayRelays(false);
+  for (const size_t host_index : {sender.host_index, vm.host_index}) {
+    if (std::exchange(sender.host_index, host_index) != host_index) {
+      SetGatewayRelays(true);
+      fleet.Commit(1, {sender.PutPort(), vm.PutRule(kEgress)});
+      fleet.Run(300ms);
+      SetGatewayRelays(false);
+    }
+    fleet.Commit(1, {sender.PutRule(kIngress)});
+    const Bytes delayed = CaptureDatagram();
+    fleet.Commit(1, {vm.DeleteRule(kEgress)});
+    fleet.SendTunnel(vm.host_index, delayed);
+    EXPECT_EQ(CountDeliveries(), 1);
+  }
+}
+
+TEST_P(HairpinTest, EditAndUndoInOneUpdateDoNotCombine) {
+  fleet.Commit(1, {sender.DeleteRule(kEgress)});
+  SetGatewayRelays(false);
+  fleet.SetRelay(vm.host_index, false);
+  fleet.Commit(1, {vm.DeleteRule(kIngress), sender.PutRule(kEgress)});
+  const Bytes delayed = CaptureDatagram();
+  fleet.Commit(1, {vm.PutRule(kIngress), sender.DeleteRule(kEgress)});
+  fleet.SetRelay(vm.host_index, true);
+  fleet.SendTunnel(vm.host_index, delayed);
+  EXPECT_EQ(CountDeliveries(), 0);
+  EXPECT_EQ(CountDrops(DropReason::kPolicyDenied), 1);
+}
+
 TEST_P(HairpinTest, DatagramThatWaitedAtItsSendersSwitchIsNoReply) {
   fleet.Commit(1, {vm.DeleteRule(kIngress)});
   SendFromVm(PacketBuilder(vm.GetAddress(), policy::testing::ParseAddress("203.0.113.11")).BuildUdp(2, 1));

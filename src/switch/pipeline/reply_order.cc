@@ -25,8 +25,7 @@ PacketDisposition ReplyOrder::PollReceivedOpen(const InboundPacket& packet) cons
   const auto has_held_frame = [&](uint64_t hash) { return HasHeldPacket(held_, port.id, Stage::kFrame, hash); };
   // In the order in which a frame moves.
   const bool has_older_input =
-      !context_.worker->output.HasReadVmFrames(port.id, {port.tenant->id, port.udp_address},
-                                               held_.GetArrivalTime() - kMaxInputSkew) ||
+      !context_.worker->output.HasReadVmFrames(port.id, {port.tenant->id, port.udp_address}, held_.GetArrivalTime()) ||
       backlog_.HasUnjudgedInput() ||
       (!held_.empty() &&
        (has_held_frame(HashSource(port.udp_address)) || has_held_frame(HashSource(kEthernetSource)) ||

@@ -56,6 +56,9 @@ enum class MessageType : uint8_t {
   // From a host to a gateway, and back. See pipeline/hairpin.h.
   kHairpinQuery = 97,
   kHairpinAnswer = 98,
+  // From a gateway that lags to the sender's host, and from there to the receiver's.
+  kHairpinSourceQuery = 99,
+  kHairpinSourceAnswer = 100,
 };
 
 // In the flags of a kGatewayPong: the gateway has a relay's lease, and all of its tenants.

@@ -1,5 +1,7 @@
 """A denied datagram that waited for a switch does not pass as the reply of a flow that opened later."""
 
+import signal
+import socket
 import sys
 import time
 from collections.abc import Callable, Iterator
@@ -9,8 +11,11 @@ import pytest
 
 from support.cluster import Cluster
 from support.namespace_vm import AttachVm
+from support.network import PrivateNetwork
 from support.packets import build_udp
-from support.vm import Tenant
+from support.tunnel import capture_tunnel
+from support.vm import Tenant, Vm
+from support.waiting import wait_until
 
 CLIENT_PORTS = range(20000, 20050)
 SERVER_PORT = 53
@@ -86,3 +91,58 @@ while True:
         packet = client.receive()
         assert packet and packet.payload == b"reply"
     assert not client.receive_all()
+
+
+class StaleDatagramError(AssertionError):
+    """A denied datagram has passed."""
+
+
+def exchange_reply(client: Vm, server: Vm, client_port: int) -> None:
+    """Answer a request that is on its way. Raise StaleDatagramError if the client gets anything before the reply."""
+    assert server.receive()
+    server.send(build_udp(server.address, client.address, SERVER_PORT, client_port, b"reply"))
+    packet = client.receive()
+    assert packet
+    if packet.payload != b"reply":
+        raise StaleDatagramError(f"port {client_port} got {packet.payload!r}")
+
+
+def test_a_datagram_that_waited_for_milliseconds_does_not_pass(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2, "--workers", 1)
+    tenant = Tenant(cluster)
+    client, server = (tenant.create_vm(index, [group]) for index, group in enumerate(create_groups(tenant)))
+    cluster.wait_until_switches_recovered()
+    for port in CLIENT_PORTS:
+        cluster.signal_nodes(signal.SIGSTOP, "switch-1")
+        # The first packet makes the switch read its tunnel before the server's datagram.
+        for vm, packet in ((client, build_udp(client.address, server.address, port + 1000, SERVER_PORT)),
+                           (server, build_udp(server.address, client.address, SERVER_PORT, port, b"denied")),
+                           (client, build_udp(client.address, server.address, port, SERVER_PORT))):
+            time.sleep(0.002)
+            vm.send(packet)
+        time.sleep(0.002)
+        cluster.resume_nodes("switch-1")
+        assert server.receive()
+        exchange_reply(client, server, port)
+
+
+@pytest.mark.xfail(strict=True, raises=StaleDatagramError, reason="see docs/known-issues.md")
+def test_a_datagram_that_waited_in_the_underlay_does_not_pass(private_network: PrivateNetwork,
+                                                              start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(2)
+    tenant, port = Tenant(cluster), CLIENT_PORTS[0]
+    client, server = (tenant.create_vm(index, [group]) for index, group in enumerate(create_groups(tenant)))
+    cluster.wait_until_switches_recovered()
+    private_network.drop_tunnel_packets(cluster, "switch-0", "input")
+    with capture_tunnel() as capture:
+        server.send(build_udp(server.address, client.address, SERVER_PORT, port, b"denied"))
+        [delayed] = wait_until(lambda: [each for each in capture.read_datagrams() if each.has_packet],
+                               "the datagram is in the underlay")
+    private_network.heal()
+    client.send(build_udp(client.address, server.address, port, SERVER_PORT))
+    exchange_reply(client, server, port)
+    with socket.socket(type=socket.SOCK_DGRAM) as underlay:
+        underlay.bind((delayed.source_address, 0))
+        underlay.sendto(delayed.data, delayed.receiver)
+    if client.receive(timeout=10):
+        raise StaleDatagramError("the client got the delayed datagram")

@@ -107,14 +107,18 @@ def open_connections(vm: Vm, peer: OutsidePeer, src_ports: range, dst_port: int 
     return connections
 
 
+def wait_for_gateways(outside: Outside) -> None:
+    for name in outside.gateways:
+        wait_until(lambda: outside.cluster.fetch_metrics(name)["epochwall_gateway_route_preference"] == 2,
+                   f"{name} has its normal preference")
+    outside.wait_for_next_hops(*outside.gateways)
+
+
 def create_private_vm(outside: Outside, tenant: Tenant) -> Vm:
     outside.create_router(tenant, enables_snat=True)
     vm = tenant.create_vm(0, [tenant.create_security_group()])
     tenant.cluster.wait_until_switches_recovered()
-    for name in outside.gateways:
-        wait_until(lambda: tenant.cluster.fetch_metrics(name)["epochwall_gateway_route_preference"] == 2,
-                   f"{name} has its normal preference")
-    outside.wait_for_next_hops(*outside.gateways)
+    wait_for_gateways(outside)
     return vm
 
 
@@ -226,6 +230,20 @@ def test_fragments_of_a_floating_ips_two_owners_do_not_mix(outside: Outside, ten
     vms = create_private_vm(outside, tenant), tenant.create_vm(1, [tenant.create_security_group()])
     floating_ip = outside.create_floating_ip(tenant, vms[0].id)
     assert send_datagram_between_fragments(outside, *vms, move_floating_ip) == [set(b"2")]
+
+
+@pytest.mark.xfail(strict=False, raises=AssertionError, reason="see docs/known-issues.md")
+def test_a_datagram_that_waited_briefly_at_a_gateway_is_no_reply(outside: Outside, peer: OutsidePeer,
+                                                                 tenant: Tenant) -> None:
+    vm = create_private_vm(outside, tenant)
+    address = outside.create_floating_ip(tenant, vm.id)["floating_ip_address"]
+    with tenant.cluster.keep_paused(*outside.gateways):
+        peer.send(build_udp(PEER_ADDRESS, address, 53, 5000, b"denied"))
+        vm.send(build_udp(vm.address, PEER_ADDRESS, 5000, 53))
+        time.sleep(0.03)
+    packets = vm.receive_all()
+    wait_for_gateways(outside)
+    assert not packets
 
 
 def test_every_router_reaches_an_address_behind_its_new_router_at_once(outside: Outside, peer: OutsidePeer,

@@ -308,10 +308,14 @@ void RegistrationClient::RequireFinishedUpgrade(const std::string& subject) {
 void RegistrationClient::UnregisterNode(const Node& node) {
   if (node.role() == kEtcdRole || node.role() == kControllerRole) {
     RequireCurrentControllers(node.name());
+    bool is_accepted = false;
     for (; BootClock::now() < deadline_; std::this_thread::sleep_for(kRemovalPollInterval)) {
       const HttpResponse response = Send("DELETE", "/v1/control-plane/" + node.name());
+      // An accepted removal goes on. A leader that leaves causes an election, in which the others have no majority.
+      if (is_accepted && response.status == 409) continue;
       CheckSuccess(response, "remove " + node.name());
       if (response.status != 202) return;
+      is_accepted = true;
     }
     throw CommandError(ExitCode::kUnavailable, fmt::format("{} had not left at the timeout; try again", node.name()));
   }

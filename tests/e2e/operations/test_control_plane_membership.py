@@ -1,14 +1,19 @@
 """Controllers and etcd members are added and removed while edits continue."""
 
+import os
 import shutil
+import signal
 import subprocess
+import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from pathlib import Path
 
 from support.cluster import Cluster
 from support.control_plane import EditStream, find_active_controller, find_etcd_leader
 from support.deployment import Deployment
-from support.etcd import MEMBERS, fetch_members, wait_for_log
+from support.etcd import MEMBERS, fetch_members, make_etcdctl_command, wait_for_log
 from support.network import PrivateNetwork
 from support.programs import BUILD_DIRECTORY
 from support.waiting import wait_until
@@ -68,6 +73,24 @@ def test_a_member_whose_vote_is_needed_is_removed(start_cluster: Callable[..., C
             cluster.run_command("node", "remove", name)
             edits.wait_for_progress()
     assert list_voters(cluster, "etcd-2") == ["etcd-2"]
+
+
+def test_an_accepted_removal_outlasts_a_pause_of_another_member(start_cluster: Callable[..., Cluster]) -> None:
+    """The election after a removed leader's handover looks the same, for a few milliseconds."""
+    cluster = start_cluster(0)
+    process_id = cluster.get_process_id("etcd-0")
+    maintenance_id = int(Path(f"/proc/{process_id}/task/{process_id}/children").read_text())
+    command = make_etcdctl_command(cluster, "etcd-1", "get", "removed/etcd-0")
+    with ThreadPoolExecutor(1) as executor, ExitStack() as stack:
+        os.kill(maintenance_id, signal.SIGSTOP)  # So that etcd-0 does not leave yet.
+        stack.callback(os.kill, maintenance_id, signal.SIGCONT)
+        removal = executor.submit(cluster.run_command, "node", "remove", "etcd-0")
+        wait_until(lambda: subprocess.run(command, capture_output=True).stdout, "the removal is recorded")
+        time.sleep(0.5)  # Its response reaches the command.
+        with cluster.keep_paused("etcd-2"):
+            time.sleep(2.5)  # The controllers wait 1 s for a member's status.
+    removal.result()
+    assert list_voters(cluster, "etcd-1") == ["etcd-1", "etcd-2"]
 
 
 def test_a_removal_that_would_stop_edits_is_refused(start_cluster: Callable[..., Cluster]) -> None:

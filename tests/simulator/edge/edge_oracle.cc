@@ -119,6 +119,12 @@ void EdgeOracle::CheckPolicy(size_t packet, size_t tenant, size_t slot, const Ip
                     fmt::format("passed for tenant {} slot {} as {}", tenant, slot, public_address.ToString()));
 }
 
+bool EdgeOracle::MayHaveEndedAssignment(const EdgePacket& sent, const PublicEndpoint& endpoint) const {
+  EdgeFlow earlier_flow = flows[sent.flow];
+  earlier_flow.translation = endpoint;
+  return !earlier_flow.is_tcp && sent.time < earlier_flow.translated_at && !IsIntact(earlier_flow, world_.now());
+}
+
 void EdgeOracle::CheckTranslation(size_t packet, const PublicEndpoint& endpoint) {
   EdgePacket& sent = packets[packet];
   EdgeFlow& flow = flows[sent.flow];
@@ -128,11 +134,12 @@ void EdgeOracle::CheckTranslation(size_t packet, const PublicEndpoint& endpoint)
   const bool keeps_orientation = flow.is_tcp || is_intact || !flow.translation;
   CheckPolicy(packet, flow.tenant, flow.slot, endpoint.address, keeps_orientation ? opener : kBothOpeners);
   if (sent.kind == Kind::kSyn) return;
-  if (is_intact && endpoint != flow.translation)
+  if (is_intact && endpoint != flow.translation && !MayHaveEndedAssignment(sent, endpoint))
     ReportViolation("P2", packet,
                     fmt::format("was translated anew, to {}:{}", endpoint.address.ToString(), endpoint.l4_port));
   if (flow.translation) return;
   flow.translation = endpoint;
+  flow.translated_at = sent.time;
   size_t& user = translated_flows_.try_emplace({endpoint, flow.peer_endpoint, flow.is_tcp}, sent.flow).first->second;
   if (user != sent.flow && IsIntact(flows[user], world_.now()))
     ReportViolation("P2", packet, fmt::format("has the public tuple of flow {}", user));

@@ -26,6 +26,7 @@ struct EdgeFlow {
   RealTime opened_at;
   // Of the first packet that has passed and is no SYN.
   std::optional<PublicEndpoint> translation;
+  RealTime translated_at{};                   // When that packet was sent.
   RealTime established_at = RealTime::max();  // Each side has had a packet that is no SYN.
   bool may_have_expired = false;
 };
@@ -76,6 +77,9 @@ class EdgeOracle {
   void CheckHairpin(size_t packet, size_t tenant, size_t slot, const IpAddress& source, Openers openers);
   void CheckPolicy(size_t packet, size_t tenant, size_t slot, const IpAddress& public_address, Openers openers);
   void CheckTranslation(size_t packet, const PublicEndpoint& endpoint);
+  // Whether the datagram was overtaken by the one that set its flow's translation, and has that of an assignment which
+  // has ended in between. The later datagram has then opened a new connection.
+  bool MayHaveEndedAssignment(const EdgePacket& sent, const PublicEndpoint& endpoint) const;
   // Whether the assignment of the flow's translation has lasted from its open until `end`.
   bool IsIntact(const EdgeFlow& flow, RealTime end) const;
   AssignmentKind GetKind(const EdgeFlow& flow) const;

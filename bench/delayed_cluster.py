@@ -17,16 +17,18 @@ ADDRESSES = [f"10.88.{index}.1" for index in range(8)]  # The first is the calle
 
 
 def start_until_ready(*command: str) -> subprocess.Popen[bytes]:
-    process = subprocess.Popen(command, stdout=subprocess.PIPE)
+    process = subprocess.Popen(command, stdin=subprocess.PIPE, stdout=subprocess.PIPE, start_new_session=True)
     assert process.stdout and process.stdout.readline(), f"{command} did not start"
     return process
 
 
 class DelayedCluster(Cluster):
-    def __init__(self, root: Path, topology: str = TOPOLOGY, round_trip_ms: float = 2.3) -> None:
-        """The machines of `topology` must be among ADDRESSES."""
+    def __init__(self, root: Path, topology: str = TOPOLOGY, round_trip_ms: float = 2.3,
+                 network_options: tuple[str, ...] = ()) -> None:
+        """The machines of `topology` must be among ADDRESSES. `network_options` are for `delay-network`."""
         super().__init__(root / "operator")
         self.root, self.topology, self.round_trip_ms = root, topology, round_trip_ms
+        self.network_options = network_options
         self.processes: dict[str, subprocess.Popen[bytes]] = {}  # One in each namespace, by its address.
 
     def start(self, *arguments: object) -> None:
@@ -34,7 +36,8 @@ class DelayedCluster(Cluster):
             self.processes[address] = (
                 start_until_ready("unshare", "--net", "sh", "-c", "echo ready; exec sleep infinity") if index else
                 start_until_ready("chrt", "--fifo", "1", f"{self.build_directory}/bin/delay-network",
-                                  f"--devices={len(ADDRESSES)}", f"--round-trip-ms={self.round_trip_ms}"))
+                                  f"--devices={len(ADDRESSES)}", f"--round-trip-ms={self.round_trip_ms}",
+                                  *self.network_options))
             self._run_on_machine(ADDRESSES[0], "ip", "link", "set", f"tun{index}", "netns", self.processes[address].pid)
             for command in ("link set lo up", f"link set tun{index} txqueuelen 5000 up",
                             f"address add {address}/16 dev tun{index}"):

@@ -127,7 +127,7 @@ class Machine:
         return [sum(row[0] for row in statistics) / 1e6 / host_count, sum(row[2] for row in statistics) / host_count,
                 (int(device[10]) + int(device[12])) / host_count, int(device[12]) / host_count,
                 fmean(self.cluster.fetch_metrics(name)["epochwall_switch_admitted_connections_total"]
-                     for name in other_names),
+                      for name in other_names),
                 sum(self.cluster.fetch_metrics(name).get("epochwall_controller_placement_epochs_total", 0)
                     for name in self.cluster.get_node_names("controller"))]
 

@@ -101,6 +101,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Surviving the loss of a zone](zones.md)
 - [Restoring many ports](many-ports.md)
 - [Congestion control for replication](replication-congestion.md)
+- [Recovery from an overload](overload-recovery.md)
 
 ## Operations
 

@@ -23,6 +23,7 @@ class CongestionTest : public ::testing::TestWithParam<size_t> {
     double credit = 0;
     std::deque<TunnelSend> queue;
     size_t offered_count = 0;
+    size_t message_count = 0;  // Of those, the ones without a tenant's packet.
   };
 
   CongestionTest() {
@@ -41,6 +42,7 @@ class CongestionTest : public ::testing::TestWithParam<size_t> {
     fleet.filter = [this](const TunnelSend& send) {
       Interface& interface = interfaces[send.source / kHostsPerMachine];
       ++interface.offered_count;
+      interface.message_count += fleet.OpenDatagram(send).kind == packet::TunnelDatagram::Kind::kMessage ? 1 : 0;
       if (interface.queue.size() < interface.queue_capacity) interface.queue.push_back(send);
       return false;
     };
@@ -60,6 +62,13 @@ class CongestionTest : public ::testing::TestWithParam<size_t> {
       for (const Delivery& delivery : fleet.TakeDeliveries()) ContinueHandshake(delivery.frame);
     }
     return static_cast<double>(interfaces.front().offered_count) / ToSeconds(duration);
+  }
+
+  // As Run, for the datagrams without a tenant's packet.
+  double MeasureOverhead(Duration duration, double opens_per_second) {
+    interfaces.front().message_count = 0;
+    Run(duration, opens_per_second);
+    return static_cast<double>(interfaces.front().message_count) / ToSeconds(duration);
   }
 
   Fleet fleet{kHostCount};
@@ -118,6 +127,28 @@ TEST_P(CongestionTest, TrafficReturnsToNormalAfterAnOverload) {
   Run(45s, kOpenRate);
   established_count = 0;
   EXPECT_LT(Run(5s, kOpenRate), 1.3 * normal_rate);
+  EXPECT_GT(established_count, 0.9 * 5 * kOpenRate * kHostCount);
+}
+
+class LongQueueTest : public CongestionTest {};
+INSTANTIATE_TEST_SUITE_P(, LongQueueTest, ::testing::Values(150, 1000));
+
+TEST_P(LongQueueTest, OverheadFallsDuringAnOverloadAndIsNormalSoonAfterIt) {
+  constexpr double kOpenRate = 11;
+  Run(8s, 200);
+  Run(1s, kOpenRate);
+  const double normal_rate = Run(2s, kOpenRate);
+  const double normal_overhead = MeasureOverhead(2s, kOpenRate);
+  for (Interface& interface : interfaces) interface = {1.7 * normal_rate, GetParam()};
+
+  for (const size_t index : {0, 1, 2}) interfaces[index].datagrams_per_second = 0.4 * normal_rate;
+  EXPECT_LT(MeasureOverhead(5s, kOpenRate), 2 * normal_overhead);
+  EXPECT_LT(MeasureOverhead(10s, kOpenRate), normal_overhead);
+
+  for (Interface& interface : interfaces) interface.datagrams_per_second = 1.7 * normal_rate;
+  EXPECT_LT(MeasureOverhead(10s, kOpenRate), 1.5 * normal_overhead);
+  established_count = 0;
+  EXPECT_LT(MeasureOverhead(5s, kOpenRate), 1.3 * normal_overhead);
   EXPECT_GT(established_count, 0.9 * 5 * kOpenRate * kHostCount);
 }
 

@@ -63,7 +63,7 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
   if (!awaits_holders) policy_waiters_.insert(port);
   if (is_new) {
     const Duration interval = disposition.retry_interval;
-    Schedule(port, queue, context_.now + (awaits_holders ? GetPollInterval(port, interval) : interval));
+    Schedule(port, queue, awaits_holders ? GetPollTime(port, interval) : context_.now + interval);
     const uint8_t class_index =
         (disposition.may_be_denied ? 1 : 0) + (packet.header.Has(PacketHeader::kExternal) ? 2 : 0);
     size_t& port_byte_count = queue.byte_counts[class_index];
@@ -135,9 +135,13 @@ void HoldQueue::Schedule(PortId port, Queue& queue, Instant time) {
   due_ports_.emplace(time, port);
 }
 
-Duration HoldQueue::GetPollInterval(PortId port, Duration retry_interval) const {
-  const Duration interval = policy_waiters_.contains(port) ? kPollIntervalPerQueue : kReplicationPollIntervalPerQueue;
-  return std::max<Duration>(retry_interval, interval * queues_.size());
+Instant HoldQueue::GetPollTime(PortId port, Duration retry_interval) const {
+  const bool awaits_policy = policy_waiters_.contains(port);
+  const Duration min_interval =
+      (awaits_policy ? kPollIntervalPerQueue : kReplicationPollIntervalPerQueue) * queues_.size();
+  if (awaits_policy || min_interval > retry_interval) return context_.now + std::max(retry_interval, min_interval);
+  // Aligned, so that the polls of all queues share a wake-up.
+  return context_.now + retry_interval - context_.now.time_since_epoch() % retry_interval;
 }
 
 void HoldQueue::RequestReplay(PortId port) {
@@ -247,8 +251,8 @@ void HoldQueue::ReplayIfDue(Visitor process) {
     if (std::exchange(queue.awaits_budget, false) || queue.remaining_count == 0)
       queue.earliest_pass = now + kPassIntervalPerPacket * std::exchange(queue.held_again_count, 0);
     if (is_slice_exhausted()) queue.earliest_pass = std::max(queue.earliest_pass, now + kRevalidationSliceInterval);
-    const Duration retry_interval = GetPollInterval(port, queue.retry_interval);
-    Schedule(port, queue, queue.remaining_count > 0 || queue.needs_pass ? now : now + retry_interval);
+    Schedule(port, queue,
+             queue.remaining_count > 0 || queue.needs_pass ? now : GetPollTime(port, queue.retry_interval));
   }
 }
 

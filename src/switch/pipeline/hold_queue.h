@@ -105,7 +105,7 @@ class HoldQueue {
   };
 
   void Schedule(PortId port, Queue& queue, Instant time);
-  Duration GetPollInterval(PortId port, Duration retry_interval) const;
+  Instant GetPollTime(PortId port, Duration retry_interval) const;
   void RemoveAtCursor(Queue& queue);
   void AttributeDrops(PortId id, Queue& queue) const;
 

@@ -164,9 +164,16 @@ void PathMonitor::Tick() {
       most_urgent = path;
     }
   }
-  std::ranges::stable_sort(unanswered, {}, &Path::request_time);
+  // A peer that has sent a packet since the last request will probably answer.
+  std::ranges::stable_sort(unanswered, {}, [&](const Path* path) {
+    return std::pair(IsSilent(now, *path) && path->receive_time <= path->request_time, path->request_time);
+  });
   unanswered.resize(std::min(unanswered.size(), kMaxRetriesPerTick));
-  for (const Path* path : unanswered) SendRequest(path->counters->peer);
+  for (const Path* path : unanswered) {
+    if (retry_limiter_.GetReadyTime(now) > now) break;
+    retry_limiter_.TakeToken(now);
+    SendRequest(path->counters->peer);
+  }
   if (most_urgent != nullptr && now >= next_request_time_) {
     SendRequest(most_urgent->counters->peer);
     next_request_time_ = now + kRequestInterval;

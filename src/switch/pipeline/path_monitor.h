@@ -11,6 +11,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "absl/container/inlined_vector.h"
+#include "protocol/replication/rate_limiter.h"
 #include "switch/pipeline/drop_log.h"
 #include "switch/pipeline/peer_counters.h"
 
@@ -88,6 +89,8 @@ class PathMonitor {
   std::vector<Path*> pending_;  // Those with packets that no answer has covered.
   Instant tick_time_ = Instant::max();
   Instant next_request_time_{};
+  // For repeated requests. A lost zone or a congested machine leaves hundreds of paths without an answer.
+  replication::RateLimiter retry_limiter_{250ms, 32};
   Instant disturbance_time_;  // Of this switch's start, or of its tunnel sockets' last overflow.
 };
 

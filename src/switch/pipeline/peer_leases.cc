@@ -47,7 +47,10 @@ bool PeerLeases::HandleMessage(Endpoint peer, MessageType type, packet::Reader b
   if (const auto lease = nonces_.Redeem(now, nonce, {epoch, remaining})) {
     context_.leases.Add(now, *lease, lease::Grantor::kPeer);
     ++context_.counters.peer_leases;
-    if (remaining >= lease::kFreshGrantRemaining) last_grantor_ = peer;
+    if (remaining >= lease::kFreshGrantRemaining) {
+      last_grantor_ = peer;
+      grant_time_ = now;
+    }
   }
   return true;
 }
@@ -58,6 +61,7 @@ void PeerLeases::Tick() {
   const bool is_needed = context_.leases.NeedsPeerLease(now, context_.GetAppliedEpoch());
   next_round_ = now + (is_needed ? lease::kRenewalInterval : kSenderRequestInterval);
   if (!is_needed) return;
+  if (std::exchange(grant_time_, Instant::min()) > now - lease::kLeaseDuration / 2) return SendRequest(last_grantor_);
 
   std::vector<Endpoint> active_peers;
   for (const Cell& cell : cells_) {
@@ -71,7 +75,13 @@ void PeerLeases::Tick() {
     }
   }
   ++round_count_;
-  for (const Endpoint peer : chosen) SendRequest(peer);
+  std::erase(chosen, Endpoint{});
+  std::ranges::shuffle(chosen, context_.random);
+  for (const Endpoint peer : chosen) {
+    if (request_limiter_.GetReadyTime(now) > now) break;
+    request_limiter_.TakeToken(now);
+    SendRequest(peer);
+  }
 }
 
 Instant PeerLeases::GetNextDeadline() const {

@@ -5,6 +5,8 @@
 #include <vector>
 
 #include "protocol/lease/nonce_table.h"
+#include "protocol/lease/timings.h"
+#include "protocol/replication/rate_limiter.h"
 #include "switch/pipeline/context.h"
 
 namespace epochwall::datapath {
@@ -39,6 +41,10 @@ class PeerLeases {
   std::vector<Endpoint> fallback_peers_;
   size_t round_count_ = 0;
   Endpoint last_grantor_;
+  Instant grant_time_ = Instant::min();  // Of its grant since the last round.
+  // For rounds without such a grant. It allows full rounds until a lease has expired, but a congested machine cannot
+  // keep them up.
+  replication::RateLimiter request_limiter_{lease::kRenewalInterval, 48};
   Instant next_round_ = Instant::min();
 };
 

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "protocol/lease/timings.h"
+
 namespace epochwall::replica {
 namespace {
 
@@ -13,9 +15,11 @@ constexpr Duration kMinQueueingDelay = 10ms;
 constexpr double kHeavyTimeoutShare = 0.6;
 constexpr double kFrequentTimeoutShare = 0.1;
 constexpr Duration kMinLongRoundTrip = 50ms;
-// A batch ends after this long without a request, and the next one starts this many round trips later.
+// Answers that arrive closer together have waited for the same pause.
+constexpr Duration kMinSampleSpacing = 20ms;
+// A batch ends after this long without a request.
 constexpr Duration kMaxBatchGap = 1ms;
-constexpr int kBatchIntervalRoundTripCount = 4;
+constexpr int kLossyBatchRoundTripCount = 4;
 constexpr Duration kMaxBatchInterval = 500ms;
 constexpr double kAttemptWeight = 1.0 / 32;
 
@@ -31,12 +35,15 @@ size_t CongestionWindow::AddInFlight(Instant now, size_t byte_count) {
   return cost;
 }
 
-void CongestionWindow::AddRoundTrip(Duration lower_bound, Duration upper_bound) {
-  std::shift_right(lower_bounds_.begin(), lower_bounds_.end(), 1);
-  std::shift_right(upper_bounds_.begin(), upper_bounds_.end(), 1);
-  lower_bounds_.front() = lower_bound;
-  upper_bounds_.front() = upper_bound;
-  min_round_trip_ = std::min(min_round_trip_, upper_bound);
+void CongestionWindow::AddRoundTrip(Instant send_time, Instant answer_time) {
+  const bool is_independent =
+      send_time >= sample_answer_time_ || answer_time >= sample_answer_time_ + kMinSampleSpacing;
+  if (send_time <= sample_send_time_ || !is_independent) return;
+  sample_send_time_ = send_time;
+  sample_answer_time_ = answer_time;
+  std::shift_right(round_trips_.begin(), round_trips_.end(), 1);
+  round_trips_.front() = answer_time - send_time;
+  min_round_trip_ = std::min(min_round_trip_, round_trips_.front());
 }
 
 void CongestionWindow::RecordDelivery(size_t byte_count) {
@@ -55,13 +62,20 @@ void CongestionWindow::RecordAttempt(bool has_timed_out) {
   timeout_share_ += kAttemptWeight * ((has_timed_out ? 1 : 0) - timeout_share_);
 }
 
-Instant CongestionWindow::JoinBatch(Instant now) {
-  if (HasLongQueue() && HasFrequentLoss() && now > batch_time_ + kMaxBatchGap) {
-    const Instant next_time = batch_time_ + std::min(kBatchIntervalRoundTripCount * GetRoundTrip(), kMaxBatchInterval);
-    if (now < next_time) return next_time;
-  }
-  return batch_time_ = now;
+Duration CongestionWindow::GetBatchInterval() const {
+  if (!IsSlow() && !(HasLongQueue() && HasFrequentLoss())) return {};
+  Duration interval = kMaxBatchInterval;
+  while (interval > (HasFrequentLoss() ? kLossyBatchRoundTripCount : 1) * GetRoundTrip()) interval /= 2;
+  return interval;
 }
+
+bool CongestionWindow::TryJoinBatch(Instant now, Instant interval_end) {
+  if (batch_time_ >= interval_end - GetBatchInterval() && now > batch_time_ + kMaxBatchGap) return false;
+  batch_time_ = now;
+  return true;
+}
+
+bool CongestionWindow::IsSlow() const { return HasQueueingDelay() && GetRoundTrip() >= lease::kSlowRoundTrip; }
 
 bool CongestionWindow::HasLongQueue() const { return HasQueueingDelay() && GetRoundTrip() >= kMinLongRoundTrip; }
 
@@ -69,10 +83,14 @@ bool CongestionWindow::HasFrequentLoss() const { return timeout_share_ > kFreque
 
 bool CongestionWindow::HasHeavyLoss() const { return timeout_share_ > kHeavyTimeoutShare; }
 
-Duration CongestionWindow::GetRoundTrip() const { return std::ranges::min(upper_bounds_); }
+Duration CongestionWindow::GetRoundTrip() const { return std::ranges::min(round_trips_); }
 
-bool CongestionWindow::HasQueueingDelay() const {
-  return std::ranges::min(lower_bounds_) - kMinQueueingDelay > min_round_trip_;
+Duration CongestionWindow::GetMedianRoundTrip() const {
+  auto samples = round_trips_;
+  std::ranges::sort(samples);
+  return samples[samples.size() / 2];
 }
+
+bool CongestionWindow::HasQueueingDelay() const { return GetRoundTrip() - kMinQueueingDelay > min_round_trip_; }
 
 }  // namespace epochwall::replica

@@ -31,8 +31,8 @@ class CongestionWindow {
   size_t AddInFlight(Instant now, size_t byte_count);
   void RemoveInFlight(size_t byte_count) { in_flight_size_ -= byte_count; }
 
-  // An answer does not name its attempt, so its round trip lies between the times since the last and the first one.
-  void AddRoundTrip(Duration lower_bound, Duration upper_bound);
+  // For the answer to a request that was sent once, at `send_time`.
+  void AddRoundTrip(Instant send_time, Instant answer_time);
   void RecordDelivery(size_t byte_count);
   // Does nothing for a request that was sent before the previous reduction.
   void Reduce(Instant now, Instant request_time);
@@ -40,29 +40,33 @@ class CongestionWindow {
   // For any attempt, also an exempt one.
   void RecordAttempt(bool has_timed_out);
 
-  // While a queue overflows, exempt requests leave together at intervals, so that they share datagrams. Returns `now`
-  // if one may leave, and else the next batch's time.
-  Instant JoinBatch(Instant now);
+  // Behind a long queue, requests leave in one batch for each such interval, so that they share datagrams. It is zero
+  // otherwise. Each value divides the larger ones, so that the batches of all links share a wake-up.
+  Duration GetBatchInterval() const;
+  // Returns false if the interval that ends at `interval_end` has had its batch.
+  bool TryJoinBatch(Instant now, Instant interval_end);
 
   bool HasFrequentLoss() const;
   bool HasHeavyLoss() const;
   bool HasLongQueue() const;
+  // The queue takes lease::kSlowRoundTrip or more.
+  bool IsSlow() const;
   Duration GetRoundTrip() const;
+  // For timeouts. Unlike GetRoundTrip, it includes delays that only some requests have.
+  Duration GetMedianRoundTrip() const;
   bool HasQueueingDelay() const;
   size_t size() const { return size_; }
 
  private:
-  // A loss or an outage lengthens single samples, so the minimum of the last ones is used.
-  using Samples = std::array<Duration, 3>;
-
   size_t size_;
   size_t in_flight_size_ = 0;
   Instant send_time_ = Instant::min();
   Instant reduction_time_ = Instant::min();
-  double timeout_share_ = 0;             // A moving average.
-  Instant batch_time_ = Instant::min();  // Of the last request that joined one.
-  Samples lower_bounds_{};
-  Samples upper_bounds_{};
+  double timeout_share_ = 0;               // A moving average.
+  Instant batch_time_ = Instant::min();    // Of the last request that joined one.
+  std::array<Duration, 3> round_trips_{};  // A pause lengthens single samples, so their minimum is used.
+  Instant sample_send_time_ = Instant::min();
+  Instant sample_answer_time_ = Instant::min();
   Duration& min_round_trip_;
 };
 

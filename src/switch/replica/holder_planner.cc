@@ -22,6 +22,8 @@ constexpr Duration kPlanIntervalPerPort = 10us;
 // A switch that hears neither its relay nor a holder is probably overloaded or cut off itself. Other holders would not
 // help, and its plans and pings would keep its machine overloaded. See journal/fleet-0.4.0.md.
 constexpr Duration kPlanPauseWithoutLease = 250ms;
+// For the same reason, a switch whose holders are slow plans and pings this many times less often.
+constexpr int kCongestedTokenCost = 5;
 // From this many ports on, a plan on a busy machine may outlast its interval, which therefore starts at its end.
 constexpr size_t kLongPlanPortCount = 1024;
 // Such a plan is followed by a pause of this many times its duration, up to a limit.
@@ -49,6 +51,8 @@ constexpr size_t kMaxListingCountWhileSlow = kHolderCount + 2;
 // After two hosts have been slow, which suggests congestion, working holders stay for this much longer.
 constexpr Duration kMinSettlingTime = 1min;
 constexpr Duration kSettlingTimeSpread = 4min;
+// Otherwise the switches that have left an overloaded machine would return together, and overload it with their fills.
+constexpr Duration kReturnSpread = 10s;
 constexpr size_t kMaxDelistingsPerRequest = 256;
 
 // Whether the rules for a holder that a restore has yet to read apply to the holder of `stream`.
@@ -89,7 +93,10 @@ void HolderPlanner::HandlePong(HostNumber host, std::optional<Instant> ping_time
   probe.round_trip = ping_time ? context_.now - std::clamp(*ping_time, context_.now - kMaxSilence, context_.now) : 0s;
   if (probe.round_trip >= lease::kSlowRoundTrip) probe.slow_until = context_.now + kSlowHostTime;
   // The host's fault affected pings too, so the pong shows that it has ended.
-  if (std::exchange(probe.unanswered_ping_count, 0) > kQuickPingCount) probe.avoided_until = Instant::min();
+  if (std::exchange(probe.unanswered_ping_count, 0) > kQuickPingCount) {
+    probe.avoided_until = Instant::min();
+    recovery_time_ = context_.now;
+  }
   for (auto& [id, port] : ports_) port.HandleContact();
   needs_plan_ = true;
 }
@@ -214,7 +221,8 @@ Instant HolderPlanner::GetSettlingEndTime() const {
   std::vector<Instant> times{Instant::min(), Instant::min()};
   for (const Probe& probe : probes_ | std::views::values) times.push_back(probe.slow_until);
   std::ranges::nth_element(times, times.begin() + 1, std::greater<>());
-  return times[1] + kMinSettlingTime + GetHostShare(context_.host, kSettlingTimeSpread);
+  return std::max(times[1] + kMinSettlingTime + GetHostShare(context_.host, kSettlingTimeSpread),
+                  std::max(times[0], recovery_time_) + GetHostShare(context_.host, kReturnSpread));
 }
 
 // Also pings the candidates that would be chosen if they answered.
@@ -283,7 +291,7 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
     ping_count_ = std::min(ping_count_ + 1, kQuickPingCount);
     const Duration interval =
         chosen.size() < kHolderCount || has_unlisted_choice ? kShortagePingInterval : kPingInterval;
-    ping_limiter_.TakeToken(now, static_cast<int>(unproven.size()));
+    ping_limiter_.TakeToken(now, token_cost_ * static_cast<int>(unproven.size()));
     next_ping_ = ping_limiter_.GetReadyTime(now + (ping_count_ < kQuickPingCount ? kQuickPingInterval : interval));
     for (const HostNumber host : unproven) {
       ++probes_[host].unanswered_ping_count;
@@ -379,12 +387,13 @@ void HolderPlanner::PingSilentHosts() {
 
 Instant HolderPlanner::GetNextDeadline() const {
   if (awaits_plan_end_time_) return context_.now;
-  const Instant deadline = needs_plan_ ? earliest_plan_ : next_plan_;
+  const Instant deadline =
+      std::max(needs_plan_ ? earliest_plan_ : next_plan_, plan_limiter_.GetReadyTime(context_.now));
   if (silent_hosts_.empty() || context_.CanAdmit(context_.now)) return deadline;
   return std::max(deadline, earliest_plan_ + kPlanPauseWithoutLease);
 }
 
-void HolderPlanner::Tick(bool has_silent_stream) {
+void HolderPlanner::Tick(bool has_silent_stream, bool is_congested) {
   const Instant now = context_.now;
   if (now < GetNextDeadline()) return;
   const Duration interval = kMinPlanInterval + kPlanIntervalPerPort * ports_.size();
@@ -404,8 +413,12 @@ void HolderPlanner::Tick(bool has_silent_stream) {
   }
   awaits_plan_end_time_ = ports_.size() >= kLongPlanPortCount;
   next_plan_ = Instant::max();
+  token_cost_ = is_congested ? kCongestedTokenCost : 1;
+  const auto previous_request_key = last_request_key_;
   MakePlan(placement);
-  const bool is_idle = awaits_plan_end_time_ && next_plan_ == Instant::max() && silent_hosts_.empty() &&
+  if ((has_silent_stream || is_congested) && last_request_key_ == previous_request_key)
+    plan_limiter_.TakeToken(now, token_cost_);
+  const bool is_idle = awaits_plan_end_time_ && next_plan_ > now + kMaxIdlePlanInterval && silent_hosts_.empty() &&
                        context_.IsCommitted(placement.epoch);
   idle_until_ = is_idle ? now + std::min<Duration>(kIdlePlanIntervalPerPort * ports_.size(), kMaxIdlePlanInterval)
                         : Instant::min();

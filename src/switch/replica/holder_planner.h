@@ -31,7 +31,8 @@ class HolderPlanner {
   // `ping_time` is what the pong echoes of the ping. Release 0.3.0 echoes nothing.
   void HandlePong(HostNumber host, std::optional<Instant> ping_time = std::nullopt);
   void RequestPlan() { needs_plan_ = true; }
-  void Tick(bool has_silent_stream);
+  // `is_congested` means that most holders are slow.
+  void Tick(bool has_silent_stream, bool is_congested);
   Instant GetNextDeadline() const;
   std::optional<policy::PlacementRequest> TakeRequest() { return std::exchange(request_, std::nullopt); }
   // Hosts that should be holders, but are not listed, not filled or lagging.
@@ -91,6 +92,7 @@ class HolderPlanner {
   std::map<HostNumber, Probe> probes_;
   std::set<HostNumber> silent_hosts_;  // For any port, at the last plan. An idle port's stream would not notice.
   PortId probing_port_{};
+  Instant recovery_time_ = Instant::min();  // Of the last pong that ended a candidate's silence.
   bool needs_plan_ = false;
   bool awaits_plan_end_time_ = false;  // The next Tick provides it.
   PortId last_outdated_port_{};  // HasOutdatedReplica starts here, so that polling costs little while replicas fill.
@@ -101,6 +103,9 @@ class HolderPlanner {
   Instant next_commit_ping_ = Instant::min();
   size_t commit_ping_count_ = 0;
   Instant earliest_plan_ = Instant::min();
+  // For plans that request nothing new. Each retry to a silent holder asks for one, and so does each waiting packet.
+  replication::RateLimiter plan_limiter_{100ms, 50};
+  int token_cost_ = 1;  // Of a plan or a ping.
   // Set by a long plan that had nothing to do. Only silence, or a change of hosts or holders, causes an earlier one.
   Instant idle_until_ = Instant::min();
   Epoch idle_placement_epoch_ = 0;

@@ -380,7 +380,8 @@ void Replicator::Tick() {
     for (const PortId id : std::exchange(unallocated_ports_, {})) ApplyPlacement(id);
   }
   planner_.Tick(
-      std::ranges::any_of(shards_, [](const Shard& shard) { return shard.scheduler.window.HasSilentStream(); }));
+      std::ranges::any_of(shards_, [](const Shard& shard) { return shard.scheduler.window.HasSilentStream(); }),
+      std::ranges::any_of(shards_, [](const Shard& shard) { return shard.scheduler.window.AreMostLinksSlow(); }));
 }
 
 Instant Replicator::GetNextDeadline() const {

@@ -11,6 +11,10 @@ constexpr int kSilentAttemptCount = 5;
 constexpr int kFrequentAttemptCount = 25;
 constexpr Duration kRareAttemptInterval = 500ms;
 constexpr Duration kMaxRoundTripEstimate = 10s;
+// Of the time that a queue adds to a timeout, so that a slow holder that dies is silent within 3 s.
+constexpr Duration kMaxQueueTimeout = 400ms;
+// Each stream repeats its requests to a silent holder at least this often.
+constexpr Duration kMaxOmissionTime = 2s;
 // Limits the attempts at a silent holder to 10,000 a second.
 constexpr Duration kSilentAttemptInterval = 100us;
 // A holder that has answered no stream for this long is silent for all of them. It is less than five attempts take.
@@ -191,16 +195,19 @@ Duration Stream::GetTimeout() const {
                                     recent_attempt_count_ > kSilentAttemptCount &&
                                     link_.silent_count >= kMinQueuedRoundCount;
   // A repetition within a round trip helps only against losses, and lengthens a queue.
-  const bool awaits_round_trip = recent_attempt_count_ == 1 || link_.congestion.HasLongQueue();
+  const Duration round_trip = link_.congestion.GetMedianRoundTrip();
+  const Duration answer_delay = link_.congestion.HasLongQueue() ? round_trip * 3 / 2
+                                : recent_attempt_count_ == 1    ? round_trip
+                                                                : Duration();
   const Duration timeout = (is_one_of_many_opens ? kRareAttemptInterval : GetRetryTimeout(recent_attempt_count_)) +
-                           (awaits_round_trip ? link_.congestion.GetRoundTrip() : Duration());
+                           std::min(answer_delay, kMaxQueueTimeout);
   return IsSilent()
              ? std::max<Duration>(timeout, kSilentAttemptInterval * link_.silent_count * context_.table.shard_count())
              : timeout;
 }
 
 bool Stream::PostponeRetry() {
-  if (link_.active_count < kMinQueuedRoundCount || link_.answered_request_time > last_attempt_time_ || IsSilent())
+  if (link_.active_count < kMinQueuedRoundCount || link_.answered_request_time > last_request_time_ || IsSilent())
     return false;
   deadline_ = link_.answer_time + GetTimeout();
   return context_.now < deadline_;
@@ -208,21 +215,39 @@ bool Stream::PostponeRetry() {
 
 bool Stream::IsTimeoutCongestion() const {
   // In a queue, a first attempt is probably just late, unless a later one has been answered.
-  return !link_.congestion.HasQueueingDelay() || attempt_count_ > 1 || link_.answered_request_time > last_attempt_time_;
+  return !link_.congestion.HasQueueingDelay() || attempt_count_ > 1 || link_.answered_request_time > last_request_time_;
 }
 
 bool Stream::AwaitBatch() {
-  if (std::max(awaited_until, expedited_until) > context_.now || !partition_.header->is_restored) return false;
-  const Instant time = link_.congestion.JoinBatch(context_.now);
-  if (time > context_.now) deadline_ = time;
-  return time > context_.now;
+  const Duration interval = link_.congestion.GetBatchInterval();
+  if (interval == Duration::zero() || !partition_.header->is_restored) return false;
+  // On a slow link every new connection waits, so expediting them would end the batching.
+  if (std::max(awaited_until, expedited_until) > context_.now && !link_.congestion.IsSlow()) return false;
+  const Instant interval_end = AlignDeadline(context_, interval);
+  if (link_.congestion.TryJoinBatch(context_.now, interval_end)) return false;
+  deadline_ = interval_end;
+  return true;
+}
+
+bool Stream::MayOmitRequests() const {
+  if (link_.answered_request_time > last_request_time_) return false;
+  const Duration age = context_.now - last_request_time_;
+  if (link_.congestion.HasLongQueue() && age < link_.congestion.GetMedianRoundTrip() * 3 / 2) return true;
+  // One datagram finds out whether a silent holder has returned.
+  return link_.silence_start && link_.echo_request_time == context_.now &&
+         link_.repeated_size >= packet::kMaxMessageBodySize / 2 && age < kMaxOmissionTime &&
+         partition_.header->is_restored && !NeedsRoom();
 }
 
 bool Stream::RepeatRound() {
-  RecordOutcome(/*has_timed_out=*/true);
   if (round_ == Round::kPush) RecordLateness();
+  if (MayOmitRequests()) {
+    if (!AwaitBatch()) BeginAttempt();
+    return true;
+  }
+  RecordOutcome(/*has_timed_out=*/true);
   if (in_flight_size_ > 0) {
-    if (IsTimeoutCongestion()) link_.congestion.Reduce(context_.now, last_attempt_time_);
+    if (IsTimeoutCongestion()) link_.congestion.Reduce(context_.now, last_request_time_);
     EndAttempt();
     // A port that the holder never answers takes turns with the others.
     if (IsSilent()) wait_start_ = context_.now;
@@ -390,14 +415,21 @@ void Stream::BeginRound(Round round, bool uses_window) {
   SendRequests();
 }
 
-void Stream::SendRequests() {
-  if (attempt_count_++ == 0) first_attempt_time_ = context_.now;
-  last_attempt_time_ = context_.now;
+void Stream::BeginAttempt() {
+  if (attempt_count_++ == 0) {
+    first_attempt_time_ = context_.now;
+  } else {
+    SendEchoRequest();
+  }
   recent_attempt_count_ = std::min(recent_attempt_count_ + 1, attempt_count_);
   // Unaligned, the retries of each port would take a datagram and a plan of their own, and feed the overload that may
   // have caused them.
-  deadline_ = recent_attempt_count_ >= kSilentAttemptCount ? AlignDeadline(context_, GetTimeout())
-                                                           : context_.now + GetTimeout();
+  if (const Duration interval = link_.congestion.GetBatchInterval(); interval > Duration::zero()) {
+    deadline_ = AlignDeadline(context_, interval) + (GetTimeout() - 1ns) / interval * interval;
+  } else {
+    deadline_ = recent_attempt_count_ >= kSilentAttemptCount ? AlignDeadline(context_, GetTimeout())
+                                                             : context_.now + GetTimeout();
+  }
   if (IsSilent() && link_.answer_time <= context_.now - kLinkSilenceTime && !link_.silence_start)
     link_.silence_start = std::max(first_attempt_time_, link_.answer_time);
   if (link_.owed_attempt_count > 0 && context_.now >= link_.next_owed_attempt) {
@@ -406,6 +438,26 @@ void Stream::SendRequests() {
   }
   // A silent holder must not delay other streams. The first request advances the round, and the last is answered.
   if (IsSilent()) ReleaseWindow();
+}
+
+void Stream::SendEchoRequest() {
+  if (std::exchange(link_.echo_request_time, context_.now) == context_.now) return;
+  link_.repeated_size = 0;
+  const uint64_t token = static_cast<uint64_t>(context_.now.time_since_epoch().count()) & ~uint64_t{1};
+  context_.outbox.Add(context_.FindTunnel(listing.host),
+                      MessageWriter(MessageType::kRead, {GetPortNumber(), token, 0, Table::kScanEnd}));
+}
+
+void Stream::HandleEcho(uint64_t token) {
+  const Instant send_time{Duration(token)};
+  if (send_time > context_.now || send_time < context_.now - kMaxRoundTripEstimate) return;
+  link_.congestion.AddRoundTrip(send_time, context_.now);
+  link_.answered_request_time = std::max(link_.answered_request_time, send_time);
+}
+
+void Stream::SendRequests() {
+  BeginAttempt();
+  last_request_time_ = context_.now;
   EndAttempt();
   const size_t allowed_size =
       NeedsRoom() ? link_.congestion.CountAllowedDatagrams() * packet::kMaxMessageBodySize : SIZE_MAX;
@@ -418,20 +470,16 @@ void Stream::SendRequests() {
     context_.outbox.Add(peer, request);
     sent_size += request.size();
   }
+  if (attempt_count_ > 1) link_.repeated_size += sent_size;
   awaits_outcome_ = round_ != Round::kOpen && std::exchange(link_.attempt_time, context_.now) != context_.now;
   if (NeedsRoom() || (round_ == Round::kPush && is_round_scanning_))
     in_flight_size_ = link_.congestion.AddInFlight(context_.now, sent_size + answer_size);
 }
 
 void Stream::RecordAnswer() {
-  // One sample in a round trip, so that an outage lengthens only one.
-  if (!std::exchange(is_round_answered_, true) && first_attempt_time_ >= link_.sample_time) {
-    link_.sample_time = context_.now;
-    // Time beyond `deadline()` was a pause of this switch.
-    const Instant time = std::min(context_.now, deadline());
-    link_.congestion.AddRoundTrip(time - last_attempt_time_,
-                                  std::min(time - first_attempt_time_, kMaxRoundTripEstimate));
-  }
+  // Time beyond `deadline()` was a pause of this switch.
+  if (!std::exchange(is_round_answered_, true) && first_attempt_time_ == last_request_time_)
+    link_.congestion.AddRoundTrip(last_request_time_, std::min(context_.now, deadline()));
   RecordOutcome(/*has_timed_out=*/false);
   StopWaiting();
   link_.answer_time = context_.now;
@@ -445,7 +493,7 @@ void Stream::RecordAnswer() {
 // The holder has answered, but a part of the round is lost or overtaken.
 void Stream::RepeatRest() {
   if (in_flight_size_ > 0 && link_.congestion.HasQueueingDelay())
-    link_.congestion.Reduce(context_.now, last_attempt_time_);
+    link_.congestion.Reduce(context_.now, last_request_time_);
   EndAttempt();
   if (!NeedsRoom() || link_.congestion.HasRoom(context_.now)) return SendRequests();
   deadline_ = context_.now;
@@ -489,6 +537,7 @@ bool Stream::HandleMessage(MessageType type, packet::Reader body) {
     if (request != requests_.end()) context_.outbox.Add(context_.FindTunnel(listing.host), *request);
     return true;
   }
+  if (type == MessageType::kReject && token % 2 == 0) HandleEcho(token);
   if (type == MessageType::kOpened) return round_ != Round::kOpen || token != nonce_ || HandleOpened(body);
   if (type == MessageType::kReject && round_ == Round::kOpen && token == nonce_) HandleAbsence(body);
   if (token_ == 0 || token != token_) return true;

@@ -10,6 +10,10 @@
 //   read     during a restore, fetches the next part of the replica
 //   push     sends the changes since the open from the partition's log, and fills in older ones by a scan
 //
+// An answer does not name its attempt, so a repetition includes an *echo request*: a read whose token is the time, and
+// even. No holder issues such a token, so it returns it in a reject. That measures the round trip, and shows whether an
+// earlier request is lost or only queued. See journal/overload-recovery.md.
+//
 // A push carries an entry's current state, so the log and the scan may interleave. The holder never has an entry that
 // the table lacks without a tombstone: its replica started empty, was read into the table, or is a copy of such
 // replicas.
@@ -142,6 +146,8 @@ class Stream {
   bool IsTimeoutCongestion() const;
   // Returns true, and moves `deadline_`, if an exempt attempt has to wait for the link's next batch.
   bool AwaitBatch();
+  // Whether the last request may still be answered, so that an echo request suffices for the next attempt.
+  bool MayOmitRequests() const;
   // Returns false as Run does.
   bool RepeatRound();
   // Returns true if the link has room for the stream's next attempt. Otherwise the stream waits.
@@ -168,6 +174,8 @@ class Stream {
   void WriteChanges(MessageWriter& message, bool scans);
   void AddRequest(const MessageWriter& message);
   void BeginRound(Round round, bool uses_window);
+  void BeginAttempt();
+  void SendEchoRequest();
   void SendRequests();
   void RecordAnswer();
   void RepeatRest();
@@ -176,6 +184,7 @@ class Stream {
   void EndAnsweredRound();
   void Close();
 
+  void HandleEcho(uint64_t token);
   bool HandleOpened(packet::Reader body);
   void HandleAbsence(packet::Reader body);
   bool HandlePushAck(packet::Reader body);
@@ -209,7 +218,7 @@ class Stream {
   int attempt_count_ = 0;         // Since the holder last answered.
   int recent_attempt_count_ = 0;  // Of those, since RestartAttempts.
   Instant first_attempt_time_;
-  Instant last_attempt_time_;
+  Instant last_request_time_;  // Of the last attempt that did not omit the requests.
   Instant round_time_;
   Instant round_due_time_ = Instant::max();  // Of the outstanding round: `round_time_`, or its earliest flush's.
   Instant flush_due_time_ = Instant::max();  // Of the earliest flush that has unsent changes.

@@ -34,7 +34,8 @@ struct HolderLink {
   absl::btree_set<Waiter> waiters;
   Instant answer_time = Instant::min();
   Instant attempt_time = Instant::min();
-  Instant sample_time = Instant::min();            // Of the last round trip that `congestion` got.
+  Instant echo_request_time = Instant::min();
+  size_t repeated_size = 0;                        // Of the requests that were repeated at `echo_request_time`.
   Instant answered_request_time = Instant::min();  // The latest first attempt of any answered round.
   // Set while a stream is silent and no stream gets answers. The waiters then count as silent too.
   std::optional<Instant> silence_start;
@@ -56,6 +57,12 @@ struct StreamWindow {
   bool HasSilentStream() const {
     return std::ranges::any_of(
         links, [](const auto& item) { return item.second.silent_count > 0 || item.second.silence_start; });
+  }
+  // Most holders are slow at once, so the cause is probably this switch's own machine.
+  bool AreMostLinksSlow() const {
+    const size_t slow_count =
+        std::ranges::count_if(links, [](const auto& item) { return item.second.congestion.IsSlow(); });
+    return slow_count > 0 && 2 * slow_count >= links.size();
   }
   // If every link is congested, this switch's machine probably is, so a new link starts no faster than the others.
   HolderLink& GetOrAddLink(HostNumber host) {

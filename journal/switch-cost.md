@@ -80,3 +80,42 @@ That is -20% with 8 hosts, and was -15% with 16. It applies only where switches 
 confined to four cores did not coalesce, and took 99 ms against 71.
 
 One source socket for all tenants would save 3.3%, but a tenant's source port is what isolates it in the receiver's queues.
+
+## Result
+
+c07ef7a6, which also has the other fixes of its time, beside 0.4.0. In ms of CPU time for each switch and second:
+
+| Load | 0.4.0 | c07ef7a6 | Change | The fleet's cores, extrapolated | Target |
+| --- | --- | --- | --- | --- | --- |
+| low | 6.24, 6.62, 5.90 | 5.24, 5.84, 5.00 | -16%, -12%, -15% | 14.7, from 17.1 | 12: **missed** |
+| full | 50.4, 53.3, 58.7 | 39.4, 44.0, 46.1 | -22%, -17%, -21% | 136, from 171 | 120: **missed** |
+
+In the second run at low load, the code from before these changes took 7.27, so the fixes for 0.5.0 had cost 10%. An idle switch has 31.9 MB resident, against 30.7. With one worker on a loaded machine, `bench/datapath` took 0.45 to 0.54 cores for
+300,000 packets/s against 0.45 to 0.59, and 0.35 to 0.47 for 20,000 handshakes/s against 0.33 to 0.39. Its peaks were not measured.
+
+## What stands in the way
+
+At low load, by call graphs taken before the huge pages:
+
+| Share | Work |
+| --- | --- |
+| 32% | going to sleep, waking and prefetching, 75 times a second |
+| 35% | passes: 14% in the datapath, 4% receiving, 14% sending. The check for a VM's socket is 2% of them. |
+| 9% | sending renewals: 3% OpenSSL, 2% TCP, 1% the ports' report, 1% protobuf |
+| 7% | reading the relay's link, of which 3% is applying updates |
+| 9% | timers that push, count and sweep, with their sends |
+
+So a wake-up in each second is worth about 0.45%, and no part but the wake-ups is large. These redesigns were **not built**. Their gains are bounds from that table:
+
+| Redesign | Gain | What it would disturb |
+| --- | --- | --- |
+| The relay holds a renewal for 200 ms, and each grant triggers the next. | 2 to 3% | The lease's arithmetic and the measured round trips, by which a switch fails over. The request would no longer be acknowledged by its grant, so the repetition's timer would fire instead. |
+| Renewals and grants travel in the link's datagrams. | 4 to 5%, and a tenth of the datagrams | A grant is ordered after the updates that satisfy it, and each datagram asks for an answer. |
+| The relay sends two or three grants for one request. | 4 to 6% | It would hear a host every 400 or 600 ms, and counts one as unreachable after 1 s. |
+| The sweeper and the counters' requests wait for a renewal's wake-up. | 1.5% | Only the simulator's seeds. |
+| One wake-up for the three acknowledgements of a flush. | 1% | Packets wait meanwhile. |
+
+All that can be combined would reach about 13 cores.
+
+At full load the kernel has 44%: 22% sending 2,200 messages, 8% receiving, and 10% waiting and polling. One poll already serves all sockets. A call cannot send from two sockets, and the entries into the kernel that `io_uring` would save are about 2%.
+In user space no function exceeds 4.5%. A socket has 1.4 packets for each read, so a batch's prefetches do not overlap. One batch for all of a pass's sockets might save 4 to 5%, but the fair scheduler charges and limits each socket's turn.

@@ -82,7 +82,16 @@ Three alternating runs of 50 s, with 74 edits on 20 to 60 of 167 hosts and etcd 
 | forwarding p99 | 5.6, 6.1, 7.7 | 8.2, 9.2, 13.3 |
 | switches' cores | 0.89, 0.90, 0.94 | 0.89, 0.93, 1.01 |
 
-The maximum shows no gain at this size. Forwarding's p99 is higher; the control plane's weight and the longer interval are both candidates, and were not measured apart.
+The maximum shows no gain at this size. Forwarding's p99 is higher, and **the control plane's weight is one cause.** In two pairs of separate runs, nice -10 took it from 11 and 6.7 ms to 13 and 15,
+and the switches' cores from 0.87 and 0.82 to 0.94. Alternating within one run, with about 65 edits a mode:
+
+| Nice value | The last old packet | Switches' cores, ±0.013 |
+| --- | --- | --- |
+| 0 | 6.4 / 16 / 83 | 0.851 |
+| -5 | 4.3 / 11 / 40 | 0.875 |
+| **-10** | 4.2 / 8.3 / 42 | 0.884 |
+
+So where they share saturated cores, edits gain at the expense of packets. The weight stays, because the edit's time is the main job's.
 
 ## The etcd write: missed
 

@@ -64,3 +64,47 @@ at 1db331f4 three runs of three passed on 32 cores, with a longest stall of 38, 
 On real machines, the only allowed packets that switches dropped were 253 same-host opens on two machines whose network had stalled for 3 to 30 s. Their queues had room.
 A wait for an acknowledgement now lasts 10 s whether or not the holders answer. It cannot be longer, because a released packet must not outlive the other end's entry, whose shortest timeout is 30 s.
 A stalled restore keeps its 2 s: it may last 10 minutes, and its datagrams would fill the queue that deferred handshakes need.
+
+## Short of CPU
+
+[The bug's record](bugs/limits-many-ports-input-starved.md) has the cause and the fix. These are all runs of `restore-many-ports` on two cores, of a machine with a load of 100 to 400.
+
+| Build | Packets lost, of about 580,000 | Longest stall | Redundancy returns after |
+| --- | --- | --- | --- |
+| 8f9a9642 | 58,268 (the tester: 85,000 to 202,000) | 13.6 s | 32.8 s |
+| with `WorkMeter` alone | 1, 8, 0, 0, 0 | 3.4 to 4.5 s in the three that I read | 4.8 to 5.5 s in those |
+| 525d9113, whose control plane has priority | 1,228, 8,611, 7,753; minutes later 5 and 11 | 12 to 18 s; 4.4 and 4.7 s | 17 to 28 s; 5.4 and 5.8 s |
+| that, without the priority | 1 | 3.9 s | 5.1 s |
+| that, with the CPU clock also outside backlogs; with plans up to 1 s apart | 3; 4 | 4.2 s; 5.2 s | 5.9 s; 6.4 s |
+| a later build that logged its drops | 1, 61 | 4.9 s, 9.0 s | 6.4 s, 10.3 s |
+| d3497ef0 | 743, 8, 10 | 10.0, 6.8, 7.3 s | 10.6, 8.0, 9.2 s |
+
+The four runs that lost over 700 had timeouts of held packets, and one an overflow. Three of them ran beside a profiler or another workload, but why they differ so much was not traced. The two variations gained nothing, and were dropped.
+
+So the workload does not pass three times of three there. In the other runs no queue overflowed and nothing timed out. The log of drops shows two causes, in both of which a delay changed the right verdict:
+
+- A handshake from just before the second wipe waited for its holders for over 0.5 s, and was then denied by the revocation at 15.5 s. Most runs lose only packets of that instant.
+- A SYN waited for a restore for longer than the load takes to reuse its 5-tuple. The SYN-ACK for it then answers no recorded SYN, and is dropped as `no_connection`. The benchmark's guests do not retransmit.
+
+Only shorter stalls would remove these. Of a switch's time during the restore, edits took a fifth, mostly to visit the tenant's ports, stream rounds 14%, replays 10% and plans 8%.
+
+**Isolation.** The neighbours' forwarding p99 in ms beside one load of `heavy-tenants`, with both builds at once on two cores each. No neighbour lost a packet. The differences are within the machine's noise.
+
+| Load | 8f9a9642 | With `WorkMeter` |
+| --- | --- | --- |
+| `syn_flood` | 11, 15, 15 | 12, 14, 13 |
+| `group_rule_edits` | 11, 5, 8 | 5, 7, 11 |
+| `inbound_flood` | 66, 53, 49 | 49, 74, 57 |
+
+### The losses with 50,000 VMs
+
+The workload of those runs was not kept. `restore-many-ports` with 50,000 VMs, 1,100 edits/s and no fault shows the same stalls and losses once CPU time is short:
+
+| Cores | 8f9a9642 | With `WorkMeter` alone | Later builds |
+| --- | --- | --- | --- |
+| 4 | none lost | not run | none lost |
+| 2 | 99,058, mostly `receive_overflow` | 2,332 and 2,041, with stalls of 10 s | 31,806; 24,371 with plans up to 1 s apart |
+
+The first cause is the starved input. With that fixed, the sockets held under 400 kB, and the only unexpected drops were of handshakes that waited 10 s for holders, on reused 5-tuples. That matches the replays that 7664ceeb fixed, and the stalls of 5 to 10 s in [the first runs](zones.md#misses-beside-other-workloads); those kept no logs, so this is an inference.
+
+What remains on two cores is a lack of CPU time. Each edit visits its tenant's 8,000 local ports, which took a quarter of a switch's time, and plans an eighth. The control plane's priority then left the switches 0.8 cores instead of 1.1.

@@ -8,6 +8,7 @@ test_open_bug = make_test(
         "core-reset-after-retransmission-keeps-entry",
     ],
     timing_dependent_names=[
+        "limits-many-ports-hold-forwarding-thread",
         "core-503-takes-almost-8-seconds",
         "core-deferred-port-stops-after-65536-closes",
         "core-migration-establishes-half-open-connections",

@@ -43,7 +43,7 @@ class VmOutput final : private SendListener {
                            const datapath::DeliveryRecord& record) {
     if (HasWaitingFrames() && waiting_flows_.contains(flow_hash)) [[unlikely]]
       return AddWaitingFrame({{tenant, lease, record}, udp_address, flow_hash, packet::Bytes(size)});
-    grants_.push_back({tenant, lease, record});
+    grants_.emplace_back(tenant, lease, record);
     deadline_ = std::min(deadline_, lease.expiry);
     return ReserveFrame(udp_address, size, flow_hash);
   }

@@ -66,6 +66,21 @@ TEST_F(FailureTest, PausedRelayCausesNoLapse) {
   EXPECT_GT(CountSwitchesOn("relay-0"), 0);
 }
 
+// The delayed renewals make every link seem slow for some time afterwards.
+TEST_F(FailureTest, RelayThatFailsJustAfterADelayOfItsSwitchCausesNoLapse) {
+  VirtualNetwork::Node& node = network.GetNode("switch-1");
+  for (Duration interval = 100ms; interval < 1s; interval += 100ms) {
+    node.added_delay = 600ms;
+    RunFor(10s);
+    node.added_delay = 0s;
+    RunFor(1200ms + interval);
+    network.Cut("switch-1", switches.at(1)->subscriber.GetRelayName());
+    EXPECT_TRUE(RunEdits(3s)) << ToMilliseconds(interval);
+    network.Heal();
+    RunFor(3s);
+  }
+}
+
 TEST_F(FailureTest, PausedSwitchKeepsItsRelay) {
   VirtualNetwork::Node& node = network.GetNode("switch-1");
   // Once the standby link has opened, its next message is not due during this test.

@@ -21,8 +21,13 @@ class RoundTripMeter {
   }
   bool IsSlow() const { return GetPeak() >= lease::kSlowRoundTrip; }
   // How far this link's answers must be ahead of another's before moving to it can help. A move stops the updates for
-  // a round trip, and equally slow links overtake each other by about as much.
-  Duration GetFailoverMargin() const { return GetPeak() + std::min(GetPeak(), lease::kFailoverTimeout); }
+  // a round trip, and equally slow links overtake each other by about as much. If the last answer was quick, the peak
+  // may be that of a past outage, and must not outlast the lease.
+  Duration GetFailoverMargin() const {
+    const Duration margin = GetPeak() + std::min(GetPeak(), lease::kFailoverTimeout);
+    const bool is_quick = samples_[(sample_count_ - 1) % samples_.size()] < lease::kSlowRoundTrip;
+    return is_quick ? std::min(margin, lease::kFailoverTimeout + lease::kRenewalInterval) : margin;
+  }
 
  private:
   std::array<Duration, 8> samples_{};

@@ -1,4 +1,4 @@
-# The first host of a zone or a rack became a holder of every host (open)
+# The first host of a zone or a rack became a holder of every host
 
 **Found by** an independent tester (a model).
 
@@ -6,12 +6,19 @@
 
 **Cause.** The spread over zones, racks and machines ignored their sizes.
 
-**Tried, and undone.** `RankHolders` found the domains whose hosts the spread would give over 9 owners each, for which a table is sized. Such a host is a candidate for at most 6 owners, evenly spaced in the order of their numbers.
+**Fix.** `RankHolders` finds the domains whose hosts the spread would give over 9 owners each, for which a table is sized. In the order of their numbers, each such host is a candidate for the next 9 owners.
+The labelled host's table now has 18 MiB, as has the largest of the others; the median is 8.
 
-**Rejected.** Taking only the first hosts by hash: with 9 of them, 8% of the owners would miss one of three equal zones.
-Offering it to 4 owners on average, by that hash, gave the test's host 11.
+The bound yields to the promise about a zone's loss: with three labelled zones, a labelled owner that has fewer than two other hosts outside its zone may use all of them.
+No choice keeps both there. With zones of 60, 1 and 1 hosts, two hosts must hold the replicas of 60.
 
-**Why it was undone.** An independent tester (a model) showed that it broke the promise about a zone's loss (fix5-large-zone-keeps-all-replicas). With zones of 9, 1 and 1 hosts the hashed
-offsets collided, five hosts had all their holders in their own zone, and its wipe ended 20 of 72 connections. That is worse than a large table.
+| Option | Result |
+| --- | --- |
+| Only the first hosts by hash. | With 9 of them, 8% of the owners would miss one of three equal zones. |
+| 4 owners on average, by that hash. | The test's host got 11. |
+| 6 evenly spaced owners, from a hashed offset, without an exception. | Committed and undone. An independent tester (a model) showed that with zones of 9, 1 and 1 hosts the offsets collided, five hosts had all their holders in their own zone, and its wipe ended 20 of 72 connections. |
+| Bound every host, not only those of small domains. | Not built. It would leave an owner 9 candidates instead of 24. So the hash still gives a few hosts of a large fleet over 9 owners, which fills a table only if those hosts' own are nearly full. |
 
-**To try.** Take the offset from a host's index among the scarce ones, and leave each owner two candidates outside its zone once three zones are labelled.
+**Cost.** Most hosts have no holder in a zone with under a ninth of the fleet. Adding, removing or labelling a host can move the replicas that such a zone holds.
+
+**Tests.** `LabelledFleetTest`, and `EachOwnerHasTwoHoldersOutsideItsZoneWhateverTheSizesOfThreeZones`.

@@ -10,6 +10,8 @@
 namespace epochwall::replica {
 
 inline constexpr size_t kHolderCount = 3;
+// A switch's table has room for the replicas of this many hosts.
+inline constexpr size_t kMaxOwnerCount = 3 * kHolderCount;
 
 // Offers hosts one at a time, each the best addition to those that have been accepted.
 //
@@ -54,7 +56,9 @@ class HolderSelector {
   Domains taken_domains_;
 };
 
-// The hosts from which `owner` chooses its holders, best first. Draining hosts are left out.
+// The hosts from which `owner` chooses its holders, best first. Draining hosts are left out. If a zone, rack or machine
+// is too small for its share of the replicas, each of its hosts is a candidate for only kMaxOwnerCount owners, and for
+// those that could not otherwise survive the loss of their zone.
 std::vector<HostNumber> RankHolders(const policy::Host& owner, std::vector<const policy::Host*> hosts);
 
 }  // namespace epochwall::replica

@@ -1,19 +1,25 @@
-# A port that left a dead host stops accepting TCP connections after 65,536 have ended (open)
+# A port that had left a dead host stopped accepting TCP connections after 65,536 had closed
 
-**Found by** an independent tester (a model). Promise codes and line numbers are the tester's. No fix has been tried. The test is `core-deferred-port-stops-after-65536-closes` in tests/open_bugs.
+**Found by** an independent tester (a model).
 
-**Class** B (outage of a server). **Needs** a dead host and two of its holders (or a wipe beside two dead holders). The script takes 75 s.
+**Symptom.** A host and two of its holders were killed, and its port migrated. After 70,000 short connections, 0 of 5 SYNs arrived, with 6 live connections.
+A project with a small quota was refused earlier, after 2.25 times that quota.
 
-**Promise** ZN4 and the failure table: "A port leaves a dead host, and more of its holders are dead: TCP works after 2 s". No document names a limit.
+**Cause.** While a holder is deferred, each handshake leaves a pin that overrides that holder's entry, and none expired. At 65,536 tombstones, handshakes waited for the dead holders again.
+By the code, a busy port that had inherited so many pins never asked for the deferral.
 
-**Trigger** Kill host-0 and two of its holders, and migrate its port. Open and close 70,000 TCP connections to it (9 s), and wait until the closed entries expire (30 s). Open five more.
+**Fix.** That limit is gone. Once a port has more tombstones than its allowance, one replicated *listener override* for each server address and port replaces the pins of closed connections, which then expire as usual.
+It voids each deferred entry that was opened from that address and port, and those are all that such a handshake can have reversed. It is an ordinary pin whose key has zeros for the other end, so no format changes.
 
-**Expected** 5 of 5 SYNs arrive, as with `--control` (one dead holder).
+| Option | Result |
+| --- | --- |
+| Bound the pins by the quota. | It only postpones the outage. |
+| Delist the deferred holders at the limit. | Rejected: they may have the only copies. |
+| A Bloom filter of the keys. | Not built. Witnesses would need it too, which takes a new message and a new part of the table, and it fills up. |
 
-**Got** 0 of 5, dropped as `restore_timeout`, with 6 live connections. By the code it lasts until the holders return or are delisted (10 minutes). At 1,000 connections a second that begins about 100 s after the evacuation.
+**Cost.** A returning holder can bring back an entry whose 5-tuple a closed connection has reused in the same direction. It has the right orientation, and lasts until its timeout.
+A connection whose only copy is deferred is lost if its *source* address and port have since accepted connections.
 
-**Cause** src/switch/replica/replicated_port.cc:36. Every ended connection leaves a tombstone until the deferred holders acknowledge it. At `kMaxDeferredTombstoneCount` (65,536) a handshake waits for the dead holders again.
+**What remains.** Pins stay for SNAT connections, for deleted ones, and until cluster version 5. They are bounded by the quota. The simulator's and the model's runs are too short to create a listener override.
 
-**Fix to try** Do not bound availability by tombstones. Keep the keys that handshakes replaced in a compact set (a Bloom filter's false positive only gives up one deferred TCP entry, which the peer still has), or bound them by the tenant's quota.
-
-**Twin** (not run) The same tombstones count in `Tracker::CheckCapacity` (tracker.cc:267), so a project with a small `connections_per_host` is refused after 2.25 times its quota.
+**Tests.** `ClosedConnectionsLeaveRoomForNewOnes`, and `ReturningHoldersReviveNoEntryThatAClosedConnectionHasReversed`, which fails if a later table ignores the override.

@@ -1,10 +1,13 @@
-# One dead host stops all opens with an address pair while the controllers are down (class B, regression of fd130ffc) (open)
+# One dead host stopped all opens with an address pair while the controllers were down
 
-**Found by** an independent tester (a model). Promise codes and line numbers are the tester's. No fix has been tried. The test is `fix5-one-dead-holder-stops-address-pair` in tests/open_bugs.
+**Found by** an independent tester (a model). It was a regression of [the wait for a sole owner's pin](known-sole-owner-pin-lost.md), and in no release.
 
-**Trigger.** 3 hosts. The controllers are down, and the switch that has neither end is killed. One VM uses an address pair of which it is the only owner (a virtual IP; by the code also an appliance's prefix).
-**Promise.** CP8 (controllers down: new connections work); placements.md, "Late holders": "One holder that has stopped answering is not awaited".
-**Expected.** Opens complete, as in 0.4.0 (`--previous`), with `--fixed-ip`, and without the dead host (`--control`).
-**Got.** 6 of 6 opens fail (TCP to the pair, UDP from it), for as long as the fault lasts. With controllers (`--with-controllers`) the first takes 0.3 s.
-**Cause.** src/switch/pipeline/pin_tracker.cc:98-99 now calls `PollRestoreQuorum` for a sole owner. With two holders that requires both (replicated_port.cc, `required_count`), and only a controller can renew the dead one.
-**Fix to try.** For a sole owner, do not await a holder that has stalled: the pin only routes, and without it packets reach that owner anyway.
+**Symptom.** Of three hosts, the one without either end was killed. 6 of 6 opens with an address pair failed. 0.4.0 served them.
+
+**Cause.** The pin needed at least two holders, and only a controller can renew a dead one's listing.
+
+**Fix.** A sole owner's pin awaits no silent holder [while the host's own link works](fix5-two-dead-holders-stop-opens.md). The pin of an address with several owners still does, as in 0.4.0.
+
+**Cost.** The first open after the kill took 0.28 s, and the others up to 1 ms.
+
+**Test.** `OpensWithAddressPairsPassWhileEveryHolderIsDead`.

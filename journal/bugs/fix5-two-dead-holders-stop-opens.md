@@ -1,11 +1,24 @@
-# Two dead holders stop all opens between two healthy hosts for as long as they cannot be replaced (class B, regression of fd130ffc) (open)
+# Two dead holders stopped all opens between two healthy hosts
 
-**Found by** an independent tester (a model). Promise codes and line numbers are the tester's. No fix has been tried. The test is `fix5-two-dead-holders-stop-opens` in tests/open_bugs.
+**Found by** an independent tester (a model). It was a regression of [the wait for late holders](known-late-replication.md), and in no release.
 
-**Trigger.** (a) 7 hosts: the controllers are down, and two holders of host-0 are killed. (b) `--small`: 3 of 5 switches are killed, and the whole control plane is healthy. Neither end is on a failed host. Also 2 of 4 without controllers.
-**Promise.** CP8 (controllers down: new connections work) and CN20's list of waits in 0.4.0, where only opens within a host or on a reversed tuple wait. The commit rewrites connections.md for it, and loosens the audit and the simulator to excuse it; guarantees.md's table still says "work".
-**Expected.** Opens complete, as in 0.4.0 (1 to 2 ms; `--previous`) and with one dead switch fewer (`--control`).
-**Got.** After the first 100 ms, every TCP connection that a VM of host-0 opens and every UDP flow towards it fails, for as long as the fault lasts.
-**Cause.** src/switch/replica/replicated_port.cc, `CountLateHolders`: `has_failed_holder` excuses only one holder, although each dead one already counts as one of the three failures. In (b) `GetMinHolderCount()` is 2, so the dead holders are never delisted either.
-The wait buys nothing in (b): both surviving hosts have the entry, and no other copy can be made.
-**Fix to try.** Count the failed holders: excuse every holder that `HasStalled` (1.5 s) while this host's link works (the peer or another holder answers). Then restore the audit's case `("kill", 4, False, False)` and `may_await_holders`.
+**Symptom.** With the controllers down and two holders of a host killed, or with 3 of 5 switches killed, every open that this host had to record failed. 0.4.0 served them.
+
+**Cause.** `CountLateHolders` excused only one failed holder, because several silent ones may mean that the host's own link has failed. It never found out which.
+
+**Fix.** It excuses every failed holder once another switch has answered for 200 ms. That is another holder, or else the other end's switch, which the port pings with its holders.
+The 200 ms let every working holder answer after an outage of the host's own link.
+
+| Option | Result |
+| --- | --- |
+| Take the packet that opens the connection as proof. | Rejected: a first datagram shows only that the host receives. `OpensWaitWhileTheirHostReachesNoOtherSwitch` has that case. |
+| Excuse a holder after 1.5 s of silence. | Rejected as the only rule: a fault or an edit can overtake an open that waits so long, so the audit and the simulator would have kept their excuses. It still applies if a holder answers pings but no push, as on a saturated link. |
+| Always ping every 250 ms. | `CongestionTest` collapsed: 3 times the normal rate 45 s after the overload, and 28% of the handshakes. If the holders were late before their silence, the interval is now 2 s, which gave 1.13 times, as without pings. With paced retries the overload itself then had 2.19 times, against 1.50 without pings, so a port with a congested link sends none: 1.36. |
+
+The restored simulator found two faults in the first version. A holder whose last message was a late answer did not count as answering (`workers` 348),
+and a pong from another port's holder counted as one from this port's. Each made an open wait for 1.5 s.
+
+**Cost.** The slowest of six opens after the kills took 0.23 s on real processes, and the others up to 3 ms. While no holder answers and a packet waits, a shard sends at most four pings every 250 ms.
+An open with timely holders does what it did.
+
+**Tests.** `OpensPassWhileOnlyTheOtherEndsHolderRuns` and `OpensPassWhileEveryHolderIsDead`. The audit and the simulator [require these opens again](../changed-checks.md#the-checks-of-late-holders-restored).

@@ -4,8 +4,6 @@ from open_bug_runner import make_test
 
 test_open_bug = make_test(
     deterministic_names=[
-        "fix5-one-dead-holder-stops-address-pair",
-        "fix5-two-dead-holders-stop-opens",
         "known-floating-ip-tuple-in-use",
         "known-new-owner-syn-times-out",
         "reports-half-range-pairs-cut-off-network",

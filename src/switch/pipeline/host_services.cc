@@ -81,7 +81,7 @@ bool HostServices::HandleExclusiveMessage(Endpoint peer, MessageType type, packe
       std::optional<Instant> ping_time;
       if (!body.rest().empty()) ping_time = Instant(Duration(body.Read<uint64_t>()));
       if (!body.is_valid()) return false;
-      shared_.replicator.planner().HandlePong(HostNumber{host}, ping_time);
+      shared_.replicator.HandlePong(HostNumber{host}, ping_time);
       shared_.replicator.AdoptCommittedEpoch(committed_epoch);
       return true;
     }

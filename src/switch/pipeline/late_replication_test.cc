@@ -55,6 +55,40 @@ class LateReplicationTest : public FleetTest {
     }
     return count;
   }
+  // Only the first opens wait, until the failures are noticed.
+  void ExpectOpensDespiteFailures(const std::vector<size_t>& failed_hosts) {
+    for (const size_t index : failed_hosts) fleet.Kill(index);
+    for (uint16_t port = 1000; port < 1060; ++port) {
+      ASSERT_TRUE(Open(port, port < 1010 ? 400ms : 10ms)) << port;
+      fleet.Run(port < 1050 ? 100ms : 3s);
+    }
+  }
+  static proto::Change PutPortWithPair(const Vm& vm, const std::string& address) {
+    proto::Change change = vm.PutPort();
+    change.mutable_put_port()->add_addresses(IpPrefix::Parse(address + "/32").value().Encode());
+    change.mutable_put_port()->set_mac_address(std::string(5, '\2') + static_cast<char>(vm.port));
+    change.mutable_put_port()->mutable_link()->set_fixed_ip_count(1);
+    return change;
+  }
+  // Moves the VM whose packet opens the connection to a host that is a holder of the other's, or to the one that is
+  // not. Returns the hosts without either VM.
+  std::vector<size_t> MoveSender(bool is_holder) {
+    Vm& sender = GetParam().is_tcp ? server : client;
+    const size_t receiver_index = GetParam().is_tcp ? client.host_index : server.host_index;
+    const std::vector<size_t> holders = ListHolders(receiver_index);
+    std::vector<size_t> others;
+    for (size_t index = 0; index < kHostCount; ++index) {
+      if (index != receiver_index) others.push_back(index);
+    }
+    const auto destination =
+        std::ranges::find(others, is_holder, [&](size_t index) { return std::ranges::count(holders, index) != 0; });
+    fleet.has_controller = true;
+    Migrate(sender, *destination);
+    fleet.Run(5s);
+    fleet.has_controller = false;
+    others.erase(destination);
+    return others;
+  }
   void ExpectTimelyCopies() {
     // The switch learns of the link's state from the first connections.
     for (uint16_t port = 1000; port < 1010; ++port) {
@@ -152,25 +186,62 @@ TEST_P(LateReplicationTest, TwoDeadHoldersDelayNoOpenBesideTwoThatWork) {
   EXPECT_TRUE(Connect(1001));
 }
 
+TEST_P(LateReplicationTest, OpensPassWhileOnlyTheOtherEndsHolderRuns) {
+  if (!GetParam().is_same_host) ExpectOpensDespiteFailures(MoveSender(/*is_holder=*/true));
+}
+
+// Its late answer is the last message on its link.
+TEST_P(LateReplicationTest, OpenPassesOnceTheOnlyHolderThatRunsHasAnsweredLate) {
+  if (GetParam().is_same_host) return;
+  for (const size_t index : MoveSender(/*is_holder=*/true)) fleet.Kill(index);
+  ASSERT_TRUE(Open(999));
+  fleet.Run(120ms);
+  ImpairPushes(/*loss_percent=*/0, 45ms);
+  EXPECT_TRUE(Open(1000, 400ms));
+}
+
+TEST_P(LateReplicationTest, OpensPassWhileEveryHolderIsDead) {
+  if (!GetParam().is_same_host) ExpectOpensDespiteFailures(MoveSender(/*is_holder=*/false));
+}
+
+TEST_P(LateReplicationTest, OpensWithAddressPairsPassWhileEveryHolderIsDead) {
+  if (GetParam().is_same_host) return;
+  const std::vector<size_t> others = MoveSender(/*is_holder=*/false);
+  fleet.Commit(1, {PutPortWithPair(client, "10.0.9.1"), PutPortWithPair(server, "10.0.9.2")});
+  client.address = "10.0.9.1";
+  server.address = "10.0.9.2";
+  for (const size_t index : others) fleet.Kill(index);
+  EXPECT_TRUE(Open(999, 1s));
+  ExpectOpensDespiteFailures({});
+}
+
+// The packet that opens the connection proves only that the host can receive.
+TEST_P(LateReplicationTest, OpensWaitWhileTheirHostReachesNoOtherSwitch) {
+  if (GetParam().is_same_host) return;
+  MoveSender(/*is_holder=*/false);
+  const size_t index = GetParam().is_tcp ? client.host_index : server.host_index;
+  LoseMessages([=](MessageType, const TunnelSend& send) { return send.source == index; });
+  Open(1000, 10ms);
+  fleet.Run(5s);
+  EXPECT_FALSE(Open(1001, 1500ms));
+  fleet.filter = nullptr;
+  ASSERT_TRUE(WaitForDelivery(400ms));
+  fleet.Run(kPromisedAge);
+  EXPECT_GE(CountCopies(1001), kPromisedCopyCount);
+}
+
 // The server's switch is wiped at once, and a second port then becomes the active owner of the client's address pair.
 TEST_P(LateReplicationTest, PinOfAnAddressPairSurvivesAWipeAtAnyTime) {
   Vm pair = client;
   pair.address = "10.0.9.9";
-  const auto put_port_with_pair = [&](const Vm& vm) {
-    proto::Change change = vm.PutPort();
-    change.mutable_put_port()->add_addresses(IpPrefix::Parse(pair.address + "/32").value().Encode());
-    change.mutable_put_port()->set_mac_address(std::string(5, '\2') + static_cast<char>(vm.port));
-    change.mutable_put_port()->mutable_link()->set_fixed_ip_count(1);
-    return change;
-  };
-  fleet.Commit(1, {put_port_with_pair(client)});
+  fleet.Commit(1, {PutPortWithPair(client, pair.address)});
   ASSERT_TRUE(Passes(client, server, Build(pair, server, {kClientPort, kServerPort, packet::kTcpSyn, 0, 0}), 10ms));
   if (GetParam().is_tcp) {
     ASSERT_TRUE(Passes(server, client, Build(server, pair, {kServerPort, kClientPort, kTcpSynAck, 0, 1}), 10ms));
   }
   WipeAndStart({server.host_index});
   const Vm other{5, 2, MakeAddress(3)};
-  fleet.Commit(1, {put_port_with_pair(other), other.PutRule(kIngress), other.PutRule(kEgress)});
+  fleet.Commit(1, {PutPortWithPair(other, pair.address), other.PutRule(kIngress), other.PutRule(kEgress)});
   fleet.Run(200ms);
   EXPECT_TRUE(Passes(server, client, Build(server, pair, {kServerPort, kClientPort, packet::kTcpAck, 1, 1})));
 }
@@ -206,6 +277,65 @@ TEST_P(LateReplicationTest, DeferredHoldersThatAloneAnswerAreListedAnew) {
   CutTunnels(others);
   fleet.Run(10s);
   EXPECT_TRUE(Open(1001, 1s));
+}
+
+class DeferredPortTest : public LateReplicationTest {
+ protected:
+  static constexpr uint16_t kQuota = 64;
+
+  // The next handshake defers those two.
+  void WipeServerBesideTwoSilentHolders() {
+    fleet.has_controller = true;
+    const std::vector<size_t> holders = ListHolders(server.host_index);
+    CutTunnels({holders[0], holders[1]});
+    WipeAndStart({server.host_index});
+    fleet.Run(2s);
+  }
+  // Several times more connections than the quota has room for, with their tombstones. The first has kClientPort.
+  void OpenAndResetConnections() {
+    proto::Change change;
+    change.mutable_put_quota()->set_connections_per_host(kQuota);
+    fleet.Commit(1, {change});
+    constexpr uint16_t kEndPort = kClientPort + 5 * kQuota;
+    for (uint16_t port = kClientPort; port < kEndPort; ++port) {
+      ASSERT_TRUE(Open(port, 2s)) << port;
+      ASSERT_TRUE(Passes(client, server, Build(client, server, {port, kServerPort, packet::kTcpAck, 1, 1})));
+      ASSERT_TRUE(Passes(client, server, Build(client, server, {port, kServerPort, packet::kTcpRst, 1, 0}), 800ms));
+    }
+    fleet.Run(1min);
+  }
+};
+
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(DeferredPortTest, scenario.is_tcp && !scenario.is_same_host);
+
+TEST_P(DeferredPortTest, TwoOfFiveHostsOpenConnections) {
+  fleet.has_controller = true;
+  const std::vector<size_t> holders = ListHolders(server.host_index);
+  const std::set<size_t> failed_hosts{server.host_index, holders[0], holders[1]};
+  for (const size_t index : failed_hosts) fleet.Kill(index);
+  size_t destination = 2;
+  while (failed_hosts.contains(destination)) ++destination;
+  Migrate(server, destination);
+  fleet.Run(2s);
+  EXPECT_TRUE(Open(1000, 2s));
+}
+
+TEST_P(DeferredPortTest, ClosedConnectionsLeaveRoomForNewOnes) {
+  WipeServerBesideTwoSilentHolders();
+  OpenAndResetConnections();
+}
+
+TEST_P(DeferredPortTest, ReturningHoldersReviveNoEntryThatAClosedConnectionHasReversed) {
+  AllowReverse();
+  ASSERT_TRUE(ConnectInReverse());
+  fleet.Run(1s);
+  WipeServerBesideTwoSilentHolders();
+  ASSERT_NO_FATAL_FAILURE(OpenAndResetConnections());
+  WipeAndStart({server.host_index});
+  fleet.Run(3s);
+  fleet.filter = nullptr;
+  fleet.Run(5s);
+  EXPECT_EQ(CountEntries(), 0);
 }
 
 }  // namespace

@@ -96,7 +96,7 @@ PacketDisposition PinTracker::PollReplication(LocalPort& port, const HashedKey& 
     if (!entry.HasAny(Entry::kPinned | Entry::kReplacedPin)) continue;
     if (entry.remote_port == remote_port && IsSoleOwner(port, key, entry)) {
       if (entry.HasAny(Entry::kPinned) && OpensWithAddressPair(key, entry))
-        is_replicated &= port.replicas->PollRestoreQuorum(slot);
+        is_replicated &= port.replicas->PollWorkingQuorum(slot);
       continue;
     }
     if (entry.HasAny(Entry::kPinned) && !entry.HasAny(Entry::kPinReplicated)) {

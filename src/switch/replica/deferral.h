@@ -6,6 +6,10 @@
 //
 // A holder that was listed by that epoch, and has not been wiped since, is therefore a *witness*: it has every override
 // up to its own deferral. A later table that has read one knows as much as the table that asked for the deferral.
+//
+// A busy port cannot keep a pin for each connection that has closed. One *listener override* then replaces those of all
+// connections to one address and L4 port. It overrides each entry that was opened from there, and so any that they have
+// reversed. An entry with their own orientation may return, which changes no verdict.
 #pragma once
 
 #include "protocol/policy/placement.h"
@@ -30,6 +34,12 @@ inline bool MayBeWitness(const policy::Listing& listing, const policy::Listing& 
   return listing.since <= deferred.deferred_since &&
          (listing.deferred_by == 0 || listing.deferred_since > deferred.deferred_since);
 }
+
+// The key of the listener override for the local or the remote end of `key`. The other end is zero.
+conntrack::Key MakeListenerKey(const conntrack::Key& key, bool is_local);
+// The pin of that key if its admission epoch is at least `epoch`, and otherwise kNoSlot.
+conntrack::Slot FindListenerOverride(const conntrack::Table& table, const conntrack::Partition& partition,
+                                     const conntrack::Key& key, bool is_local, Epoch epoch);
 
 // As MergeRecord, for a valid record from the holder of `deferred`. Skips it if it is overridden.
 bool MergeDeferredRecord(conntrack::Table& table, conntrack::Partition& partition, const policy::Listing& deferred,

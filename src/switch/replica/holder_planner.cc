@@ -152,8 +152,7 @@ bool HolderPlanner::PrefersRenewal(const ReplicatedPort& port, const Stream& str
 // A TCP handshake waits for the failed holder of `stream`, which may have the only copy of an entry.
 bool HolderPlanner::NeedsDeferral(const ReplicatedPort& port, const Stream& stream) const {
   return port.HasWaitingHandshake() && stream.needs_read() && stream.listing.deferred_by == 0 &&
-         stream.GetSilence() >= kMinDeferralSilence && !port.IsReading() &&
-         CountOtherHolders(port, stream) >= GetMinHolderCount() &&
+         stream.GetSilence() >= kMinDeferralSilence && !port.IsReading() && CountOtherHolders(port, stream) > 0 &&
          context_.store.GetClusterVersion() >= policy::kClusterVersion4;
 }
 

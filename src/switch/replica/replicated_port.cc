@@ -15,8 +15,11 @@ constexpr Duration kRestoreAwaitDuration = 1s;
 constexpr Duration kMinBlockingWait = 1s;
 // Longer than the interval of a health check.
 constexpr Duration kBlockingReportTime = 1min;
-// Tombstones stay until a deferred holder has answered, and must not take the capacity of other ports.
-constexpr size_t kMaxDeferredTombstoneCount = 1 << 16;
+// When an outage of this host's link ends, every working holder answers within this time of the first.
+constexpr Duration kMinContactDuration = 200ms;
+constexpr Duration kOwnLinkPingInterval = 250ms;
+// If the holders were late before they fell silent, the cause is probably congestion, to which pings add.
+constexpr Duration kLateLinkPingInterval = 2s;
 
 bool IsLossy(const Stream& stream) { return stream.IsCongested() && !stream.IsUnresponsive(); }
 
@@ -37,7 +40,6 @@ bool ReplicatedPort::PollRestore(const conntrack::Key& key) { return IsRestored(
 
 bool ReplicatedPort::PollRestoreForHandshake(const conntrack::Key& key) {
   if (IsRestored()) return true;
-  if (partition_.usage.tombstone_count >= kMaxDeferredTombstoneCount) return PollRestore(key);
   if (PollLookup(key, Holders::kUndeferred)) return true;
   handshake_awaited_until_ = context_.now + 4 * kPollInterval;
   scheduler_.needs_plan |= CountStreams(Holders::kUndeferred, &Stream::IsSilent) > 0;
@@ -82,8 +84,10 @@ bool ReplicatedPort::PollReplication(Slot slot) {
 
 bool ReplicatedPort::PollLateHolders(Slot slot, Endpoint peer) {
   const Entry& entry = context_.table.GetEntry(slot);
+  if (CountLateHolders(entry.version, peer).count == 0 || entry.HasAny(Entry::kReplicated)) return true;
+  ProbeOwnLink(peer);
   const Shortfall shortfall = CountLateHolders(entry.version, peer);
-  if (shortfall.count == 0 || entry.HasAny(Entry::kReplicated)) return true;
+  if (shortfall.count == 0) return true;
   // Unbatched pushes would keep this host's link congested.
   CountStreams(IsLossy) > 0 ? LogEntryAgain(slot) : ExpediteEntry(slot);
   if (shortfall.answering_count >= shortfall.count) return false;
@@ -98,7 +102,8 @@ bool ReplicatedPort::PollLateHolders(Slot slot, Endpoint peer) {
 }
 
 // One failed holder is not awaited, so that no single failure stops new connections. Nor are more, beside two that
-// work. A lossy link of this host makes each holder silent now and then, which is no failure.
+// work or while this host's link does. A lossy link of this host makes each holder silent now and then, which is no
+// failure.
 ReplicatedPort::Shortfall ReplicatedPort::CountLateHolders(uint64_t version, Endpoint peer) const {
   // The port's own run may be overdue too.
   const bool is_flush_late = flush_time_ <= context_.now - Stream::kMaxTimelyDelay;
@@ -120,10 +125,56 @@ ReplicatedPort::Shortfall ReplicatedPort::CountLateHolders(uint64_t version, End
     failed_count += stream.IsUnreachable() ? stream.IsUnresponsive() || !is_other_link_lossy || HasStalled(stream)
                                            : stream.IsUnresponsive() && late_count == 1;
   }
-  const size_t min_count = std::min(kHolderCount - 1, holder_count - std::min<size_t>(failed_count, 1));
+  const size_t min_count =
+      IsOwnLinkWorking() ? 0 : std::min(kHolderCount - 1, holder_count - std::min<size_t>(failed_count, 1));
   const size_t required_count =
       std::min(peer == Endpoint{} ? kHolderCount : kHolderCount - 1, std::max(holder_count - failed_count, min_count));
   return {required_count - std::min(timely_count, required_count), answering_count};
+}
+
+bool ReplicatedPort::HasAnsweringHolder() const {
+  return CountStreams([&](const Stream& stream) {
+           return !stream.IsUnreachable() &&
+                  (!stream.IsUnresponsive() || stream.HasVersion(partition_.header->version));
+         }) > 0;
+}
+
+bool ReplicatedPort::IsOwnLinkWorking() const {
+  if (contact_since_ > context_.now - kMinContactDuration) return false;
+  if (!unanswered_since_) return HasAnsweringHolder();
+  // A saturated link may carry pings but lose pushes, which are larger.
+  const auto has_answered_ping = [&](const Stream& stream) {
+    const auto found = scheduler_.holder_pong_times.find(stream.listing.host);
+    return found != scheduler_.holder_pong_times.end() && found->second >= *unanswered_since_;
+  };
+  return CountStreams(has_answered_ping) == 0 || *unanswered_since_ <= context_.now - kStallTimeout;
+}
+
+void ReplicatedPort::UpdateContactTime() {
+  if (HasAnsweringHolder()) {
+    if (std::exchange(unanswered_since_, std::nullopt)) contact_since_ = context_.now;
+    contact_since_ = std::min(contact_since_, context_.now);
+    return;
+  }
+  if (!unanswered_since_) {
+    unanswered_since_ = context_.now;
+    contact_since_ = Instant::max();
+  }
+  if (scheduler_.timely_pong_time >= *unanswered_since_)
+    contact_since_ = std::min(contact_since_, scheduler_.timely_pong_time);
+}
+
+void ReplicatedPort::ProbeOwnLink(Endpoint peer) {
+  UpdateContactTime();
+  if (contact_since_ != Instant::max() || peer == Endpoint{} || CountStreams(&Stream::IsCongested) > 0) return;
+  const bool is_silence_sudden = CountStreams(&Stream::IsUnresponsive) == streams_.size();
+  if (scheduler_.ping_time > context_.now - (is_silence_sudden ? kOwnLinkPingInterval : kLateLinkPingInterval)) return;
+  scheduler_.ping_time = context_.now;
+  const MessageWriter ping(MessageType::kPing, {static_cast<uint64_t>(context_.now.time_since_epoch().count())});
+  if (peer != context_.FindTunnel(context_.host)) context_.outbox.Add(peer, ping);
+  for (const auto& [host, stream] : streams_) {
+    if (context_.FindTunnel(host) != peer) context_.outbox.Add(context_.FindTunnel(host), ping);
+  }
 }
 
 size_t ReplicatedPort::CountAnsweringHolders() const {
@@ -136,12 +187,24 @@ size_t ReplicatedPort::GetRequiredAckCount() const {
   return std::min(streams_.size(), std::clamp<size_t>(count, 1, 2));
 }
 
-bool ReplicatedPort::PollRestoreQuorum(Slot slot) {
+bool ReplicatedPort::PollRestoreQuorum(Slot slot) { return PollQuorum(slot, /*awaits_failed_holders=*/true); }
+
+bool ReplicatedPort::PollWorkingQuorum(Slot slot) {
+  ProbeOwnLink(context_.table.GetEntry(slot).GetPeer());
+  return PollQuorum(slot, /*awaits_failed_holders=*/!IsOwnLinkWorking());
+}
+
+bool ReplicatedPort::PollQuorum(Slot slot, bool awaits_failed_holders) {
   const Entry& entry = context_.table.GetEntry(slot);
   const size_t holder_count =
       CountStreams(Holders::kUndeferred, [](const Stream& stream) { return !stream.is_suspended; });
-  const size_t required_count = std::max(GetRequiredAckCount() + 1, holder_count) - 1;
   const auto has_entry = [&](const Stream& stream) { return stream.HasVersion(entry.version); };
+  const auto is_awaited = [&](const Stream& stream) {
+    return has_entry(stream) || (!stream.is_suspended && !stream.IsUnreachable());
+  };
+  const size_t required_count =
+      std::min(std::max(GetRequiredAckCount() + 1, holder_count) - 1,
+               awaits_failed_holders ? SIZE_MAX : CountStreams(Holders::kUndeferred, is_awaited));
   if (has_placement_ && CountStreams(Holders::kUndeferred, has_entry) >= required_count) return true;
   ExpediteEntry(slot);
   if (CountAnsweringHolders() >= required_count) return false;
@@ -473,6 +536,7 @@ void ReplicatedPort::Run() {
   }
   partition_.log.erase(partition_.log.begin(),
                        partition_.log.end() - static_cast<ptrdiff_t>(header.version - sent_version));
+  UpdateContactTime();
   std::ranges::sort(filled_versions, std::greater<>());
   if (has_placement_ && CountLateHolders(filled_versions[GetRequiredAckCount()], {}).count == 0)
     header.replicated_version = std::max(header.replicated_version, filled_versions[GetRequiredAckCount()]);

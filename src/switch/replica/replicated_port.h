@@ -17,6 +17,10 @@ struct Scheduler {
   absl::btree_set<PortId> blocked_ports;  // Includes each port for which HasBlockingHolder is true.
   Instant next_flush = Instant::min();    // Common to all ports, so that their pushes share datagrams.
   bool needs_plan = false;                // A holder's state has changed.
+  // While no holder of a port answers, pings tell their failure from that of this host's link.
+  Instant ping_time = Instant::min();
+  Instant timely_pong_time = Instant::min();
+  std::map<HostNumber, Instant> holder_pong_times;
 };
 
 class ReplicatedPort {
@@ -43,6 +47,8 @@ class ReplicatedPort {
   bool PollLateHolders(Slot slot, Endpoint peer = {});
   // For so many holders to store the entry in `slot` that every restore reads it: all but one, and at least two.
   bool PollRestoreQuorum(Slot slot);
+  // The same, but no failed holder is awaited.
+  bool PollWorkingQuorum(Slot slot);
   // For every holder to overwrite or delete its earlier copy of the entry in `slot`.
   bool PollDeletion(Slot slot);
   // For every undeferred holder to store the override in `slot`. A silent one may be deferred too.
@@ -122,6 +128,13 @@ class ReplicatedPort {
     size_t answering_count = 0;  // Of the late holders that lack the change.
   };
   Shortfall CountLateHolders(uint64_t version, Endpoint peer) const;
+  bool PollQuorum(Slot slot, bool awaits_failed_holders);
+  bool HasAnsweringHolder() const;
+  // Whether another switch answers, and has done so for long enough that each working holder would have too.
+  bool IsOwnLinkWorking() const;
+  void UpdateContactTime();
+  // Also pings the holders and `peer`, if no switch is known to answer.
+  void ProbeOwnLink(Endpoint peer);
   // Only this table can allow copies by a holder that it need not read, and it does so only once it is restored.
   bool MayCopy(const Stream& stream) const { return IsRestored() || stream.needs_read(); }
   // No holder has copied entries since its last answer, or can copy those of a delisted holder.
@@ -161,6 +174,8 @@ class ReplicatedPort {
   Instant due_time_ = Instant::max();
   Instant flush_time_ = Instant::max();
   Instant earliest_attempt_restart_ = Instant::min();
+  std::optional<Instant> unanswered_since_;  // No holder has answered since.
+  Instant contact_since_ = Instant::max();   // Other switches have answered since.
   Instant handshake_awaited_until_ = Instant::min();
   Instant delisting_request_time_ = Instant::min();
   Duration probe_interval_ = Stream::kProbeInterval;

@@ -372,6 +372,16 @@ void Replicator::RunStreams(size_t shard_index) {
   }
 }
 
+void Replicator::HandlePong(HostNumber host, std::optional<Instant> ping_time) {
+  for (Shard& shard : shards_) {
+    if (shard.context.is_outdated) continue;
+    if (ping_time.value_or(context_.now) > context_.now - lease::kSlowRoundTrip)
+      shard.scheduler.timely_pong_time = context_.now;
+    if (shard.scheduler.window.links.contains(host)) shard.scheduler.holder_pong_times[host] = context_.now;
+  }
+  planner_.HandlePong(host, ping_time);
+}
+
 void Replicator::Tick() {
   if (CanActivate()) ActivateIfReady();
   if (!is_active_) return;

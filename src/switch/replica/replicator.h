@@ -57,6 +57,8 @@ class Replicator {
   bool is_active() const { return is_active_; }
   void ActivateIfReady();
 
+  // `ping_time` is what the pong echoes of the ping. Release 0.3.0 echoes nothing.
+  void HandlePong(HostNumber host, std::optional<Instant> ping_time);
   void Tick();
   Instant GetNextDeadline() const;
 

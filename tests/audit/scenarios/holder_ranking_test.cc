@@ -107,6 +107,7 @@ TEST(HolderRankingTest, EachOwnerHasTwoHoldersOutsideItsZoneWhateverTheSizesOfTh
       }
     }
     std::vector<const policy::Host*> pointers;
+    pointers.reserve(hosts.size());
     for (const policy::Host& host : hosts) pointers.push_back(&host);
     for (const policy::Host& owner : hosts) {
       const auto is_outside = [&](HostNumber holder) { return hosts[ToNumber(holder) - 1].zone != owner.zone; };

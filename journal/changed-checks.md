@@ -292,3 +292,17 @@ Independent testers (models), who had written none of these changes, judged them
 | `test_device_ownership.py` replaces the test of a shared device name. | **Stricter.** A collision between two projects that 0.4.0 stored is tested only by one within a project. |
 | The Nova test awaits each plug and unplug event. | **Stricter.** |
 | The pong's flags. | **Not reviewed.** |
+
+## The checks of late holders, restored
+
+By the developer (a model) who fixed [fix5-two-dead-holders-stop-opens](bugs/fix5-two-dead-holders-stop-opens.md).
+
+| Change | Verdict |
+| --- | --- |
+| The audit's `may_await_holders` and its case `("kill", 4, False, False)`. | **Restored** to 0.4.0's. |
+| The simulator requires an open between hosts, however many holders are down. | **Restored** for holders that stay down. Of two unavailable holders, one that fails or returns during the wait still excuses it: without that, `workers` 35 failed, where two were wiped 0.26 s apart and the open rightly waited for each one's refill. |
+| An undelivered open's conditions must hold for 400 ms only if one of its holders is unavailable. | **Narrowed.** It may then wait 0.3 s, and a later fault may overtake it. |
+| A copy at a holder that an earlier table deferred must restore its connection if every holder is available. | **Narrowed.** With only some, the oracle does not know whether a witness is among them. |
+| A SYN-ACK excuses the loss of a deferred copy only if it came after the entry, and a pin has taken the copy's place. | **Narrowed.** |
+| Such a SYN-ACK may be for another remote port, and also excuses that copy when its holder is delisted. | **Looser,** for [`recovery` 745](simulator.md#new-seeds-on-040). Not reviewed. |
+| An overtaken datagram may have the translation of an assignment that has ended. | **Looser,** for [`gateways` 7101074](simulator.md#new-seeds-on-040). Not reviewed. |

@@ -460,10 +460,16 @@ A lead from the first, not reproduced: the client's retransmissions never matche
 ## New seeds on 0.4.0
 
 2,000 seeds of each profile but `long-idle`, from 7100000, ran at 0eb4735c. Three of those 24,000 failed.
-None passed a denied packet. **None is traced to its cause**, so each may be the product's or the oracle's.
+Two more failed among 86,000 later ones. None passed a denied packet.
 
-| Seed | Report | What the replay shows |
+| Seed | Report | Cause |
 | --- | --- | --- |
-| `default` 7101670 | P2 and liveness: two packets are lost at 12.4 s | All switches are killed at 10.7 s, just after a relay's restart and cuts among the relays and controllers. One switch subscribes to the restarted relay, and then has no lease that it can use until 15 s, although its links work. |
-| `routers-recovery` 7100405 | P2: a packet is late | It waits 570 ms at its switch, until new holders of both ports are listed. One of the ports has deferred holders. |
-| `gateways` 7101074 | P2: a flow is translated anew | A flow's first datagram leaves while a floating IP of its tenant is being removed, and waits 1.2 s at a paused gateway. It then passes with another translation than the oracle had recorded for the flow. |
+| `default` 7101670 | P2 and liveness: two packets are lost | The product: [a restart raised the leases above a lagging tenant's epoch](bugs/restarted-switch-without-lease.md). |
+| `routers` 48201491 | P2: a packet is 1.4 s late | The same, with a peer's leases. |
+| `routers-recovery` 7100405 | P2: a packet is late | The product: [the port had only deferred holders](bugs/only-deferred-holders.md). |
+| `shared-groups` 48203190 | liveness: a SYN is lost | The product: [a failover waited for longer than the lease](bugs/failover-margin-outlasts-lease.md). |
+| `gateways` 7101074 | P2: a flow is translated anew | The oracle. A flow's first datagrams left with a floating IP that was being removed, and waited 1.2 s at a paused gateway. A later one opened a new connection through SNAT, and passed first. An overtaken datagram may now have the translation of an assignment that has ended since. |
+
+Each was replayed at db2537ce. All but 7100405, whose trace shows its cause, were also run there with only their own fix, and pass. That of 7101074 has an unchanged trace.
+
+`recovery` 745 failed after the fixes for dead holders had moved its timing. A SYN-ACK for another port had overridden a deferred holder's copy, which is limit 6, and the oracle required that copy when the holder was listed anew.

@@ -401,9 +401,9 @@ def test_host_keeps_its_holders_while_all_others_are_down() -> None:
 
 
 @pytest.mark.parametrize("kind, failed_count, is_same_host, is_excused", [
-    ("kill", 4, True, True), ("kill", 3, True, False), ("cut_off", 4, True, False), ("kill", 4, False, True),
-    ("kill", 3, False, False)])
-def test_open_waits_for_two_other_switches(kind: str, failed_count: int, is_same_host: bool, is_excused: bool) -> None:
+    ("kill", 4, True, True), ("kill", 3, True, False), ("cut_off", 4, True, False), ("kill", 4, False, False)])
+def test_open_within_a_host_waits_for_two_other_switches(kind: str, failed_count: int, is_same_host: bool,
+                                                         is_excused: bool) -> None:
     flow = STABLE_FLOW if not is_same_host else next(
         flow for flow in PLAN.flows if flow.pair.mechanism is Mechanism.NONE and flow.protocol == TCP
         and not flow.reuses_tuple and flow.pair.vms[CLIENT].hosts == flow.pair.vms[SERVER].hosts)

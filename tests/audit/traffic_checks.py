@@ -217,7 +217,8 @@ class FlowChecker:
         if flow.pair.standby and flow.protocol != TCP:  # An unread holder may have the pin of the other owner.
             windows += history.new_waits
         is_syn = is_handshake and packet.marker.kind == Kind.OPEN
-        if not is_syn and start < max(history.first_receive_times):
+        may_await_holders = flow.reuses_tuple or len(hosts) == 1 or (flow.pair.standby and flow.protocol == TCP)
+        if not is_syn and may_await_holders and start < max(history.first_receive_times):
             for port in self._ports:
                 windows += port.blocked_open_windows[1 if flow.reuses_tuple else 2]
         cut_offs = [[window for window in self._table.list_cut_off_windows(self._get_host(phase, side))

@@ -47,6 +47,13 @@ bool Fleet::HasOutage(Interval interval, const Node& node, const Node* peer) con
   return outage != entry->second.end() && outage->start <= interval.end;
 }
 
+bool Fleet::HasOutageThroughout(Interval interval, const Node& node, const Node* peer) const {
+  const auto entry = outages_.find(MakeKey(node, peer));
+  if (entry == outages_.end()) return false;
+  const auto outage = std::ranges::lower_bound(entry->second, interval.end, {}, &Interval::end);
+  return outage != entry->second.end() && outage->start <= interval.start;
+}
+
 bool Fleet::HasTimeForRetries(Interval interval, Duration retry_interval, const Node& first, const Node& second) const {
   const auto entry = loss_times_.find(MakeKey(first, &second));
   if (entry == loss_times_.end()) return true;

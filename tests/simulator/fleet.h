@@ -41,6 +41,7 @@ class Fleet {
   // between them meanwhile cost it `retry_interval`.
   bool HasTimeForRetries(Interval interval, Duration retry_interval, const Node& first, const Node& second) const;
   bool HasOutage(Interval interval, const Node& node, const Node* peer = nullptr) const;
+  bool HasOutageThroughout(Interval interval, const Node& node, const Node* peer = nullptr) const;
   bool CanCommunicate(Interval interval, const Node& first, const Node& second) const;
   // Whether `node` had to be connected to a working relay: one that reached a majority of the relays, or a controller
   // with etcd.

@@ -6,6 +6,7 @@ std::vector<CopyChange> CopyScanner::ScanTable(const OracleContext& context, con
   const conntrack::Table* const table = node.is_running() ? &node.GetDatapath().GetTable() : nullptr;
   std::vector<CopyChange> changes;
   new_rows_.clear();
+  pinned_keys_.clear();
   for (const auto& [port, state] : partitions_) {
     if (!state.rows.empty() && (table == nullptr || !table->partitions().contains(port)))
       AppendChanges(context, port, changes);
@@ -24,8 +25,10 @@ std::vector<CopyChange> CopyScanner::ScanTable(const OracleContext& context, con
         partition.IsTable() && header.is_restored ? UINT64_MAX : node.last_tunnel_step()};
     if (std::exchange(partitions_[port].summary, summary) == summary) continue;
     new_rows_.clear();
+    pinned_keys_.clear();
     table->Scan(partition, 0, SIZE_MAX, [&](conntrack::Slot slot) {
       const conntrack::Entry& entry = table->GetEntry(slot);
+      if (entry.HasAny(conntrack::Entry::kPinned)) pinned_keys_.push_back(table->GetKey(slot));
       if (entry.GetType() == conntrack::EntryType::kConnection) {
         new_rows_.push_back({table->GetKey(slot),
                              entry.remote_port,
@@ -48,7 +51,8 @@ void CopyScanner::AppendChanges(const OracleContext& context, PortId port, std::
   const auto report = [&](const Row& row, const std::optional<Copy>& copy) {
     if (const auto found = context.vms.FindFlow(context.editor.ports().at(port).tenant, row.key)) {
       const auto [flow, side] = *found;
-      return changes.push_back({&context.ledger.GetConnection(flow, side, port, row.remote_port), side, copy});
+      return changes.push_back({&context.ledger.GetConnection(flow, side, port, row.remote_port), side, copy,
+                                !copy && std::ranges::count(pinned_keys_, row.key) != 0});
     }
     context.world.ReportViolation(
         "P4", context.world.now(),

@@ -8,7 +8,8 @@ namespace epochwall::simulator {
 struct CopyChange {
   Connection* connection = nullptr;
   Side side = 0;
-  std::optional<Copy> copy;  // Absent if it has vanished.
+  std::optional<Copy> copy;   // Absent if it has vanished.
+  bool has_left_pin = false;  // It has vanished, and its key is still pinned.
 };
 
 class CopyScanner {
@@ -35,7 +36,9 @@ class CopyScanner {
   void AppendChanges(const OracleContext& context, PortId port, std::vector<CopyChange>& changes);
 
   std::map<PortId, PartitionState> partitions_;
-  std::vector<Row> new_rows_;  // Of one port.
+  // Of one port.
+  std::vector<Row> new_rows_;
+  std::vector<conntrack::Key> pinned_keys_;
 };
 
 }  // namespace epochwall::simulator

@@ -10,6 +10,8 @@ constexpr Duration kTransitTime = 50ms;
 // The longest that a switch waits to repeat an announcement, and its request for a sender's lease and verdict.
 constexpr Duration kAnnouncementInterval = 640ms;
 constexpr Duration kLeaseRetryInterval = 100ms;
+// Of a switch whose holders are all silent.
+constexpr Duration kPingInterval = 250ms;
 // Just under a handshake's idle timeout.
 constexpr Duration kSynEntryLifetime = 119s;
 
@@ -82,14 +84,37 @@ void LivenessChecker::ObserveSend(size_t packet, const std::vector<Connection*>&
       [this, packet, alternatives = std::move(alternatives)] { JudgePacket(packet, alternatives); });
 }
 
+bool LivenessChecker::MayHaveLateHolder(PortId port, Interval interval) const {
+  return replicas_.FindAvailableHolders(port, interval) != context_.placements.GetPlacement(port).holders;
+}
+
+// A holder that is down is not awaited. One that fails or returns meanwhile starts the wait again, as does a lost ping.
+bool LivenessChecker::MayAwaitSeveralHolders(const SentPacket& sent, const Connection& connection) const {
+  const Fleet& fleet = context_.fleet;
+  const PortId port = connection.ports[1 - sent.side];
+  const SwitchNode& host = GetHost(connection, 1 - sent.side);
+  const Interval interval{sent.time, context_.world.now()};
+  const SwitchSet unavailable = context_.placements.GetPlacement(port).GetOtherHolders() &
+                                ~replicas_.FindAvailableHolders(port, interval).value_or(0);
+  const auto may_be_awaited = [&](const SwitchNode& holder) {
+    const Interval outage = interval.ExtendStart(kExchangeTime);
+    return unavailable[holder.index()] && !fleet.HasOutageThroughout(outage, holder) &&
+           !fleet.HasOutageThroughout(outage, holder, &host);
+  };
+  return unavailable.count() > 1 &&
+         (std::ranges::any_of(fleet.switches, may_be_awaited) ||
+          !fleet.HasTimeForRetries(interval, kPingInterval, host, GetHost(connection, sent.side)));
+}
+
 void LivenessChecker::JudgePacket(size_t packet, const std::vector<Conditions>& alternatives) {
   const SentPacket& sent = context_.vms.record().sent[packet];
   const auto are_met = [&](const Conditions& conditions) { return AreConditionsMet(sent, conditions); };
   if (!std::ranges::all_of(alternatives, are_met) || !IsRouteCertain(sent, alternatives)) return;
   const Conditions& conditions = alternatives.front();
-  // An open may wait until one holder's failure is noticed, so its conditions must hold until its deadline.
+  // An open may wait until its holders' failure is noticed, so its conditions must hold until its deadline.
   const Duration remaining_time = sent.time + kMaxDeliveryTime - context_.world.now();
-  if (conditions.ends[1 - sent.side].needs_timely_holders && sent.delivered_at == RealTime::max() &&
+  if (conditions.ends[1 - sent.side].awaits_late_holders && sent.delivered_at == RealTime::max() &&
+      MayHaveLateHolder(conditions.connection->ports[1 - sent.side], {sent.time, context_.world.now()}) &&
       !std::ranges::any_of(alternatives, &Conditions::may_wait) && remaining_time > 0s) {
     context_.world.ScheduleAfter(remaining_time, [this, packet, alternatives] { JudgePacket(packet, alternatives); });
     return;
@@ -149,8 +174,10 @@ LivenessChecker::EndCondition LivenessChecker::GetEndCondition(const SentPacket&
                            connection.ends[sent.side].is_retained;
   if (replicas_.GetState(connection.ports[side]).restored_at > sent.time && !uses_header) {
     condition.is_restoring = true;
-    if (!conditions.needs_admission && RetainsConfirmedEntry(connection, side))
+    if (!conditions.needs_admission && RetainsConfirmedEntry(connection, side)) {
       condition.entry_sources = end.confirmed_copies & ~end.inherited_copies;
+      condition.inherited_sources = end.confirmed_copies & end.inherited_copies;
+    }
   }
   // An end may wait to reverse its entry, and its VM's later packets then wait too.
   Openers next_openers = is_tcp ? end.GetHandshakeOpeners() : kBothOpeners;
@@ -174,7 +201,7 @@ LivenessChecker::EndCondition LivenessChecker::GetEndCondition(const SentPacket&
   const bool is_opening =
       is_tcp ? sent.segment.kind == kSynAck
              : !end.HasTableEntry(host) || (!end.copies[host]->is_opener && !end.copies[host]->has_delivered);
-  condition.needs_timely_holders = side != sent.side && is_opening;
+  condition.awaits_late_holders = side != sent.side && is_opening;
   return condition;
 }
 
@@ -250,15 +277,15 @@ bool LivenessChecker::IsEndReady(const SentPacket& sent, const Conditions& condi
   const bool needs_all_holders = condition.needs_all_holders || routes_.MayAwaitPin(sent, side, port);
   // A wait that began after the packet was sent can outlast the interval that is judged here.
   if (needs_all_holders && !conditions.may_wait && sent.delivered_at == RealTime::max()) return false;
-  if (condition.needs_timely_holders && sent.delivered_at == RealTime::max()) {
-    const std::optional<SwitchSet> timely = replicas_.FindAvailableHolders(port, {sent.time, context_.world.now()});
-    if (!timely || (context_.placements.GetPlacement(port).GetOtherHolders() & ~*timely).count() > 1) return false;
-  }
+  if (condition.awaits_late_holders && sent.delivered_at == RealTime::max() && MayAwaitSeveralHolders(sent, connection))
+    return false;
   if (!needs_entry && !needs_all_holders && !condition.needs_two_holders) return true;
   if (!needs_entry && replicas_.AreCommittedHoldersAvailable(port, {sent.time, context_.world.now()})) return true;
   const std::optional<SwitchSet> available = replicas_.FindAvailableHolders(port, {sent.time, context_.world.now()});
-  if (!available || (needs_entry && (*available & condition.entry_sources).none())) return false;
   const PortPlacement& placement = context_.placements.GetPlacement(port);
+  const SwitchSet sources =
+      condition.entry_sources | (available == placement.holders ? condition.inherited_sources : 0);
+  if (!available || (needs_entry && (*available & sources).none())) return false;
   if (*available == placement.holders) return true;
   return !needs_all_holders &&
          (!condition.needs_two_holders || (*available & placement.GetOtherHolders()).count() >= 2);

@@ -5,7 +5,7 @@
 //   live  An allowed connection opens, or is refused by the VM, while both switches are connected.
 //
 // A packet that waits for a restore, a deletion or replication must arrive if the holders that it needs are available.
-// One that opens a connection between hosts needs all of its receiver's holders but one.
+// One that opens a connection between hosts needs none, but may wait until their failure is noticed.
 #pragma once
 
 #include "route_checker.h"
@@ -34,10 +34,11 @@ class LivenessChecker {
  private:
   struct EndCondition {
     bool is_restoring = false;
-    SwitchSet entry_sources;  // While restoring: one of these switches must be the host or answer it.
+    SwitchSet entry_sources;      // While restoring: one of these switches must be the host or answer it.
+    SwitchSet inherited_sources;  // Or one of these, if every holder answers, and so a witness of their deferral.
     bool needs_all_holders = false;
     bool needs_two_holders = false;
-    bool needs_timely_holders = false;  // All but one.
+    bool awaits_late_holders = false;
     bool needs_relay = false;
   };
   // What must hold until the deadline for the packet to be required.
@@ -60,6 +61,8 @@ class LivenessChecker {
 
   // Makes the packet required if its conditions have held until now.
   void JudgePacket(size_t packet, const std::vector<Conditions>& alternatives);
+  bool MayHaveLateHolder(PortId port, Interval interval) const;
+  bool MayAwaitSeveralHolders(const SentPacket& sent, const Connection& connection) const;
   bool IsRouteCertain(const SentPacket& sent, const std::vector<Conditions>& alternatives) const;
   std::optional<Conditions> FindConditions(const SentPacket& sent, const Connection& connection) const;
   std::optional<Conditions> FindTcpConditions(const SentPacket& sent, const Connection& connection) const;

@@ -31,13 +31,13 @@ void RetentionTracker::ScanSwitch(const SwitchNode& node) {
       writers_[port] = {header.binding, header.writer};
     }
   }
-  for (const auto& [connection, side, copy] : scanners_[node.index()].ScanTable(context_, node)) {
+  for (const auto& [connection, side, copy, has_left_pin] : scanners_[node.index()].ScanTable(context_, node)) {
     // One step may delete a table's entry and create another.
     const std::optional<TrackedCopy>& old = connection->ends[side].copies[node.index()];
     if (old && copy && old->IsTable() && (old->id != copy->id || old->is_opener != copy->is_opener)) {
       HandleCopyChange(*connection, side, node.index(), std::nullopt);
     }
-    HandleCopyChange(*connection, side, node.index(), copy);
+    HandleCopyChange(*connection, side, node.index(), copy, has_left_pin);
   }
 }
 
@@ -75,7 +75,7 @@ void RetentionTracker::CheckDelivery(const SentPacket& sent, const Connection& c
 
 void RetentionTracker::HandleWipe(const SwitchNode& node) {
   start_epochs_[node.index()] = 0;
-  for (const auto& [connection, side, copy] : scanners_[node.index()].ScanTable(context_, node)) {
+  for (const auto& [connection, side, copy, has_left_pin] : scanners_[node.index()].ScanTable(context_, node)) {
     connection->ends[side].copies[node.index()].reset();
     UpdateListedCopies(*connection, side);
   }
@@ -108,6 +108,18 @@ bool RetentionTracker::AreOverridesKnown(PortId port, size_t holder) const {
   return false;
 }
 
+// A later SYN-ACK on the tuple overrides the copy before it creates an entry, whatever its orientation and remote port.
+bool RetentionTracker::MayBeOverridden(const Connection& connection, Side side, const PortPlacement& placement,
+                                       size_t holder) const {
+  if (!placement.deferred_holders[holder] || connection.protocol != Protocol::kTcp) return false;
+  const RealTime earliest_time =
+      std::max(connection.ends[side].retained_since,
+               context_.placements.GetCommitTime(placement.deferred_since[holder]) - kMaxHoldTime);
+  return std::ranges::any_of(
+      context_.ledger.ListConnections(connection.flow, side, connection.ports[side]),
+      [&](const Connection* other) { return std::ranges::max(other->ends[side].syn_ack_seen_at) > earliest_time; });
+}
+
 void RetentionTracker::UpdatePortCopies(PortId port) {
   for (auto& [key, connection] : context_.ledger.connections()) {
     for (const Side side : kSides) {
@@ -135,6 +147,7 @@ SwitchSet RetentionTracker::HandlePlacementChange(PortId port, const PortPlaceme
       for (size_t holder = 0; holder < kSwitchCount && connection.protocol == Protocol::kTcp; ++holder) {
         if (placement.deferred_holders[holder] && (placement.host == holder || !AreOverridesKnown(port, holder)))
           previous_copies.reset(holder);
+        if (MayBeOverridden(connection, side, previous, holder)) previous_copies.reset(holder);
       }
       const bool must_remain = (previous_copies & responsive).any();
       UpdateListedCopies(connection, side);
@@ -149,8 +162,8 @@ SwitchSet RetentionTracker::HandlePlacementChange(PortId port, const PortPlaceme
   return abandoned_holders;
 }
 
-void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_t host,
-                                        const std::optional<Copy>& copy) {
+void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_t host, const std::optional<Copy>& copy,
+                                        bool has_left_pin) {
   const RealTime now = context_.world.now();
   if (context_.world.is_tracing()) {
     context_.world.Trace("flow {} side {} port {} to {}: switch-{} has {}", connection.flow, side,
@@ -164,11 +177,9 @@ void RetentionTracker::HandleCopyChange(Connection& connection, Side side, size_
     const bool was_table = tracked->IsTable();
     const Openers opposite = GetOpener(tracked->is_opener ? 1 - side : side);
     const Openers established = context_.vms.GetEstablishedOpeners(connection.flow, connection.ports);
-    // A SYN-ACK of either orientation overrides a deferred holder's copy before it creates an entry.
-    const PortPlacement& placement = context_.placements.GetPlacement(connection.ports[side]);
-    const bool is_overridden = placement.deferred_holders[host] && connection.protocol == Protocol::kTcp &&
-                               std::ranges::max(end.syn_ack_seen_at) >
-                                   context_.placements.GetCommitTime(placement.deferred_since[host]) - kMaxHoldTime;
+    const bool is_overridden =
+        has_left_pin &&
+        MayBeOverridden(connection, side, context_.placements.GetPlacement(connection.ports[side]), host);
     const bool is_replaced =
         is_overridden || ((end.GetHandshakeOpeners() & opposite) != 0 && established != (kBothOpeners ^ opposite));
     // A previous host that is unaware of a migration cannot know that a later handshake has superseded the one it got.

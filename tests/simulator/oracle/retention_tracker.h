@@ -29,7 +29,8 @@ class RetentionTracker {
   SwitchSet HandlePlacementChange(PortId port, const PortPlacement& previous);
 
  private:
-  void HandleCopyChange(Connection& connection, Side side, size_t host, const std::optional<Copy>& copy);
+  void HandleCopyChange(Connection& connection, Side side, size_t host, const std::optional<Copy>& copy,
+                        bool has_left_pin = false);
   void RecordEntry(Connection& connection, Side side, size_t host, bool is_restored);
   void CheckDeletion(const Connection& connection, Side side, size_t host) const;
   void CheckInvariant(const Connection& connection, Side side) const;
@@ -37,6 +38,7 @@ class RetentionTracker {
   void UpdatePortCopies(PortId port);
   // Whether the port's table can tell which of the deferred holder's TCP entries are outdated.
   bool AreOverridesKnown(PortId port, size_t holder) const;
+  bool MayBeOverridden(const Connection& connection, Side side, const PortPlacement& placement, size_t holder) const;
   // Of the table of the port's current binding, or 0.
   uint64_t GetWriter(PortId port) const;
   void UpdateDatagramFlow(Connection& connection);

@@ -78,8 +78,10 @@ A stalled restore keeps its 2 s: it may last 10 minutes, and its datagrams would
 | that, with the CPU clock also outside backlogs; with plans up to 1 s apart | 3; 4 | 4.2 s; 5.2 s | 5.9 s; 6.4 s |
 | a later build that logged its drops | 1, 61 | 4.9 s, 9.0 s | 6.4 s, 10.3 s |
 | d3497ef0 | 743, 8, 10 | 10.0, 6.8, 7.3 s | 10.6, 8.0, 9.2 s |
+| 7f8a9b95 | 3, 2 | 4.2, 3.1 s | not read |
+| that, with input owed only 30% of the background work's time | 2, 34,183 | 4.1, 17.4 s | not read; 33.5 s |
 
-The four runs that lost over 700 had timeouts of held packets, and one an overflow. Three of them ran beside a profiler or another workload, but why they differ so much was not traced. The two variations gained nothing, and were dropped.
+The five runs that lost over 700 had timeouts of held packets, and two an overflow. Three of them ran beside a profiler or another workload, but why they differ so much was not traced. The three variations gained nothing, and were dropped.
 
 So the workload does not pass three times of three there. In the other runs no queue overflowed and nothing timed out. The log of drops shows two causes, in both of which a delay changed the right verdict:
 

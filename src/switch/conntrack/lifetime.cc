@@ -8,15 +8,28 @@ constexpr unsigned kBothFinsAcked = TcpState::kLocalFinAcked | TcpState::kRemote
 
 bool HasTcpState(const Entry& entry) { return entry.IsTcp() && !entry.IsSynEntry(); }
 
+bool IsEstablished(const Entry& entry) {
+  return entry.HasAny(Entry::kEstablished) && !(HasTcpState(entry) && entry.tcp.HasAny(TcpState::kCopiedOpening));
+}
+
+void MarkEstablished(Entry& entry) {
+  entry.flags |= Entry::kEstablished;
+  entry.tcp.flags &= ~TcpState::kCopiedOpening;
+}
+
 unsigned GetResetFlag(Sender sender) {
   return sender == Sender::kLocal ? TcpState::kLocalReset : TcpState::kRemoteReset;
 }
 
+// A closed socket answers data that crosses its FIN with a RST whose number is that segment's acknowledgement, which
+// lags. A receiver accepts the FIN's own number, and answers an earlier one with an ACK, which gets an exact RST.
 void TrackReset(Entry& entry, Sender sender, uint32_t sequence) {
-  const bool is_in_sequence =
-      sender == Sender::kLocal
-          ? entry.tcp.local_sequence != 0 && sequence == entry.tcp.local_sequence
-          : entry.tcp.HasAny(TcpState::kRemoteSequenceVerified) && sequence == entry.tcp.remote_sequence;
+  const TcpState& tcp = entry.tcp;
+  const bool is_in_sequence = sender == Sender::kLocal
+                                  ? tcp.local_sequence != 0 && tcp.local_sequence - sequence <=
+                                                                   (tcp.HasAny(TcpState::kLocalFin) ? kMaxLagBytes : 0)
+                                  : tcp.HasAny(TcpState::kRemoteSequenceVerified) &&
+                                        tcp.remote_sequence - sequence <= (tcp.HasAny(TcpState::kRemoteFin) ? 1U : 0U);
   entry.tcp.flags |= GetResetFlag(sender) | (is_in_sequence ? TcpState::kResetInSequence : 0);
 }
 
@@ -24,14 +37,14 @@ void TrackReset(Entry& entry, Sender sender, uint32_t sequence) {
 // later segments undo.
 void TrackSynAck(Entry& entry, Sender sender, const packet::IpPacket& syn_ack) {
   if (IsClosed(entry) || entry.tcp.HasAll(kBothFins) || (sender == Sender::kLocal && entry.tcp.HasAny(kBothFins))) {
-    entry.tcp.flags = (entry.tcp.flags & ~kCloseFlags) | TcpState::kLocalReset | TcpState::kRemoteReset;
+    entry.tcp.flags = (entry.tcp.flags & ~kCloseFlags) | kCopiedClose;
   }
   if (sender == Sender::kRemote || syn_ack.tcp_acknowledgement != entry.tcp.remote_sequence) {
     entry.tcp.flags &= ~TcpState::kRemoteSequenceVerified;
   }
   if (sender == Sender::kLocal) entry.tcp.local_sequence = syn_ack.tcp_sequence + 1;
   // The opener's SYN-ACK completes a simultaneous open.
-  if (entry.IsInitiator() == (sender == Sender::kLocal)) entry.flags |= Entry::kEstablished;
+  if (entry.IsInitiator() == (sender == Sender::kLocal)) MarkEstablished(entry);
 }
 
 // No later fragment shows its TCP header, so the local VM's next number within a datagram's length is the FIN's end.
@@ -52,7 +65,11 @@ void TrackSentSegment(Entry& entry, const packet::IpPacket& segment) {
     entry.tcp.flags =
         (entry.tcp.flags & ~(TcpState::kLocalFin | TcpState::kLocalFinAcked)) | (is_fin ? TcpState::kLocalFin : 0);
     entry.tcp.SetFlags(TcpState::kFragmentedLocalFin, is_fin && segment.fragment == packet::FragmentKind::kFirst);
-    if (is_fin || !IsProbe(entry, segment)) entry.tcp.local_sequence = end;
+    if (is_fin) {
+      entry.tcp.local_sequence = end;
+    } else {
+      TrackSentData(entry, end);
+    }
   }
   if ((segment.tcp_flags & packet::kTcpAck) == 0) return;
   ExtendFragmentedFin(entry, TcpState::kFragmentedRemoteFin, entry.tcp.remote_sequence, segment.tcp_acknowledgement);
@@ -89,33 +106,36 @@ bool IsClosed(const Entry& entry) {
   return HasTcpState(entry) && (entry.tcp.HasAny(TcpState::kResetInSequence) || entry.tcp.HasAll(kBothFinsAcked));
 }
 
-bool IsLongLived(const Entry& entry) { return entry.IsTcp() && entry.HasAny(Entry::kEstablished) && !IsClosed(entry); }
+bool MayBeClosed(const Entry& entry) {
+  return IsClosed(entry) || (HasTcpState(entry) && entry.tcp.HasAll(kCopiedClose));
+}
+
+bool IsLongLived(const Entry& entry) { return entry.IsTcp() && IsEstablished(entry) && !IsClosed(entry); }
 
 uint32_t GetTimeoutSeconds(const Entry& entry) {
   if (entry.HasAny(Entry::kBlocked)) return IsLongLived(entry) ? kBlockedTcpTimeoutSeconds : kBlockedTimeoutSeconds;
-  const bool is_established = entry.HasAny(Entry::kEstablished);
+  const bool is_established = IsEstablished(entry);
   const uint8_t protocol = entry.GetProtocol();
   if (protocol == IPPROTO_ICMP || protocol == IPPROTO_ICMPV6) return kIcmpTimeoutSeconds;
   if (protocol != IPPROTO_TCP) return is_established ? kRepliedTimeoutSeconds : kUnrepliedTimeoutSeconds;
   if (IsClosed(entry)) return kTcpClosedTimeoutSeconds;
   // A restored close, which would hold a SNAT port for hours. It is current, because every external handshake is
   // replicated before it completes.
-  if (entry.IsExternal() && HasTcpState(entry) && entry.tcp.HasAll(TcpState::kLocalReset | TcpState::kRemoteReset))
-    return kTcpClosedTimeoutSeconds;
+  if (entry.IsExternal() && MayBeClosed(entry)) return kTcpClosedTimeoutSeconds;
   if (!is_established) return kTcpHandshakeTimeoutSeconds;
   const bool may_be_closed = entry.tcp.HasAny(kResetFlags) || entry.tcp.HasAll(kBothFins);
   return may_be_closed ? kTcpUnconfirmedCloseTimeoutSeconds : kTcpEstablishedTimeoutSeconds;
 }
 
 std::string_view GetStateName(const Entry& entry) {
-  if (IsClosed(entry)) return "closed";
+  if (MayBeClosed(entry)) return "closed";
   if (HasTcpState(entry) && entry.tcp.HasAny(kBothFins | kResetFlags)) return "closing";
-  return entry.HasAny(Entry::kEstablished) ? "established" : "opening";
+  return IsEstablished(entry) ? "established" : "opening";
 }
 
 void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack) {
-  if (IsClosed(entry)) entry.flags &= ~Entry::kEstablished;
-  entry.tcp.flags &= ~kCloseFlags;
+  if (IsClosed(entry) || entry.tcp.HasAny(TcpState::kCopiedOpening)) entry.flags &= ~Entry::kEstablished;
+  entry.tcp.flags &= ~kTransientFlags;
   if (sender == Sender::kLocal) {
     entry.tcp.local_sequence = syn_ack.tcp_sequence + 1;
     SetExpectedSequence(entry, syn_ack.tcp_acknowledgement);
@@ -132,12 +152,13 @@ bool RepeatsOpeningSyn(const Entry& entry, const packet::IpPacket& syn_ack) {
 }
 
 void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& segment) {
+  entry.tcp.flags &= ~TcpState::kUnusedCopy;
   if ((segment.tcp_flags & packet::kTcpRst) != 0) return TrackReset(entry, sender, segment.tcp_sequence);
   if (segment.IsSynAck()) return TrackSynAck(entry, sender, segment);
   if ((segment.tcp_flags & packet::kTcpSyn) != 0) return;
   // Only its own sender can show that a RST was stray: the other VM's segment may have crossed it.
   if (entry.tcp.HasAny(GetResetFlag(sender))) entry.tcp.flags &= ~(GetResetFlag(sender) | TcpState::kResetInSequence);
-  entry.flags |= Entry::kEstablished;
+  MarkEstablished(entry);
   sender == Sender::kLocal ? TrackSentSegment(entry, segment) : TrackReceivedSegment(entry, segment);
 }
 

@@ -35,8 +35,16 @@ enum class Sender : uint8_t { kLocal, kRemote };
 inline constexpr unsigned kResetFlags = TcpState::kLocalReset | TcpState::kRemoteReset | TcpState::kResetInSequence;
 inline constexpr unsigned kCloseFlags =
     kResetFlags | TcpState::kLocalFin | TcpState::kRemoteFin | TcpState::kLocalFinAcked | TcpState::kRemoteFinAcked;
+// A close that a later segment of either VM undoes, such as a copy's.
+inline constexpr unsigned kCopiedClose = TcpState::kLocalReset | TcpState::kRemoteReset;
+// With any of these, even a plain ACK may change the state.
+inline constexpr unsigned kTransientFlags = kCloseFlags | TcpState::kUnusedCopy | TcpState::kCopiedOpening;
+// How far a retransmission or an acknowledgement may be behind the highest sequence number.
+inline constexpr uint32_t kMaxLagBytes = 16 << 20;
 
 bool IsClosed(const Entry& entry);
+// IsClosed, or kCopiedClose. No such connection counts as live, but the latter may keep a longer timeout.
+bool MayBeClosed(const Entry& entry);
 // An established TCP connection, which may be idle for days.
 bool IsLongLived(const Entry& entry);
 uint32_t GetTimeoutSeconds(const Entry& entry);
@@ -58,14 +66,14 @@ inline void SetExpectedSequence(Entry& entry, uint32_t sequence) {
   entry.tcp.flags |= TcpState::kRemoteSequenceVerified;
 }
 
-// A keepalive or window probe has no data, and the number before the next.
-inline bool IsProbe(const Entry& entry, const packet::IpPacket& segment) {
-  return segment.tcp_sequence + 1 == entry.tcp.local_sequence && segment.GetPayloadSize() == 0;
+// A retransmission, a keepalive and a window probe end before the local VM's next number.
+inline void TrackSentData(Entry& entry, uint32_t data_end) {
+  if (entry.tcp.local_sequence - data_end > kMaxLagBytes || entry.tcp.local_sequence == 0)
+    entry.tcp.local_sequence = data_end;
 }
 
 // The local VM's acknowledgement may lag behind data that was delivered in sequence.
 inline void TrackAcknowledgement(Entry& entry, uint32_t acknowledgement) {
-  constexpr uint32_t kMaxLagBytes = 16 << 20;
   if (!entry.tcp.HasAny(TcpState::kRemoteSequenceVerified) ||
       entry.tcp.remote_sequence - acknowledgement > kMaxLagBytes) {
     SetExpectedSequence(entry, acknowledgement);
@@ -94,10 +102,10 @@ inline bool TrackPacket(Entry& entry, Sender sender, const packet::IpPacket& pac
   }
   if (packet.fragment == packet::FragmentKind::kLater) return false;
   constexpr unsigned kControlFlags = packet::kTcpSyn | packet::kTcpFin | packet::kTcpRst | packet::kTcpAck;
-  if (entry.HasAny(Entry::kEstablished) && !entry.tcp.HasAny(kCloseFlags) &&
+  if (entry.HasAny(Entry::kEstablished) && !entry.tcp.HasAny(kTransientFlags) &&
       (packet.tcp_flags & kControlFlags) == packet::kTcpAck) [[likely]] {
     if (sender == Sender::kLocal) {
-      if (!IsProbe(entry, packet)) entry.tcp.local_sequence = GetDataEnd(packet);
+      TrackSentData(entry, GetDataEnd(packet));
       TrackAcknowledgement(entry, packet.tcp_acknowledgement);
     } else {
       TrackReceivedData(entry, packet);

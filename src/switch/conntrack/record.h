@@ -15,6 +15,17 @@ void WriteKey(packet::Writer& writer, const Key& key);
 // without a connection or on a datagram flow that the local port opened.
 enum class RecordFormat : uint8_t { kPrevious, kCurrent };
 
+// What pushes omit, because they would have to be repeated for most connections. A migrated port's previous host keeps
+// its table as a replica, so only its read answers have this.
+enum class TcpPhase : uint8_t {
+  kUnknown,
+  kOpening,
+  kOpen,
+  kLocalFin,  // Record::remote_sequence is the end of that FIN, in both cases.
+  kRemoteFin,
+  kUnconfirmedClose,
+};
+
 struct Record {
   static constexpr size_t kMaxSize = 42 + sizeof(Ipv6Words);
   enum Flag : uint8_t {
@@ -29,6 +40,8 @@ struct Record {
   static uint8_t MakeFlags(bool is_initiator, bool is_confirmed, bool is_closed);
   // `slot` holds a connection or a tombstone.
   static Record FromTable(const Table& table, Slot slot);
+  // The same with `tcp_phase`, for a read answer.
+  static Record FromReplica(const Table& table, Slot slot);
   static Record Read(packet::Reader& reader);
   void Write(packet::Writer& writer, RecordFormat format) const;
   bool Has(Flag flag) const { return (flags & flag) != 0; }
@@ -42,6 +55,7 @@ struct Record {
   uint32_t remote_sequence = 0;  // TcpState's.
   std::optional<Handshake> handshake;
   uint16_t public_l4_port = 0;  // Only IPv4 has one, so it adds nothing to kMaxSize.
+  TcpPhase tcp_phase = TcpPhase::kUnknown;
 };
 
 // Writes the record of the connection or tombstone in `slot`. If another entry has the key's pin, its record comes

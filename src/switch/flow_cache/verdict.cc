@@ -22,7 +22,7 @@ Entry* FindOpenEntry(Core& core, LocalPort& port, const packet::Tuple& tuple) {
   if (slot == conntrack::kNoSlot) return nullptr;
   Entry& entry = table.GetEntry(slot);
   const bool is_open =
-      !entry.IsTcp() || (entry.HasAny(Entry::kEstablished) && !entry.tcp.HasAny(conntrack::kCloseFlags));
+      !entry.IsTcp() || (entry.HasAny(Entry::kEstablished) && !entry.tcp.HasAny(conntrack::kTransientFlags));
   return is_open ? &entry : nullptr;
 }
 
@@ -116,7 +116,7 @@ void RecordTcpNumbers(const datapath::Datapath& datapath, const FlowKey& key, ui
     LocalPort* const port = shard.core.ports.Find(GetPort(key));
     Entry* const entry = port != nullptr ? FindOpenEntry(shard.core, *port, GetLocalTuple(key)) : nullptr;
     if (entry == nullptr) return;
-    entry->tcp.local_sequence = sequence_end;
+    conntrack::TrackSentData(*entry, sequence_end);
     conntrack::TrackAcknowledgement(*entry, acknowledgement);
   });
 }

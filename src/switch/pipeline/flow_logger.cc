@@ -80,7 +80,7 @@ void FlowLogger::PutCounters(const LocalPort& port, Slot slot, const FlowCounter
 FlowCounters* FlowLogger::FindOrAdoptCounters(const LocalPort& port, Slot slot) {
   if (FlowCounters* const counters = table_.FindCounters(slot)) return counters;
   const Entry& entry = table_.GetEntry(slot);
-  if (!entry.IsConnection() || !IsLoggingEnd(entry) || conntrack::IsClosed(entry)) return nullptr;
+  if (!entry.IsConnection() || !IsLoggingEnd(entry) || conntrack::MayBeClosed(entry)) return nullptr;
   FlowCounters counters{.start_unix_ns = GetUnixNanoseconds(),
                         .last_unix_ns = GetUnixNanoseconds(),
                         .events = SelectEvents(port, entry.remote_port)};

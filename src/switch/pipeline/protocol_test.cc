@@ -51,6 +51,73 @@ TEST_P(TcpTest, ResetInSequenceFreesBothEntries) {
   EXPECT_EQ(CountEntries(), 0);
 }
 
+TEST_P(TcpTest, ResetAfterARetransmissionFreesBothEntries) {
+  Handshake();
+  for (const uint32_t sequence : {101, 111, 101}) {
+    ASSERT_TRUE(Passes(client, server,
+                       client.BuildTo(server).BuildTcp({kClientPort, kServerPort, kTcpAck, sequence, 501}, Bytes(10))));
+  }
+  ASSERT_TRUE(SendToClient(kTcpAck, 501, 121) && SendToServer(kTcpRst, 121, 0));
+  fleet.Run(45s);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
+TEST_P(TcpTest, ResetOfDataThatCrossesAFinFreesBothEntries) {
+  Handshake();
+  ASSERT_TRUE(SendToServer(kTcpFin | kTcpAck, 101, 501) && SendToClient(kTcpAck, 501, 101) &&
+              SendToServer(kTcpRst, 101, 0));
+  fleet.Run(45s);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
+TEST_P(TcpTest, HalfClosedConnectionEndsAfterAMigration) {
+  for (Vm* const vm : {&client, &server}) {
+    Handshake();
+    fleet.Run(200ms);
+    ASSERT_TRUE(SendToServer(kTcpFin | kTcpAck, 101, 501) && SendToClient(kTcpAck, 501, 102));
+    Migrate(*vm, 2);
+    fleet.Run(150s);
+    ASSERT_TRUE(SendToClient(kTcpFin | kTcpAck, 501, 102) && SendToServer(kTcpAck, 102, 502));
+    fleet.Run(45s);
+    EXPECT_EQ(CountEntries(), 0);
+  }
+}
+
+TEST_P(TcpTest, UnfinishedHandshakeExpiresAfterAMigration) {
+  ASSERT_TRUE(SendToServer(kTcpSyn, 100, 0) && SendToClient(kTcpSynAck, 500, 101));
+  fleet.Run(200ms);
+  Migrate(server, 2);
+  fleet.Run(140s);
+  EXPECT_EQ(CountEntries(), 0);
+}
+
+TEST_P(TcpTest, HandshakeThatEndsAfterAMigrationStaysEstablished) {
+  ASSERT_TRUE(SendToServer(kTcpSyn, 100, 0) && SendToClient(kTcpSynAck, 500, 101));
+  fleet.Run(200ms);
+  // The previous host keeps its unfinished handshake.
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kPush; });
+  Migrate(server, 2);
+  fleet.Run(200ms);
+  ASSERT_TRUE(SendToServer(kTcpAck, 101, 501));
+  WipeAndStart({2});
+  CutTunnels({});
+  fleet.Run(140s);
+  EXPECT_EQ(CountEntries(), 2);
+}
+
+TEST_P(TcpTest, ClosedConnectionStaysClosedAfterAMigration) {
+  Handshake();
+  ASSERT_TRUE(SendToServer(kTcpRst, 101, 0));
+  fleet.Run(200ms);
+  Migrate(client, 2);
+  fleet.Run(200ms);
+  const conntrack::Table& table = fleet.GetDatapath(client.host_index).GetTable();
+  std::vector<std::string_view> states;
+  table.Scan(*table.FindPartition(PortId{client.port}), 0, SIZE_MAX,
+             [&](Slot slot) { return !states.emplace_back(conntrack::GetStateName(table.GetEntry(slot))).empty(); });
+  EXPECT_EQ(states, std::vector<std::string_view>{"closed"});
+}
+
 TEST_P(TcpTest, ResetReachesTheOwnerThatSentTheChallengeAck) {
   Handshake();
   proto::Change disabled_owner = std::exchange(server, {9, 2, server.address}).PutPort();

@@ -337,7 +337,7 @@ bool Holder::WriteRecord(MessageWriter& message, Slot slot) const {
   // Release 0.3.0 restores every record that it reads as a connection, even a deleted one.
   if (format == conntrack::RecordFormat::kPrevious ? !entry.IsConnection() : !entry.IsConnectionOrPin()) return true;
   if (!message.HasRoom(Record::kMaxSize)) return false;
-  Record::FromTable(context_.table, slot).Write(message, format);
+  Record::FromReplica(context_.table, slot).Write(message, format);
   return true;
 }
 

@@ -79,8 +79,12 @@ bool IsRoutedOutside(const ReceiverQuery& query) {
 }
 
 bool IsCarried(const Scope& tenant, const Assignment& assignment) {
-  if (!assignment.IsBlock()) return !assignment.is_suspended;
-  return !tenant.route_table().SuspendsSnat(assignment.public_address, assignment.network, assignment.private_address);
+  const RouteTable& routes = tenant.route_table();
+  const IpAddress& address = assignment.private_address;
+  if (assignment.IsBlock()) return !routes.SuspendsSnat(assignment.public_address, assignment.network, address);
+  // A router with thousands of floating IPs is disabled before `is_suspended` is set in all of them.
+  return !assignment.is_suspended && (routes.GetDisabledRouteLength(assignment.network, address, address) < 0 ||
+                                      routes.FindAttachedInterface(assignment.network, address) != nullptr);
 }
 
 const Assignment* FindOutboundAssignment(const ReceiverQuery& query) {

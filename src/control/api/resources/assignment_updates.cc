@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <set>
 
 #include "control/api/request/operation_result.h"
@@ -63,6 +64,39 @@ bool RequestsBlocks(const Resource& old_router, const Resource& router, const st
          });
 }
 
+// Switches suspend a floating IP by themselves if all interfaces of its subnet are disabled. That does not suffice if
+// one is enabled, but leads to another external network or to none.
+bool DoRoutersShowSuspensions(const View& view, uint64_t project) {
+  std::map<std::string, std::set<uint64_t>> enabled_networks;  // External ones, or 0, by subnet.
+  std::vector<std::pair<std::string, uint64_t>> disabled_networks;
+  for (const uint64_t number : view.GetIndex().List(Index::kProject, Resource::kRouter, project)) {
+    const Resource router = view.GetStore().GetResource(number);
+    const uint64_t network = router.router().external_network().number();
+    for (const RouterInterface& interface : router.router().interfaces()) {
+      if (IsInterfaceUp(router, interface)) {
+        enabled_networks[interface.subnet_id()].insert(network);
+      } else if (network != 0) {
+        disabled_networks.emplace_back(interface.subnet_id(), network);
+      }
+    }
+  }
+  return std::ranges::all_of(disabled_networks, [&](const auto& entry) {
+    const std::set<uint64_t>& networks = enabled_networks[entry.first];
+    return networks.empty() || networks.contains(entry.second);
+  });
+}
+
+void UpdateFloatingIps(Edit& edit, uint64_t project, std::vector<Resource>& routers) {
+  std::optional<bool> can_defer;
+  for (const uint64_t number : edit.GetIndex().List(Index::kProject, Resource::kFloatingIp, project)) {
+    if (!can_defer && IsStepFull(edit))
+      can_defer = CanSuspendAssignments(edit) && DoRoutersShowSuspensions(edit, project);
+    if (can_defer == true) return SetPendingAssignments(edit, {project});
+    if (Resource floating_ip = edit.GetStore().GetResource(number); UpdateFloatingIpRouter(edit, routers, floating_ip))
+      edit.Put(floating_ip);
+  }
+}
+
 void UpdatePorts(Edit& edit, uint64_t project, const std::vector<uint64_t>& numbers, OnExhaustion on_exhaustion) {
   SnatBlockUpdater updater(edit, project, on_exhaustion);
   for (const uint64_t number : numbers) {
@@ -82,17 +116,17 @@ void UpdatePorts(Edit& edit, uint64_t project, const std::vector<uint64_t>& numb
 
 void UpdateAssignmentsOfRouter(Edit& edit, const Resource& old_router, Resource& router) {
   const std::set<std::string> subnet_ids = ListChangedSubnets(old_router, router);
-  if (subnet_ids.empty() && router.router().released_snat_addresses().empty() &&
+  const uint64_t project = router.project().number();
+  // While steps are pending, an interface of any router may reveal a floating IP that they have yet to suspend.
+  const bool has_pending_steps =
+      router.router().interfaces_size() > 0 && FindPendingAssignments(edit.GetStore(), project);
+  if (subnet_ids.empty() && !has_pending_steps && router.router().released_snat_addresses().empty() &&
       router.router().added_snat_address_count() == old_router.router().added_snat_address_count())
     return;
   CheckFloatingIpsOfRouter(edit, router);
   edit.Put(router);
-  const uint64_t project = router.project().number();
   std::vector<Resource> routers = ListGatewayRouters(edit, project);
-  for (const uint64_t number : edit.GetIndex().List(Index::kProject, Resource::kFloatingIp, project)) {
-    if (Resource floating_ip = edit.GetStore().GetResource(number); UpdateFloatingIpRouter(edit, routers, floating_ip))
-      edit.Put(floating_ip);
-  }
+  UpdateFloatingIps(edit, project, routers);
   std::vector<uint64_t> ports = ListPortsOfReleasedAddresses(edit, router);
   for (const std::string& id : subnet_ids) {
     Resource subnet = edit.Get(Resource::kSubnet, id);

@@ -153,6 +153,41 @@ TEST_F(AssignmentUpdatesTest, LargeRouterChangesItsPortsInSteps) {
   Call(admin_, allocation);
 }
 
+TEST_F(AssignmentUpdatesTest, RouterWithLargeFloatingIpsIsDisabledAtOnceAndWritesThemInSteps) {
+  constexpr size_t kFloatingIpCount = 400;
+  Call(admin_, FormatCreate("subnet", R"("network_id": "$11", "cidr": "198.18.0.0/16")"));
+  for (const char* quota : {"floatingip", "public_address"}) SetQuota(quota, -1);
+  Create("network", R"("id": "$41")");
+  Create("subnet", R"("id": "$42", "network_id": "$41", "cidr": "10.1.0.0/16")");
+  Call(FormatGateway("$8", R"("enable_snat": false)"));
+  Call(FormatInterfaceAction("add", "$8", "$42"));
+  json::array tags;  // They make the floating IPs too large for one record.
+  for (int index = 0; index < 50; ++index) tags.emplace_back(std::to_string(index) + std::string(250, 't'));
+  for (size_t index = 0; index < kFloatingIpCount; ++index) {
+    const json::value port_id = Call(FormatCreate("port", R"("network_id": "$41")")).at("port").at("id");
+    Create("floatingip", fmt::format(R"("floating_network_id": "$11", "port_id": {}, "tags": {})",
+                                     json::serialize(port_id), json::serialize(tags)));
+  }
+  const auto count_active = [&] {
+    return Call("GET /v2.0/floatingips?status=ACTIVE&fields=id").at("floatingips").as_array().size();
+  };
+  const size_t other_count = CountCarriedAssignments() - kFloatingIpCount;
+
+  Call(FormatAdminState("router", "$8", false));
+  EXPECT_EQ(CountCarriedAssignments(), other_count);
+  Create("router", R"("id": "$43")");
+  Create("port", R"("id": "$44", "network_id": "$41")");
+  Send(R"(PUT /v2.0/routers/$43/add_router_interface {"port_id": "$44"})");  // It may get 413 until the steps have run.
+  EXPECT_EQ(CountCarriedAssignments(), other_count);
+  EXPECT_GT(catalog_.RunAssignmentSteps(), 0);
+  EXPECT_EQ(count_active(), 0);
+
+  Call(FormatAdminState("router", "$8", true));
+  catalog_.RunAssignmentSteps();
+  EXPECT_EQ(CountCarriedAssignments(), other_count + kFloatingIpCount);
+  EXPECT_EQ(count_active(), kFloatingIpCount);
+}
+
 TEST_F(AssignmentUpdatesTest, LargeRouterIsDeletedInSteps) {
   CreateLargePorts();
   Call(FormatInterfaceAction("add", "$9", "$42"));

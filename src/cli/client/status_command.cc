@@ -135,6 +135,10 @@ class StatusReport {
       if (!can_query_switches_) return;
       switches_ = client.GetOnce(active_endpoint_index_, "/v1/status");
       hosts_ = client.GetOnce(active_endpoint_index_, "/v1/hosts").at("hosts");
+      // A controller of 0.3.0 has neither zones nor gateways.
+      if (std::ranges::any_of(hosts_.as_array(),
+                              [](const json::value& host) { return host.as_object().contains("zone"); }))
+        gateways_ = client.GetOnce(active_endpoint_index_, "/v1/gateways").at("gateways").as_array();
     } catch (const CommandError& error) {
       AddProblem("cluster", "control_plane", fmt::format("the switches cannot be asked: {}", error.what()));
     }
@@ -152,7 +156,7 @@ class StatusReport {
     for (const cluster::Node* node : directory ? directory->GetNodes() : cluster::NodeList()) {
       if (cluster::IsControlPlaneNode(*node) && !node->zone().empty()) control_plane.zones[node->name()] = node->zone();
     }
-    zones_ = AssessZones(hosts_.as_array(), control_plane);
+    zones_ = AssessZones(hosts_.as_array(), gateways_, control_plane);
   }
 
   // After a disaster recovery or an upgrade from 0.3.0. Until `up`, the holders are chosen without those labels.
@@ -276,6 +280,7 @@ class StatusReport {
   bool can_query_switches_ = false;
   json::value switches_;
   json::value hosts_;
+  json::array gateways_;
   json::object zones_;
 };
 

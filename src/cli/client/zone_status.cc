@@ -79,11 +79,19 @@ class ZoneAssessment {
 
 }  // namespace
 
-json::object AssessZones(const json::array& hosts, const ControlPlaneState& control_plane) {
+json::object AssessZones(const json::array& hosts, const json::array& gateways,
+                         const ControlPlaneState& control_plane) {
   const auto& [controllers, etcd_members, relays, node_zones] = control_plane;
   std::set<std::string> names;
   for (const json::value& host : hosts) names.insert(GetText(host, "zone"));
   for (const auto& [node, zone] : node_zones) names.insert(zone);
+  std::map<std::string, bool> reachable_gateways;
+  std::map<std::string, std::string> gateway_zones;
+  for (const json::value& gateway : gateways) {
+    const std::string host_id = GetText(gateway, "host_id");
+    reachable_gateways[host_id] = gateway.at("reachable").as_bool();
+    if (const std::string zone = GetText(gateway, "zone"); !zone.empty()) names.insert(gateway_zones[host_id] = zone);
+  }
   names.erase("");
   json::object zones;
   for (const std::string& name : names) {
@@ -92,6 +100,7 @@ json::object AssessZones(const json::array& hosts, const ControlPlaneState& cont
     assessment.CheckRole("relays", relays, relays.size() / 2 + 1, node_zones);
     assessment.CheckRole("controllers", controllers, 1, node_zones);
     assessment.CheckRole("etcd", etcd_members, etcd_members.size() / 2 + 1, node_zones);
+    if (!gateways.empty()) assessment.CheckRole("gateways", reachable_gateways, 1, gateway_zones);
     zones[name] = assessment.Render();
   }
   return zones;

@@ -15,9 +15,10 @@ struct ControlPlaneState {
   std::map<std::string, std::string> zones;  // By node name. Only a cluster directory has them.
 };
 
-// `hosts` is the list of GET /v1/hosts. Returns {ZONE: {"host_count", "survivable", "reasons"}}, where `survivable` is
-// null if it depends on control-plane nodes whose zone is unknown.
-boost::json::object AssessZones(const boost::json::array& hosts, const ControlPlaneState& control_plane);
+// `hosts` and `gateways` are the lists of GET /v1/hosts and /v1/gateways. Returns {ZONE: {"host_count", "survivable",
+// "reasons"}}, where `survivable` is null if it depends on control-plane nodes whose zone is unknown.
+boost::json::object AssessZones(const boost::json::array& hosts, const boost::json::array& gateways,
+                                const ControlPlaneState& control_plane);
 void PrintZones(const boost::json::object& zones);
 
 }  // namespace epochwall::client

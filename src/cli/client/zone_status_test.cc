@@ -30,10 +30,11 @@ class ZoneStatusTest : public ::testing::Test {
 
   void ExpectFirstZone(const json::value& is_survivable, const json::array& reasons = {}) {
     const json::object expected{{"host_count", 2}, {"survivable", is_survivable}, {"reasons", reasons}};
-    EXPECT_EQ(AssessZones(hosts, control_plane).at("zone-0"), expected);
+    EXPECT_EQ(AssessZones(hosts, gateways, control_plane).at("zone-0"), expected);
   }
 
   json::array hosts;
+  json::array gateways;
   ControlPlaneState control_plane;
 };
 
@@ -57,6 +58,15 @@ TEST_F(ZoneStatusTest, UnlabelledAndFillingHoldersDoNotCount) {
 TEST_F(ZoneStatusTest, UnlabelledControlPlaneMakesTheAnswerUnknown) {
   for (const char* name : {"relay-1", "controller-1", "etcd-2"}) control_plane.zones.erase(name);
   ExpectFirstZone(nullptr, {"relays: the zone of 1 node is unknown", "etcd: the zone of 1 node is unknown"});
+}
+
+TEST_F(ZoneStatusTest, AReachableGatewayMustRemain) {
+  gateways.push_back(json::object{{"host_id", "gateway-0"}, {"zone", "zone-0"}, {"reachable", true}});
+  ExpectFirstZone(false, {"gateways: 0 of 1 would remain"});
+  gateways.push_back(json::object{{"host_id", "gateway-1"}, {"zone", "zone-1"}, {"reachable", false}});
+  ExpectFirstZone(false, {"gateways: 0 of 2 would remain"});
+  gateways[1].at("reachable") = true;
+  ExpectFirstZone(true);
 }
 
 }  // namespace

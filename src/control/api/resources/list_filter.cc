@@ -95,9 +95,7 @@ std::string NormalizeValue(const std::string& name, const std::string& value, co
   // As times are rendered, text order is time order.
   if (name == "changed_since" && fields.contains("updated_at")) return FormatTime(ReadTime(name, json::value(value)));
   const json::value* example = fields.if_contains(name);
-  if (example == nullptr || example->is_object() ||
-      IsOneOf(name, {"address_claims", "allocation_pools", "allowed_address_pairs", "host_routes", "rules",
-                     "security_group_rules", "tokens"})) {
+  if (example == nullptr || example->is_object() || HoldsObjects(name)) {
     ThrowBadRequest(fmt::format("{} (with value {}) is invalid attribute for filtering.", Quote(name), Quote(value)));
   }
   if (name == "fixed_ips" && !IsOneOf(std::string_view(value).substr(0, value.find('=') + 1),
@@ -109,6 +107,12 @@ std::string NormalizeValue(const std::string& name, const std::string& value, co
 }
 
 }  // namespace
+
+bool HoldsObjects(std::string_view field) {
+  return IsOneOf(field, {"address_claims", "allocation_pools", "allowed_address_pairs", "external_gateway_info",
+                         "extra_dhcp_opts", "host_routes", "routes", "rules", "security_group_deny_rules",
+                         "security_group_rules", "snat_blocks", "tokens"});
+}
 
 json::object RenderEmptyResource(const View& view, const ResourceType& type) {
   Resource resource;

@@ -12,6 +12,8 @@ namespace epochwall::api {
 
 // Returns the fields of `type`, with empty values.
 json::object RenderEmptyResource(const View& view, const ResourceType& type);
+// Whether `field` is an object or a list of objects that no filter matches. An empty value does not show that.
+bool HoldsObjects(std::string_view field);
 
 class ListFilter {
  public:

@@ -36,7 +36,8 @@ void CheckSortParameters(const json::object& fields, const std::vector<std::stri
   if (keys.size() > fields.size()) ThrowBadRequest("There are more sort_key parameters than fields.");
   for (const std::string& key : keys) {
     const json::value* example = fields.if_contains(key);
-    if (example == nullptr || example->is_structured()) ThrowInvalidInput("sort_key", key, "is not a sortable field");
+    if (example == nullptr || example->is_structured() || HoldsObjects(key))
+      ThrowInvalidInput("sort_key", key, "is not a sortable field");
   }
   for (const std::string& direction : directions) {
     if (direction != "asc" && direction != "desc") ThrowInvalidInput("sort_dir", direction, "is neither asc nor desc");

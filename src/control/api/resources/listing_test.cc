@@ -144,5 +144,18 @@ TEST_F(CatalogTest, AProtocolFilterMatchesEverySpelling) {
   }
 }
 
+TEST_F(CatalogTest, AFieldThatHoldsObjectsIsNeitherAFilterNorASortKey) {
+  for (const char* query : {"routers?sort_key=external_gateway_info&sort_dir=asc", "routers?external_gateway_info=x",
+                            "routers?routes=x", "ports?snat_blocks=x", "ports?extra_dhcp_opts=x"}) {
+    EXPECT_EQ(Send(fmt::format("GET /v2.0/{}", query)).status, 400) << query;
+  }
+}
+
+TEST_F(CatalogTest, ASubnetPoolTakesTenantId) {
+  const HttpResponse response = Send(admin_, R"(POST /v2.0/subnetpools {"subnetpool":
+      {"tenant_id": "operator", "prefixes": ["2001:db8::/48"], "shared": true}})");
+  EXPECT_EQ(response.status, 201) << response.body;
+}
+
 }  // namespace
 }  // namespace epochwall::api

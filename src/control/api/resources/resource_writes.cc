@@ -130,7 +130,8 @@ proto::OperationResult WriteClaims(Edit& edit, const ResourceType& type, const C
 }  // namespace
 
 Resource CreateResource(Edit& edit, const ResourceType& type, FieldReader& fields) {
-  const proto::Reference project = type.names.kind == Resource::kSubnetPool && fields.Peek("project_id") == nullptr
+  const bool names_project = fields.Peek("project_id") != nullptr || fields.Peek("tenant_id") != nullptr;
+  const proto::Reference project = type.names.kind == Resource::kSubnetPool && !names_project
                                        ? edit.SelectProject(std::string(kOperatorProjectId))
                                        : ChooseProject(edit, type, fields);
   RefuseIfPartlyDeleted(*edit.GetStore().GetProject(project.number()));

@@ -1,15 +1,16 @@
-# The retry of a committed write gets 403 after the user has lost the role `member` (open)
+# The retry of a committed write got 403 after its user had lost the role `member`
 
-**Found by** an independent tester (a model). Promise codes and line numbers are the tester's. No fix has been tried. The test is `clients-keystone-403-hides-committed-write` in tests/open_bugs.
+**Found by** an independent tester (a model).
 
-**Class** B (rare: the role must go between two attempts; the answer then claims that nothing changed). A sentence in docs/api.md may be the whole fix.
+**How it showed.** A member created a network with an `Idempotency-Key`, became a reader, and repeated the request. It got 403, which claims that nothing changed.
 
-**Promise** API3, docs/api.md: "A 4xx means that nothing changed"; only 401 and 429 leave an earlier attempt's outcome unknown. KS8: a retry may use a new token.
+**Cause.** The roles were checked before the key was looked up.
 
-**Trigger** A member creates a network with an `Idempotency-Key`, becomes a reader, and repeats the request with a new token.
+**Fix.** A reader's keyed write goes to the active controller as a lookup of the key, which replays a stored result and executes nothing. Otherwise it gets the 403.
+The caller travels in a header of its own, so a controller of 0.4.0 answers 401 instead of executing the write. After an attempt with an unknown outcome, the CLI exits with 3 for a 403.
 
-**Expected** The replay (`--control`), or a status that is documented as not final. **Got** 403, although the network exists.
+**Rejected.** Storing the 403 under the key, which would make it final: a reader could then use up the project's keys. Answering 401: the documents promise a 403.
 
-**Cause** src/control/controller/openstack_services.cc:46: `AuthorizeCall` refuses before the key is looked up, and `IsFinalRefusal` (src/control/api/request/api_error.h:33) counts 403 as final. By reading, the CLI then exits with 1 instead of 3. This refusal is not stored under its key either.
+**Limit.** A user who may no longer read the project, or whose first attempt had the operator's rights, gets no replay. So docs/api.md now lists 403 among the refusals of one attempt.
 
-**Fix** Document that a 403 for a Keystone role refuses only its own attempt, and treat it so in the CLI after an attempt with an unknown outcome.
+**Test.** `test_a_retry_is_replayed_after_its_user_has_become_a_reader`.

@@ -116,8 +116,9 @@ HttpResponse ApiClient::SendWithFailover(const HttpRequest& request) {
     HttpResponse response = SendHedged(request, timeout, unknown_outcome_count);
     if (api::NeedsNewRequest(response)) throw InterruptedRequest(DescribeFailure(response));
     if (!IsRetryable(response.status)) {
+      // A 403 is not stored under the key, and the user's roles may have changed since the earlier attempt.
       if (request.method != "GET" && unknown_outcome_count > 0 && response.status >= 300 &&
-          !api::IsFinalRefusal(response.status)) {
+          (!api::IsFinalRefusal(response.status) || response.status == 403)) {
         throw CommandError(ExitCode::kUnavailable,
                            "the request may or may not take effect: " + DescribeFailure(response));
       }

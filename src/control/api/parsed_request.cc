@@ -41,6 +41,7 @@ Call ParseCall(const HttpRequest& request) {
   call.if_match = GetHeader(request, "if-match");
   call.expected_relays = GetHeader(request, kExpectedRelaysHeader);
   call.subject_token = GetHeader(request, "x-subject-token");
+  call.name_version = GetHeader(request, kNameVersionHeader);
   if (IsLogin(request)) call.login = std::make_shared<const Login>(Login::Parse(request.body));
   const std::string host = GetHeader(request, "host");
   if (!boost::urls::parse_authority(host)) ThrowInvalidInput("Host", host, "is not a host with an optional port");

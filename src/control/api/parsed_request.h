@@ -19,6 +19,8 @@ inline constexpr size_t kMaxRequestBodyBytes = 8 << 20;
 inline constexpr const char* kGeneratedKeyHeader = "x-epochwall-generated-key";
 // Marks the second attempt of a write whose first one has passed the rate limit. No HTTP client can send this name.
 inline constexpr const char* kAdmittedHeader = ":admitted";
+// KeystoneCaller::name_version, in the request that registers a project. No HTTP client can send this name.
+inline constexpr const char* kNameVersionHeader = ":name-version";
 
 // True if `request` cannot change anything. That includes a login.
 bool IsReadRequest(const HttpRequest& request);

@@ -10,6 +10,7 @@
 #include "control/api/resources/keystone_projects.h"
 #include "control/controller/fleet_endpoints.h"
 #include "control/controller/health_endpoint.h"
+#include "control/controller/keystone_roles.h"
 #include "control/controller/upgrade_endpoint.h"
 #include "control/inspection/endpoints.h"
 #include "protocol/replication/removed_nodes.h"
@@ -164,6 +165,12 @@ void Controller::Route(SharedRequest request, HttpServer::Responder respond) {
 }
 
 void Controller::Submit(SharedRequest request, HttpServer::Responder respond) {
+  if (std::optional<RefusedRetry> retry = FindRefusedRetry(*request)) {
+    // The lookup gets 401 if the project has no row, and therefore no key.
+    return SubmitToSequencer(retry->key_lookup, [refusal = retry->refusal, respond](const HttpResponse& response) {
+      respond(response.status == api::kUnusedKeyStatus || response.status == 401 ? refusal : response);
+    });
+  }
   const std::optional<proto::KeystoneCaller> caller = api::FindKeystoneCaller(*request);
   std::optional<HttpRequest> registration =
       caller ? api::MakeProjectRegistration(sequencer_.log().replica().catalog().GetRows(), *caller) : std::nullopt;

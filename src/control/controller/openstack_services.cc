@@ -6,10 +6,10 @@
 #include <boost/asio/thread_pool.hpp>
 
 #include "absl/strings/ascii.h"
+#include "common/crypto.h"
 #include "common/files.h"
 #include "common/logging.h"
 #include "control/api/request/api_error.h"
-#include "control/api/resources/keystone_projects.h"
 #include "control/controller/keystone_roles.h"
 #include "control/sequencer/responses.h"
 
@@ -22,6 +22,8 @@ using Outcome = openstack::Validation::Outcome;
 constexpr Duration kNovaTimeout = 30s;
 constexpr size_t kBuiltInTokenLength = 64;
 constexpr size_t kMaxKeystoneTokenLength = 4096;
+// The validator treats a token with this prefix as another one. No token has a space.
+constexpr std::string_view kAllowExpiredPrefix = "allow_expired ";
 
 proto::KeystoneCredentials ReadCredentials(const std::string& path) {
   proto::KeystoneCredentials credentials;
@@ -42,7 +44,7 @@ std::optional<HttpResponse> ApplyValidation(const openstack::Validation& validat
   if (validation.outcome == Outcome::kUnavailable)
     return sequencer::MakeUnavailableResponse("Keystone has not validated the token", api::MayBeClientRetry(request));
   try {
-    api::SetKeystoneCaller(request, AuthorizeCall(*validation.token, request.GetCall()));
+    AuthorizeRequest(*validation.token, request);
     return std::nullopt;
   } catch (const api::ApiError& error) {
     return error.MakeResponse();
@@ -96,11 +98,31 @@ void OpenStackServices::Authenticate(api::ParsedRequest& request,
       operator_tokens_.IsAccepted(request.token_digest())) {
     return finish(std::nullopt);
   }
-  validator_.Validate(BootClock::now(),
-                      {token->second, request.token_digest(), request.client_address, request.body.size(),
-                       [&request, finish = std::move(finish)](const openstack::Validation& validation) {
-                         finish(ApplyValidation(validation, request));
-                       }});
+  const auto service_token = request.headers.find("x-service-token");
+  if (service_token == request.headers.end() || !MayBeKeystoneToken(service_token->second))
+    return ValidateUserToken(request, /*allows_expired=*/false, std::move(finish));
+  // As in Neutron, a service may finish a request, such as a migration, after its user's token has expired.
+  const auto validate_user = [this, &request, finish = std::move(finish)](const openstack::Validation& validation) {
+    if (validation.outcome != Outcome::kValid && validation.outcome != Outcome::kInvalid)
+      return finish(ApplyValidation(validation, request));
+    const bool is_service = validation.outcome == Outcome::kValid && validation.token->is_service;
+    // The validator is not reentrant.
+    http_loop_.Post([=, this, &request] { ValidateUserToken(request, is_service, finish); });
+  };
+  validator_.Validate(BootClock::now(), {service_token->second, ComputeSha256(service_token->second),
+                                         request.client_address, request.body.size(), validate_user});
+  PollValidator();
+}
+
+void OpenStackServices::ValidateUserToken(api::ParsedRequest& request, bool allows_expired,
+                                          std::function<void(std::optional<HttpResponse>)> finish) {
+  const std::string prefix(allows_expired ? kAllowExpiredPrefix : "");
+  validator_.Validate(
+      BootClock::now(),
+      {prefix + request.headers.at("x-auth-token"), prefix + request.token_digest(), request.client_address,
+       request.body.size(), [&request, finish = std::move(finish)](const openstack::Validation& validation) {
+         finish(ApplyValidation(validation, request));
+       }});
   PollValidator();
 }
 
@@ -115,7 +137,9 @@ void OpenStackServices::LookUpToken(const std::string& token,
     openstack::Validation validation;
     std::string error;
     try {
-      std::optional<openstack::TokenInfo> info = session_.ValidateToken(token);
+      const bool allows_expired = token.starts_with(kAllowExpiredPrefix);
+      const std::string subject = token.substr(allows_expired ? kAllowExpiredPrefix.size() : 0);
+      std::optional<openstack::TokenInfo> info = session_.ValidateToken(subject, allows_expired);
       validation.outcome = info ? Outcome::kValid : Outcome::kInvalid;
       if (info) validation.token = std::make_shared<openstack::TokenInfo>(std::move(*info));
     } catch (const std::exception& failure) {

@@ -24,6 +24,8 @@ class OpenStackServices {
   void SendPortEvents(std::vector<sequencer::PortEvent> events, std::function<void(bool is_delivered)> finish);
 
  private:
+  void ValidateUserToken(api::ParsedRequest& request, bool allows_expired,
+                         std::function<void(std::optional<HttpResponse>)> finish);
   void LookUpToken(const std::string& token, std::function<void(Instant, openstack::Validation)> finish);
   void PollValidator();
 

@@ -60,10 +60,15 @@ std::string ReadText(const json::value& object, std::string_view field) {
   return std::string(object.at(field).as_string());
 }
 
+absl::Time ReadTime(const json::value& object, std::string_view field) {
+  absl::Time time;
+  if (!absl::ParseTime(absl::RFC3339_full, ReadText(object, field), &time, nullptr))
+    throw std::invalid_argument(fmt::format("{} is not a time", field));
+  return time;
+}
+
 Duration ReadLifetime(const json::value& token) {
-  absl::Time expiry;
-  if (!absl::ParseTime(absl::RFC3339_full, ReadText(token, "expires_at"), &expiry, nullptr))
-    throw std::invalid_argument("expires_at is not a time");
+  const absl::Time expiry = ReadTime(token, "expires_at");
   return absl::ToChronoTime(std::min(expiry, absl::FromChrono(WallClock::now() + 24h))) - WallClock::now();
 }
 
@@ -75,6 +80,8 @@ TokenInfo ReadTokenInfo(const json::value& token) {
   if (const json::value* project = fields.if_contains("project")) {
     info.project_id = ReadText(*project, "id");
     info.project_name = ReadText(*project, "name");
+    info.name_version = fmt::format("{:016x}{:016x}", absl::ToUnixMicros(ReadTime(token, "issued_at")),
+                                    absl::ToUnixMicros(absl::FromChrono(WallClock::now())));
     const json::value& domain = project->at("domain");
     if (ReadText(domain, "id") != "default") info.project_name += "@" + ReadText(domain, "name");
   }
@@ -154,14 +161,14 @@ void Session::DiscardLogin(const std::shared_ptr<const Login>& login) {
 }
 
 // Without the header OpenStack-Identity-Access-Rules, Keystone rejects a token whose access rules nobody would enforce.
-std::optional<TokenInfo> Session::ValidateToken(const std::string& token) {
+std::optional<TokenInfo> Session::ValidateToken(const std::string& token, bool allows_expired) {
+  const std::string url = tokens_url_ + (allows_expired ? "?nocatalog&allow_expired=1" : "?nocatalog");
   HttpResponse response;
   for (int attempt = 0; attempt < 2; ++attempt) {
     const std::shared_ptr<const Login> login = GetLogin();
     const auto describe_token = [&](const std::string& subject) {
-      return client_.Send(
-          {"GET", tokens_url_ + "?nocatalog", {{"X-Auth-Token", login->token}, {"X-Subject-Token", subject}}},
-          kKeystoneTimeout);
+      return client_.Send({"GET", url, {{"X-Auth-Token", login->token}, {"X-Subject-Token", subject}}},
+                          kKeystoneTimeout);
     };
     response = describe_token(token);
     if (response.status == 200) return ReadTokenResponse(response, ReadTokenInfo);

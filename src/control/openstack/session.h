@@ -24,7 +24,7 @@ class Session {
   // Logs in unless the last login is recent.
   std::shared_ptr<const Login> GetLogin();
   // Returns nothing if Keystone rejects `token`.
-  std::optional<TokenInfo> ValidateToken(const std::string& token);
+  std::optional<TokenInfo> ValidateToken(const std::string& token, bool allows_expired = false);
   // `request.target` is relative to the endpoint that the service catalog has for `service_type`.
   HttpResponse Call(const std::string& service_type, HttpRequest request, Duration timeout);
   void Cancel() { client_.Cancel(); }

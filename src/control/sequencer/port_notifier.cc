@@ -14,6 +14,8 @@ constexpr std::string_view kDeleted = "network-vif-deleted";
 // A batch ends with the host that reaches either. Reading a host of 40 ports takes about 0.1 ms.
 constexpr size_t kEventsPerBatch = 100;
 constexpr size_t kHostsPerBatch = 4;
+// Nova refuses a body of over 114,688 bytes by default, and an event has about 150.
+constexpr size_t kMaxEventsPerRequest = 200;
 constexpr Duration kRetryDelay = 1s;
 constexpr Duration kRecordInterval = 30s;
 constexpr size_t kRowsPerRecord = 1000;  // With that many, a record is written before the interval has passed.
@@ -119,11 +121,20 @@ void PortNotifier::AddHostEvents(const std::string& host_id, Batch& batch) const
 }
 
 void PortNotifier::AddDeletionEvents(Batch& batch) {
-  const std::vector<proto::Resource> ports = api::ListDeletedInstancePorts(
-      log_.replica().catalog().GetRows(), state_.unrecorded.deleted_ports, kEventsPerBatch);
+  const api::RowStore& store = log_.replica().catalog().GetRows();
+  const std::vector<proto::Resource> ports =
+      api::ListDeletedInstancePorts(store, state_.unrecorded.deleted_ports, kEventsPerBatch);
   for (const proto::Resource& port : ports) {
-    batch.events.push_back(MakeEvent(kDeleted, port));
     batch.deleted_ports.push_back(port.number());
+    if (!api::IsUnbindingRecord(port)) {
+      batch.events.push_back(MakeEvent(kDeleted, port));
+      continue;
+    }
+    // If it has been bound or deleted since, its host or its deletion has the event.
+    const std::optional<proto::Resource> current = store.FindResource(proto::Resource::kPort, port.id());
+    if (current && api::IsInstancePort(*current) && !current->port().has_host() &&
+        std::ranges::find(batch.events, port.id(), &PortEvent::port_id) == batch.events.end())
+      batch.events.push_back(MakeEvent(kUnplugged, *current));
   }
   if (ports.size() == kEventsPerBatch) QueueHost("");
 }
@@ -150,7 +161,18 @@ void PortNotifier::SendBatch(Instant now, Batch batch) {
   };
   // The catalog runs ahead of the log, and Nova detaches the interface of a port that is reported deleted.
   log_.AwaitCommit(now, [this, shared_batch, finish](Instant time, CommitOutcome outcome) {
-    outcome == CommitOutcome::kCommitted ? sender_(shared_batch->events, finish) : finish(time, false);
+    outcome == CommitOutcome::kCommitted ? SendEvents(shared_batch, 0, finish) : finish(time, false);
+  });
+}
+
+void PortNotifier::SendEvents(const std::shared_ptr<Batch>& batch, size_t first,
+                              const std::function<void(Instant, bool)>& finish) {
+  const size_t end = std::min(first + kMaxEventsPerRequest, batch->events.size());
+  const std::span events = std::span(batch->events).subspan(first, end - first);
+  sender_({events.begin(), events.end()}, [=, this, undo_count = log_.undo_count()](Instant now, bool is_delivered) {
+    if (!is_delivered || end == batch->events.size() || undo_count != log_.undo_count())
+      return finish(now, is_delivered);
+    SendEvents(batch, end, finish);
   });
 }
 

@@ -4,8 +4,8 @@
 // therefore needs no memory, and a repeated event is never older than the port's status.
 //
 // For a successor, the catalog has a digest of what Nova was told about each host, written twice a minute for all
-// changed hosts together. The successor repeats the events of each host whose ports differ from that. A deleted port
-// leaves a row, in the epoch of its deletion, until Nova has its event.
+// changed hosts together. The successor repeats the events of each host whose ports differ from that. A deleted or
+// unbound port leaves a row, in the epoch of that write, until Nova has its event.
 #pragma once
 
 #include <deque>
@@ -66,6 +66,8 @@ class PortNotifier {
   void AddHostEvents(const std::string& host_id, Batch& batch) const;
   void AddDeletionEvents(Batch& batch);
   void SendBatch(Instant now, Batch batch);
+  // Sends the events from `first` on, a request at a time.
+  void SendEvents(const std::shared_ptr<Batch>& batch, size_t first, const std::function<void(Instant, bool)>& finish);
   void FinishBatch(Instant now, Batch& batch, bool is_delivered);
   // Returns false if the log takes no record now.
   bool RecordDeliveries(Instant now);

@@ -58,6 +58,7 @@ class PortStatusTest : public testing::VirtualControlPlane {
     for (const auto& controller : controllers) {
       controller->sequencer.port_notifier().SetSender(
           [this, executor = controller.get()](const std::vector<PortEvent>& events, const auto& finish) {
+            max_request_size_ = std::max(max_request_size_, events.size());
             for (const PortEvent& event : events) {
               if (is_nova_up_) events_.push_back(fmt::format("{} {}", event.name.substr(12), event.port_id.back()));
             }
@@ -128,6 +129,7 @@ class PortStatusTest : public testing::VirtualControlPlane {
   std::optional<MonitoredSwitch> switches_[2];
   std::map<int, PortId> numbers_;
   std::vector<std::string> events_;
+  size_t max_request_size_ = 0;
   bool is_nova_up_ = true;
   uint64_t switch_seed_ = 0;
 };
@@ -272,6 +274,36 @@ TEST_F(PortStatusTest, RetryShowsTheFirstStatus) {
   const std::string first_body = WaitForResponse(Submit(GetActiveIndex(), request)).body;
   SetDevice(1, true);
   EXPECT_EQ(WaitForResponse(Submit(GetActiveIndex(), request)).body, first_body);
+}
+
+TEST_F(PortStatusTest, SuccessorReportsAnUnbindingThatNovaHasMissed) {
+  PlugAll();
+  Call("PUT", "/v2.0/ports/$2", R"({"port": {"binding:host_id": ""}})");
+  RunFor(31s);
+  EXPECT_THAT(TakeEvents(), ElementsAre("unplugged 2"));
+  is_nova_up_ = false;
+  Call("PUT", "/v2.0/ports/$1", R"({"port": {"binding:host_id": ""}})");
+  Call("DELETE", "/v2.0/ports/$3/bindings/compute-1");
+  KillActiveController();
+  is_nova_up_ = true;
+  RunFor(5s);
+  EXPECT_THAT(TakeEvents(), UnorderedElementsAre("unplugged 1", "unplugged 3"));
+}
+
+TEST_F(PortStatusTest, EventsOfADenseHostFitNovasRequestSize) {
+  constexpr size_t kPortCount = 800;
+  Call("PUT", "/v2.0/quotas/operator", R"({"quota": {"port": -1}})");
+  const boost::json::value port = boost::json::parse(
+      R"({"network_id": "$9", "device_id": "$11", "device_owner": "compute:nova", "binding:host_id": "compute-1"})");
+  Call("POST", "/v2.0/ports?fields=id",
+       boost::json::serialize(boost::json::object{{"ports", boost::json::array(kPortCount, port)}}));
+  RunFor(2s);
+  TakeEvents();
+  StartSwitch(1);
+  switches_[1]->reports_ports = false;  // All of its ports become active at once.
+  RunFor(5s);
+  EXPECT_EQ(TakeEvents().size(), kPortCount + 1);
+  EXPECT_LT(max_request_size_, 700);
 }
 
 }  // namespace

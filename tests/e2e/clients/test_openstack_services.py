@@ -101,6 +101,24 @@ def test_project_appears_once_on_its_first_use(cloud: Cloud, cluster: Cluster) -
     cloud.send("PATCH", f"/projects/{user.project_id}", {"project": {"name": "store"}})
     connect(cluster, cloud.log_in(user.name, {"project": {"id": user.project_id}})).call("GET", "/v2.0/networks")
     assert list_project_names(cluster)[user.project_id] == "store"
+    api.call("GET", "/v2.0/networks")  # The controllers have cached this token with the former name.
+    assert list_project_names(cluster)[user.project_id] == "store"
+
+
+def test_a_retry_is_replayed_after_its_user_has_become_a_reader(cloud: Cloud, cluster: Cluster) -> None:
+    user = cloud.create_user(cloud.create_project(), "member", "reader")
+    request = ("POST", "/v2.0/networks", NEW_NETWORK)
+    first_response = connect(cluster, user.token).send(*request, {"Idempotency-Key": "used"})
+    assert first_response.status == 201
+    reader = connect(cluster, cloud.create_user(user.project_id, "reader").token)
+    for url in reader.urls:
+        response = reader.send(*request, {"Idempotency-Key": "used"}, url=url)
+        assert (response.status, response.body) == (201, first_response.body)
+        assert reader.send(*request, {"Idempotency-Key": "unused"}, url=url).status == 403
+    assert len(reader.call("GET", "/v2.0/networks?name=net")["networks"]) == 1
+    for role, project_id in ("reader", cloud.create_project()), ("service", user.project_id):
+        other_user = connect(cluster, cloud.create_user(project_id, role).token)
+        assert other_user.send(*request, {"Idempotency-Key": "used"}).status == 403
 
 
 def test_project_named_operator_is_an_ordinary_project(cloud: Cloud, cluster: Cluster) -> None:
@@ -146,6 +164,29 @@ def test_invalid_tokens_get_401(cloud: Cloud, cluster: Cluster, member: User) ->
     for token in [member.token, "0123456789abcdef" * 4, "x" * 5000, ""]:
         assert connect(cluster, token).send("GET", "/v2.0/networks").status == 401
     assert cloud.read_log("keystone").count("GET /v3/auth/tokens") <= lookup_count + 1  # Its log may lag by one.
+
+
+def test_a_service_token_admits_an_expired_user_token(cloud: Cloud, cluster: Cluster, member: User) -> None:
+    # A second Keystone with the same database and keys issues short-lived tokens.
+    config = cloud.directory / "short.conf"
+    config.write_text((cloud.directory / "keystone.conf").read_text() + "[token]\nexpiration = 2\n")
+    cloud.start_process("short", "/usr/bin/keystone-wsgi-public", "--host", cloud.address, "--port", 5001, "--",
+                        "--config-file", config)
+    try:
+        cloud.wait_until_listening("short", 5001)
+        issuer = Cloud(cloud.directory)
+        issuer.auth_url = f"http://{cloud.address}:5001/v3"
+        api = connect(cluster, issuer.log_in(member.name, {"project": {"id": member.project_id}}))
+    finally:
+        cloud.stop_process("short")
+
+    def get_status(service_token: str | None) -> int:
+        headers = {"X-Service-Token": service_token} if service_token else {}
+        return api.send("GET", "/v2.0/networks", None, headers).status
+
+    wait_until(lambda: get_status(None) == 401, "the token expires")
+    service = cloud.create_user(cloud.create_project(), "service")
+    assert [get_status(token) for token in (service.token, None, member.token, "invalid")] == [200, 401, 401, 401]
 
 
 def test_admin_acts_for_a_project_that_has_made_no_request(cloud: Cloud, cluster: Cluster) -> None:

@@ -42,6 +42,7 @@ struct Call {
   std::string if_match;
   std::string expected_relays;  // kExpectedRelaysHeader
   std::string subject_token;    // X-Subject-Token
+  std::string name_version;     // kNameVersionHeader
   std::string base_url;         // "https://HOST"
   // For the DELETE of a host whose switch has reported its counters: keys and values. See store/removed_hosts.h.
   std::optional<std::vector<std::pair<std::string, std::string>>> host_share_rows;

@@ -96,6 +96,16 @@ std::optional<IpAddress> FindAddressToKeep(const Resource& old_port, const Resou
   return std::nullopt;
 }
 
+// The guest derives such an address itself, so a list that omits its subnet does not remove it, as in Neutron.
+void KeepSlaacAddresses(const View& view, const Resource& old_port, Resource& port) {
+  if (old_port.port().has_router()) return;
+  for (const auto& fixed_ip : old_port.port().fixed_ips()) {
+    const Resource subnet = view.GetStore().GetResource(fixed_ip.subnet().number());
+    if (UsesSlaac(subnet.subnet()) && fixed_ip.address() != subnet.subnet().gateway_ip())
+      AddSlaacAddress(view, subnet, port);
+  }
+}
+
 }  // namespace
 
 void ClaimFixedIp(const View& view, const Resource& subnet, const IpAddress& address, Resource& port) {
@@ -124,8 +134,12 @@ void AssignDefaultFixedIps(Edit& edit, Resource& port) {
     }
     if (is_exhausted) ThrowExhausted(port);
   }
-  for (const Resource& subnet : subnets) {
-    if (UsesSlaac(subnet.subnet())) AddSlaacAddress(edit, subnet, port);
+}
+
+void AddSlaacAddresses(const View& view, Resource& port) {
+  for (const uint64_t number : ListSubnets(view, port)) {
+    if (const Resource subnet = view.GetStore().GetResource(number); UsesSlaac(subnet.subnet()))
+      AddSlaacAddress(view, subnet, port);
   }
 }
 
@@ -152,6 +166,7 @@ void AssignFixedIps(Edit& edit, const json::array& requests, Resource& port) {
     if (!address) ThrowExhausted(port);
     AddFixedIp(port, subnet, *address);
   }
+  KeepSlaacAddresses(edit, old_port, port);
 }
 
 }  // namespace epochwall::api

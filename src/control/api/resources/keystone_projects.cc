@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "absl/strings/ascii.h"
+#include "control/api/parsed_request.h"
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
 #include "control/api/resources/projects.h"
@@ -27,6 +28,10 @@ Resource AddProject(Edit& edit, const std::string& id, const std::string& name) 
   project.mutable_project_settings();
   edit.Put(project);
   return project;
+}
+
+bool HasLaterName(const Resource& project, std::string_view name_version) {
+  return project.project_settings().name_version() > name_version;
 }
 
 }  // namespace
@@ -62,7 +67,8 @@ std::optional<Caller> ResolveKeystoneCaller(const RowStore& store, const proto::
 std::optional<HttpRequest> MakeProjectRegistration(const RowStore& store, const proto::KeystoneCaller& caller) {
   if (caller.project_id().empty()) return std::nullopt;
   const std::optional<Resource> project = store.FindResource(Resource::kProjectSettings, caller.project_id());
-  if (project && project->name() == caller.project_name()) return std::nullopt;
+  if (project && (project->name() == caller.project_name() || HasLaterName(*project, caller.name_version())))
+    return std::nullopt;
   // The name may be that of a built-in project, or of one that Keystone has deleted.
   const Caller operator_caller{kOperatorTenant};
   const bool is_name_free =
@@ -72,6 +78,7 @@ std::optional<HttpRequest> MakeProjectRegistration(const RowStore& store, const 
   body["project"].emplace_object()["name"] = is_name_free ? caller.project_name() : caller.project_id();
   return HttpRequest{.method = "PUT",
                      .target = "/v1/projects/" + EncodeUrlComponent(caller.project_id()),
+                     .headers = {{kNameVersionHeader, is_name_free ? caller.name_version() : ""}},
                      .body = json::serialize(body)};
 }
 
@@ -84,7 +91,12 @@ proto::OperationResult RegisterProject(Edit& edit, const Call& call) {
   const bool is_new = !edit.Find(Resource::kProjectSettings, id);
   Resource project = is_new ? AddProject(edit, id, name) : GetWritableProject(edit, id);
   RefuseIfPartlyDeleted(project);
-  project.set_name(name);
+  if (call.name_version.empty()) {
+    project.set_name(name);
+  } else if (!HasLaterName(project, call.name_version)) {  // A later token's request may have overtaken this one.
+    project.set_name(name);
+    project.mutable_project_settings()->set_name_version(call.name_version);
+  }
   edit.Put(project);
   EnsureDefaultSecurityGroup(edit, project.project());
   return MakeResult(is_new ? 201 : 200, std::move(project));

@@ -105,5 +105,19 @@ TEST_F(LinkSettingsTest, InvalidIpv6ModesAreRefused) {
   EXPECT_THAT(Send(FormatSlaacSubnet(R"("cidr": "fd00::/64", "enable_dhcp": false)")), IsError(400, "enable_dhcp"));
 }
 
+TEST_F(LinkSettingsTest, FixedIpsThatOmitASlaacSubnetKeepItsAddress) {
+  Call(FormatSlaacSubnet(R"("cidr": "fd00::/64")"));
+  Create("port", R"("id": "$5", "network_id": "$1", "mac_address": "fa:16:3e:00:00:05",
+                    "fixed_ips": [{"ip_address": "10.0.0.50"}])");
+  EXPECT_EQ(ListAddresses("$5"), ParseJson(R"(["10.0.0.50", "fd00::f816:3eff:fe00:5"])"));
+  Call(R"(PUT /v2.0/ports/$5 {"port": {"fixed_ips": [{"ip_address": "10.0.0.51"}]}})");
+  EXPECT_EQ(ListAddresses("$5"), ParseJson(R"(["10.0.0.51", "fd00::f816:3eff:fe00:5"])"));
+  Call(R"(PUT /v2.0/ports/$5 {"port": {"fixed_ips": [], "mac_address": "fa:16:3e:00:00:06"}})");
+  EXPECT_EQ(ListAddresses("$5"), ParseJson(R"(["fd00::f816:3eff:fe00:6"])"));
+  Create("port", R"("id": "$7", "network_id": "$1", "device_owner": "network:router_interface",
+                    "fixed_ips": [{"ip_address": "10.0.0.1"}])");
+  EXPECT_EQ(ListAddresses("$7"), ParseJson(R"(["10.0.0.1"])"));
+}
+
 }  // namespace
 }  // namespace epochwall::api

@@ -6,6 +6,7 @@
 #include "control/api/request/operation_result.h"
 #include "control/api/resources/router_interfaces.h"
 #include "control/api/store/cluster_version_row.h"
+#include "control/api/store/instance_ports.h"
 
 namespace epochwall::api {
 namespace {
@@ -203,6 +204,7 @@ proto::OperationResult WriteBindings(Edit& edit, const Call& call, Resource reso
     result = MakeResult(201, json::object{{"binding", RenderListedBinding(resource, is_active)}});
   } else if (call.segments.size() == 5 && call.method == "DELETE") {
     IsActiveBinding(resource, call.segments[4]) ? SetHost(edit, "", port) : ClearInactiveBinding(port);
+    RecordPortUnbinding(edit, resource);
   } else if (is_activation && call.method == "PUT") {
     if (IsActiveBinding(resource, call.segments[4]))
       throw ApiError(409, "PortBindingAlreadyActive",

@@ -131,6 +131,7 @@ void ReadPortFields(Edit& edit, FieldReader& fields, Resource& resource) {
 
 void UpdatePort(Edit& edit, FieldReader& fields, Resource& resource) {
   ReadPortFields(edit, fields, resource);
+  RecordPortUnbinding(edit, resource);
   UpdateRouterOfPort(edit, resource);
   CheckFloatingIpsOfPort(edit, resource);
   const bool requests_blocks = fields.Peek("fixed_ips") != nullptr || fields.Peek("snat_port_count") != nullptr;
@@ -149,7 +150,9 @@ void CreatePort(Edit& edit, FieldReader& fields, Resource& resource) {
   port.set_port_security_disabled(network.network().port_security_disabled());
   GenerateMacAddress(edit, resource);
   ReadPortFields(edit, fields, resource);
-  if (fields.Peek("fixed_ips") == nullptr) AssignDefaultFixedIps(edit, resource);
+  const bool has_fixed_ips = fields.Peek("fixed_ips") != nullptr;
+  if (!has_fixed_ips) AssignDefaultFixedIps(edit, resource);
+  if (!has_fixed_ips || port.device_owner() != kInterfaceOwner) AddSlaacAddresses(edit, resource);
   if (fields.Peek("security_groups") == nullptr && !port.port_security_disabled()) {
     const Resource group = EnsureDefaultSecurityGroup(edit, resource.project());
     RefuseIfPartlyDeleted(group);

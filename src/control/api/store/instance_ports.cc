@@ -1,5 +1,6 @@
 #include "control/api/store/instance_ports.h"
 
+#include "control/api/store/cluster_version_row.h"
 #include "control/api/store/resource_ids.h"
 
 namespace epochwall::api {
@@ -32,6 +33,19 @@ void RecordPortDeletion(Edit& edit, const Resource& resource) {
   deleted.set_id(resource.id());
   deleted.mutable_port()->set_device_id(resource.port().device_id());
   edit.SetRow(MakeKey(RowType::kDeletedInstancePort, resource.number()), deleted.SerializeAsString());
+}
+
+// A controller of 0.4.0 would report the port as deleted.
+void RecordPortUnbinding(Edit& edit, const Resource& resource) {
+  const RowStore& store = edit.GetStore();
+  if (!store.UsesKeystone() || resource.port().has_host() || !IsInstancePort(resource) ||
+      !store.GetResource(resource.number()).port().has_host() || ReadClusterVersion(store) < policy::kClusterVersion)
+    return;
+  Resource record;
+  record.set_number(edit.AllocateNumber());
+  record.set_id(resource.id());
+  *record.mutable_port()->mutable_previous_hosts() = resource.port().previous_hosts();
+  edit.SetRow(MakeKey(RowType::kDeletedInstancePort, record.number()), record.SerializeAsString());
 }
 
 std::vector<Resource> ListDeletedInstancePorts(const RowStore& store, const std::set<uint64_t>& excluded_ports,

@@ -22,7 +22,10 @@ bool IsInstancePort(const Resource& resource);
 // Ascending by number.
 std::vector<Resource> ListInstancePorts(const RowStore& store, const std::string& host_id);
 void RecordPortDeletion(Edit& edit, const Resource& resource);
-// Each has only `number`, `id` and `port.device_id`.
+// Call before the new `resource` is stored. Its row is among those of the deleted ports, under a number of its own.
+void RecordPortUnbinding(Edit& edit, const Resource& resource);
+inline bool IsUnbindingRecord(const Resource& record) { return !record.port().previous_hosts().empty(); }
+// Each has only `number`, `id`, and `port.device_id` or, for an unbinding, `port.previous_hosts`.
 std::vector<Resource> ListDeletedInstancePorts(const RowStore& store, const std::set<uint64_t>& excluded_ports,
                                                size_t max_count);
 uint64_t ReadEventDigest(const RowStore& store, const std::string& host_id);

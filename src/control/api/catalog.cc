@@ -70,14 +70,14 @@ std::optional<proto::LogRecord> Catalog::ExecutePlacementBatch(const PlacementBa
   return record;
 }
 
-proto::LogRecord Catalog::RaiseClusterVersion() {
+proto::LogRecord Catalog::RaiseClusterVersion(uint32_t version) {
   const PriorityMutex::Guard guard(state_->database.mutex(), false);
   const Caller caller{kOperatorTenant};
   Edit edit(state_->store, caller, state_->random, {.epoch = state_->head_epoch + 1});
-  WriteClusterVersion(edit, policy::kClusterVersion);
+  WriteClusterVersion(edit, version);
   DeltaBuilder builder;
-  builder.AddClusterVersion(policy::kClusterVersion);
-  AddRoutersWithDisabledInterfaces(state_->store, builder);
+  builder.AddClusterVersion(version);
+  if (version > policy::kClusterVersion4) AddRoutersWithDisabledInterfaces(state_->store, builder);
   proto::LogRecord record;
   for (proto::ScopeDelta& delta : builder.Finish()) *record.add_deltas() = std::move(delta);
   CompleteRecord(edit, 0, record);

@@ -31,6 +31,7 @@
 #include "control/api/store/caller.h"
 #include "proto/catalog.pb.h"
 #include "proto/log.pb.h"
+#include "protocol/policy/cluster_version.h"
 #include "protocol/replication/worker.h"
 
 namespace epochwall::api {
@@ -120,7 +121,7 @@ class Catalog {
   // Execution::record is, or nothing if nothing changed.
   std::optional<proto::LogRecord> ExecutePlacementBatch(const PlacementBatch& batch, Instant now);
   // Executes an epoch that sets the cluster version to this release's.
-  proto::LogRecord RaiseClusterVersion();
+  proto::LogRecord RaiseClusterVersion(uint32_t version = policy::kClusterVersion);
   // Executes an epoch without deltas. See store/instance_ports.h.
   proto::LogRecord RecordDeliveredEvents(const DeliveredEvents& events);
   // The same, for resources/quarantine.h. Returns nothing if none has ended; a background write may be renewing one.

@@ -20,7 +20,10 @@ class AnswerQueue {
   void HandleAck(Instant now) { window_.HandleAck(now); }
 
  private:
-  std::deque<std::pair<uint64_t, std::string>> messages_;  // With their channels.
+  using Queue = std::deque<std::pair<uint64_t, std::string>>;  // Messages with their channels.
+
+  Queue small_answers_;
+  Queue other_messages_;
   size_t byte_count_ = 0;
   replication::LinkWindow window_;
 };

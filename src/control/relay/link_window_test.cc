@@ -3,6 +3,7 @@
 
 #include <random>
 
+#include "protocol/replication/query_timings.h"
 #include "tests/fixtures/relay/virtual_cluster.h"
 
 namespace epochwall::relay::testing {
@@ -176,6 +177,33 @@ TEST_F(LinkWindowTest, LargeAnswersOfALeafsSwitchesDelayNoRenewal) {
                                  [&](const auto& result) { answer_count = result->answers.size(); });
   EXPECT_TRUE(RunWithoutFence(31s));
   EXPECT_EQ(answer_count, kHostCount);
+}
+
+TEST_F(LinkWindowTest, LargeListingBehindADistantLeafIsCompleteAndDelaysNoSmallQuery) {
+  constexpr size_t kHostCount = 24;
+  StartHosts(kHostCount, 1, 0);
+  LimitLink({}, 400ms);
+  std::vector<std::string> host_ids;
+  std::mt19937_64 random;
+  for (auto& [host, node] : switches) {
+    if (host == 1) continue;
+    host_ids.push_back("host-" + std::to_string(host));
+    // Records differ in little but their L4 ports and addresses.
+    for (int index = 0; index < 1000; ++index) node->answer_prefix += fmt::format("{:>120x}", random() % (1 << 24));
+  }
+  std::optional<replication::QueryResult> listing;
+  replicator().hosts().SendQuery(now(), {.host_ids = host_ids}, "", replication::kQueryTimeout,
+                                 [&](auto result) { listing = std::move(result); });
+  RunFor(100ms);
+  std::optional<replication::QueryResult> small_result;
+  replicator().hosts().SendQuery(now(), {.host_ids = {"host-1"}}, "", replication::kQueryTimeout,
+                                 [&](auto result) { small_result = std::move(result); });
+  ASSERT_TRUE(RunUntil(10s, [&] { return small_result.has_value(); }));
+  EXPECT_EQ(small_result->answers.size(), 1);
+  EXPECT_FALSE(listing.has_value());
+  ASSERT_TRUE(RunUntil(10s, [&] { return listing.has_value(); }));
+  ASSERT_THAT(listing->unanswered_hosts, ::testing::IsEmpty());
+  EXPECT_EQ(listing->answers.at("host-2"), switches.at(2)->answer_prefix);
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 #include "protocol/lease/timings.h"
 #include "protocol/policy/claim_request.h"
 #include "protocol/policy/placement_encoding.h"
+#include "protocol/replication/compression.h"
 
 namespace epochwall::relay {
 namespace {
@@ -147,6 +148,7 @@ void SwitchServer::HandleQuery(Instant now, LinkId controller_link, proto::Route
   message.mutable_query()->set_request_id(query_routes_.Add({controller_link, query.request_id()}));
   message.mutable_query()->set_payload(std::move(*query.mutable_payload()));
   message.mutable_query()->set_accepts_fragments(true);
+  message.mutable_query()->set_accepts_compression(true);
   const absl::Cord bytes = replication::SerializeToCord(message);
   std::vector<LinkId> links;
   for (const std::string& host_id : query.host_ids()) {
@@ -292,6 +294,7 @@ void SwitchServer::ForwardPlacementRequest(Instant now, Session& session, const 
 void SwitchServer::ForwardAnswer(const Session& session, proto::RoutedQuery& answer) {
   const auto route = query_routes_.Find(answer.request_id());
   if (!route || session.report.host_id().empty()) return;
+  if (answer.is_compressed()) replication::DecompressValue(*answer.mutable_payload());
   proto::ControlMessage message;
   message.mutable_query_answer()->set_request_id(route->request_id);
   message.mutable_query_answer()->add_host_ids(session.report.host_id());

@@ -22,16 +22,17 @@ PendingUpgrade FindPendingUpgrade(Instant now, ReplicatedLog& log) {
   }
   for (const policy::Host* host : replicator.store().ListHosts()) {
     const replication::HostStatus status = replicator.hosts().GetStatus(now, host->host_id);
+    pending.applied_cluster_version = std::max(pending.applied_cluster_version, status.applied_cluster_version);
     if (status.max_cluster_version >= policy::kClusterVersion) continue;
     (status.is_reachable ? pending.outdated_hosts : pending.silent_hosts).insert(host->host_id);
   }
   return pending;
 }
 
-bool TryRaiseClusterVersion(Instant now, ReplicatedLog& log) {
+bool TryRaiseClusterVersion(Instant now, ReplicatedLog& log, uint32_t version) {
   if (!log.CanExecute(now) || log.IsOutOfSpace() || !log.replicator().CanCommit(now)) return false;
-  spdlog::info("raising the cluster version to {}", policy::kClusterVersion);
-  log.Append(now, log.replica().catalog().RaiseClusterVersion());
+  spdlog::info("raising the cluster version to {}", version);
+  log.Append(now, log.replica().catalog().RaiseClusterVersion(version));
   return true;
 }
 
@@ -47,8 +48,12 @@ Instant UpgradeMonitor::Poll(Instant now) {
   if (catalog.GetHeadEpoch() == 0 || catalog.GetClusterVersion() == policy::kClusterVersion) return next_check_time_;
   const PendingUpgrade pending = FindPendingUpgrade(now, log_);
   silence_ = pending.HasOutdatedNode() ? Duration{} : silence_ + kCheckInterval;
-  if (!pending.HasOutdatedNode() && (pending.silent_hosts.empty() || silence_ >= lease::kSilentHostTimeout)) {
+  if (pending.HasOutdatedNode()) return next_check_time_;
+  if (pending.silent_hosts.empty() || silence_ >= lease::kSilentHostTimeout) {
     TryRaiseClusterVersion(now, log_);
+  } else if (pending.applied_cluster_version > catalog.GetClusterVersion()) {
+    // The first raise has waited for the silent hosts already.
+    TryRaiseClusterVersion(now, log_, std::min(pending.applied_cluster_version, policy::kClusterVersion));
   }
   return next_check_time_;
 }

@@ -7,6 +7,7 @@
 #include <set>
 
 #include "control/sequencer/replicated_log.h"
+#include "protocol/policy/cluster_version.h"
 
 namespace epochwall::sequencer {
 
@@ -20,12 +21,14 @@ struct PendingUpgrade {
   std::set<std::string> outdated_relays;  // With leaves, and with the relays that do not answer.
   std::set<std::string> outdated_hosts;
   std::set<std::string> silent_hosts;  // Unreachable, and not known to be upgraded.
+  // The highest among the switches. It exceeds the catalog's after a restore without etcd and the relays.
+  uint32_t applied_cluster_version = 0;
 };
 
 // Only for the active controller.
 PendingUpgrade FindPendingUpgrade(Instant now, ReplicatedLog& log);
 // Appends the raise, unless the log cannot take a record now.
-bool TryRaiseClusterVersion(Instant now, ReplicatedLog& log);
+bool TryRaiseClusterVersion(Instant now, ReplicatedLog& log, uint32_t version = policy::kClusterVersion);
 
 class UpgradeMonitor {
  public:

@@ -1,5 +1,6 @@
 // Zstandard frames, for the values in etcd and the messages from a controller to the relays. Each record leaves the
 // active controller's machine five times, and etcd reads all values when it starts: journal/etcd-commit-path.md.
+// Also for a switch's large answers.
 #pragma once
 
 #include <string>

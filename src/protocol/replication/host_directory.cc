@@ -58,7 +58,8 @@ HostStatus HostDirectory::GetStatus(Instant now, const std::string& host_id) con
           report.connection_count(),
           found->second.relay_name,
           found->second.received_at,
-          report.max_cluster_version()};
+          report.max_cluster_version(),
+          report.applied_cluster_version()};
 }
 
 std::vector<std::string> HostDirectory::TakePortChanges(size_t max_count) {

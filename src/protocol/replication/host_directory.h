@@ -23,6 +23,7 @@ struct HostStatus {
   std::string relay_name;  // The last relay that reported it.
   Instant report_time = Instant::min();
   uint32_t max_cluster_version = 0;
+  uint32_t applied_cluster_version = 0;  // As in SwitchReport.
 };
 
 struct Enforcement {

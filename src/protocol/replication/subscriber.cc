@@ -11,6 +11,7 @@
 #include "protocol/lease/timings.h"
 #include "protocol/policy/edit.h"
 #include "protocol/policy/placement_encoding.h"
+#include "protocol/replication/compression.h"
 
 namespace epochwall::replication {
 namespace {
@@ -93,9 +94,14 @@ void Subscriber::SendAnswer(uint64_t query_id, std::string payload) {
   query_routes_.Remove(query_id);
   proto::ControlMessage message;
   message.mutable_query_answer()->set_request_id(route->request_id);
-  message.mutable_query_answer()->set_payload(std::move(payload));
   const auto link = links_.find(route->link);
   if (link == links_.end()) return;
+  // A long link's window opens over many round trips, and records are repetitive.
+  if (link->second.accepts_compression && payload.size() > kMinFragmentBytes) {
+    CompressValue(payload);
+    message.mutable_query_answer()->set_is_compressed(IsCompressed(payload));
+  }
+  message.mutable_query_answer()->set_payload(std::move(payload));
   if (!link->second.accepts_fragments) return SendMessage(transport_, route->link, message);
   if (message.ByteSizeLong() <= kMinFragmentBytes ||
       answer_sender_.GetQueuedMessageCount(route->link) < kMaxQueuedAnswerCount)
@@ -161,7 +167,10 @@ void Subscriber::HandleMessage(Instant now, LinkId link, std::string_view bytes)
     return CloseLink(now, link);
   }
   if (message->fragment_ack()) answer_sender_.HandleAck(now, link);
-  if (message->has_query()) found->second.accepts_fragments = message->query().accepts_fragments();
+  if (message->has_query()) {
+    found->second.accepts_fragments = message->query().accepts_fragments();
+    found->second.accepts_compression = message->query().accepts_compression();
+  }
   if (message->restarts_session()) return RestartSession(now, link);
   if (message->is_overloaded() && IsLeafLink(link)) HandleLeafNotice(now, link);
   if (message->has_lease_grant()) {

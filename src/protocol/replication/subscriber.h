@@ -134,7 +134,8 @@ class Subscriber final : public LinkEndpoint {
     bool has_sent_update = false;
     bool has_fresh_lease = true;  // As of its last answer to a renewal, however late that arrived.
     bool has_answered = false;
-    bool accepts_fragments = false;  // As in its last query.
+    bool accepts_fragments = false;    // As in its last query.
+    bool accepts_compression = false;  // The same.
     RoundTripMeter round_trips;
     int renewal_count = 0;
   };

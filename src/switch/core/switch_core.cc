@@ -173,6 +173,11 @@ void SwitchCore::RunLagWork(Instant /*now*/, std::function<void()> work, std::fu
   environment_.RunInBackground(BackgroundQueue::kLag, std::move(work), std::move(finish));
 }
 
+void SwitchCore::AddPortReport(proto::SwitchReport& report) {
+  *report.mutable_ports() = port_monitor_.UpdateReport();
+  report.set_applied_cluster_version(store_.GetClusterVersion());
+}
+
 void SwitchCore::ApplyUpdate(Instant now, replication::QueuedUpdate queued) {
   const bool fits_one_slice = UpdateLog::FitsOneSlice(queued);
   if (fits_one_slice && queued.update.deltas().empty() && queued.preloads.empty())

@@ -117,7 +117,7 @@ class SwitchCore final : public replication::LinkEndpoint, private replication::
   void HandleQuery(Instant now, uint64_t query_id, std::string_view payload) override;
   std::unique_ptr<policy::Scope> CopyScope(ScopeId id) override;
   uint64_t GetConnectionCount() override;
-  void AddPortReport(proto::SwitchReport& report) override { *report.mutable_ports() = port_monitor_.UpdateReport(); }
+  void AddPortReport(proto::SwitchReport& report) override;
   void SetStartEpoch(Instant now, Epoch epoch) override { datapath_.SetStartEpoch(MakeTime(now), epoch); }
   void SetCommittedEpoch(Instant now, Epoch epoch) override { datapath_.SetCommittedEpoch(MakeTime(now), epoch); }
 

@@ -32,7 +32,7 @@ waits for a step.
 **Costs.**
 
 - A project keeps suspended assignments on its gateways, and its hosts keep pinging them.
-- A router's edit still writes each of its floating IPs, so one with over about 8,000 gets 413. The default quota is 50.
+- A router's edit still writes each of its floating IPs, [beyond 3 MiB in steps](bugs/router-with-many-floating-ips-cannot-be-disabled.md). The default quota is 50.
 - Before cluster version 5, an assignment that is off loses its number as in 0.4.0.
 
 Three alternating runs beside 0.4.0, on a busy machine and with other fixes in the build, show no cost above the noise:

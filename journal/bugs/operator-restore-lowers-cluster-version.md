@@ -10,6 +10,9 @@
 
 **Rejected.** Taking a zone as proof: a deployment's `node add` accepts one before the raise, and a wrong raise stops every switch of 0.3.0.
 
-**Cost.** Not fixed: such a recovery still resumes at the backup's version, or at 4, until every switch has reported. Switches would have to report their stored version to the relays; that was not tried. `test_a_recovery_keeps_the_cluster_version_while_a_host_is_down` is expected to fail.
+**Second fix.** Such a recovery still resumed at the backup's version, or at 4, until every switch had reported, so one dead host delayed it for 10 minutes.
+A switch never lowers its own version, and now reports it. The controller raises the version to that at once, unless a running node is outdated, as after a return to an earlier release.
 
-**Test.** `AConfiguredGatewayKeepsTheClusterVersionInARecovery`.
+**Limit.** The restore runs before the controllers, so the version is lower for about a second. If every switch has lost its policy cache too, nothing records the raise.
+
+**Test.** `AConfiguredGatewayKeepsTheClusterVersionInARecovery` and `test_a_recovery_keeps_the_cluster_version_while_a_host_is_down`.

@@ -11,10 +11,6 @@ test_open_bug = make_test(
         "reports-unicast-to-dhcp-port-never-leaves",
     ],
     timing_dependent_names=[
-        "edge-reset-after-fin-holds-snat-port",
-        "fix6-leaf-window-times-out-listings",
         "history-paused-gateway-reorders",
-        "user-migration-forgets-fin-and-holds-snat-port",
-        "user-migration-revives-closed-connections",
     ],
 )

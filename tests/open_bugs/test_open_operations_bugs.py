@@ -6,7 +6,6 @@ test_open_bug = make_test(
     deterministic_names=[
         "operator-removed-controller-keeps-token",
         "operator-removed-learner-blocks-rejoins",
-        "operator-status-ignores-gateway-zones",
     ],
     timing_dependent_names=[
         "operator-removals-take-last-controller",

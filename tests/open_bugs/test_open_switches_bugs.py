@@ -4,12 +4,10 @@ from open_bug_runner import make_test
 
 test_open_bug = make_test(
     deterministic_names=[
-        "core-reset-after-retransmission-keeps-entry",
     ],
     timing_dependent_names=[
         "limits-many-ports-hold-forwarding-thread",
         "core-503-takes-almost-8-seconds",
-        "core-migration-establishes-half-open-connections",
         "core-unreachable-active-controller-keeps-role",
     ],
 )

@@ -10,7 +10,7 @@ In [run 10](fleet-0.4.0.md#run-10-region-on-twice-the-machines) a saturated mach
 | --- | --- |
 | CPU alone: 7% of the core for 12 s, and a network that costs it nothing | Normal within 4 s. A switch that waits for a core handles everything in fewer wake-ups, so it limits itself. |
 | a limit on packets alone | 2.7 times the CPU time during it, and normal within 4 s |
-| **the network's thread shares the core**, with a quarter of it for all | **Still dropping 60% of its packets 14 s after a CPU overload of 8 s.** At times it collapsed without one. |
+| **the network's thread shares the core**, with a quarter of it for all | **Still dropping 60% of its packets 14 s after a CPU overload of 8 s.** At times it collapsed without one, perhaps because other work shared the core. |
 
 So the loop needs switches that have CPU time, and a network that lacks it: the queue makes holders slow, the switches answer with more wake-ups, and those take the core from the thread that drains the queue.
 A real machine's tunnel is such a process.
@@ -52,6 +52,29 @@ The first seven were measured only together. The planner is no longer among a co
 | --- | --- | --- | --- | --- |
 | before | 2.2 | 2.0 | 2.1 | 1.5 |
 | with the first seven changes, in steps of 3 s | 1.9, 0.6 | 0.4 to 0.7 | 0.7 to 1.3 | 0.8 to 1.0 |
+
+## The script, old and new
+
+Three alternating runs with its defaults, on a machine whose load average was 100 to 170 from other work, which also used the overloaded core. Packets are for each host.
+
+| | Before | After |
+| --- | --- | --- |
+| packets a second before any overload; CPU ms | 98, 94, 116; 2.8, 2.3, 4.9 | 96, 108, 98; 2.7, 4.6, 2.4 |
+| packets a second during the CPU overload | 60, 70, 42 | 46, 39, 43 |
+| packets a second during the network's; CPU ms | 91, 86, 82; 5.2, 5.8, 5.3 | 67, 71, 60; 4.2, 5.5, 4.8 |
+| packets dropped in the 20 s after the CPU overload | 211, 231, 453 | 43, 69, 323 |
+| the same after the network's | 355, 304, 294 | 0, 305, 37 |
+| overloads that passed | 1 of 6 | **4 of 6** |
+
+**That misses three of three.** In both failures the machine had stopped dropping packets within 8 s, and dropped them again for 4 s, after 12 or 16 s. One run of each version dropped packets before any overload, and so did a run without one,
+which recovered in 4 s. So other work on that core is the likely cause, but it was not measured. The script has not run on an idle machine.
+
+`slow-machine` passed once of once, without a lapse.
+
+## The set-up's cost
+
+An open is four packets of its tenant. At 25 opens a second, a host's replication adds 11 datagrams, or 0.45 for each open, and its switch takes 2.3 to 2.9 ms a second in 39 time slices.
+So the tenants' packets bound the set-up, and nothing was changed for it. Its opens pause while holders are late, and resume by themselves.
 
 ## What remains
 

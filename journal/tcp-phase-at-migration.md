@@ -22,6 +22,15 @@ That kept quota and SNAT ports after every planned migration.
 - After two migrations, every other phase overrides an unfinished handshake.
 - Such a handshake only selects the timeout and the listed state. For everything else the entry is established, as before.
 
+## Cost
+
+`ForwardEstablished/50000/24`, in three alternating runs on one core, beside the commit before this change:
+
+| Code | Packets a second |
+| --- | --- |
+| before | 7.37M, 7.35M, 7.26M |
+| after | 7.31M, 7.35M, 7.33M |
+
 ## What remains
 
 After a wipe, a change of `udp_address` or a migration from a dead host, the phase is unknown, and the entry has the longer timeout.

@@ -14,4 +14,12 @@
 
 **Cause** After a new generation src/control/relay/switch_stream.cc:256-277 finds no deltas for any scope, so it appends every snapshot, also of unchanged tenants, to one update. No tenant can lag or be preloaded across the generation.
 
-**Fix** Skip a scope whose snapshot has the digest of the one that the switch holds, and let a large tenant that did change lag. At least list the case in known-issues.md.
+**Fix** Skip a scope whose snapshot has the digest of the one that the switch holds, and let a large tenant that did change lag.
+
+**Design, not built.** Skipping an equal scope is unsafe by itself. The switch would keep that tenant's `last_change` from the old generation, and so trust a stamp from an abandoned edit that its relay never had.
+
+1. A switch must record an unbounded change of every scope when the generation changes, as it does for a moved host. Relays may rely on that from cluster version 5.
+2. `Replica::Load` must keep the old history's fingerprints and last changes, to verify what a switch holds.
+3. The scopes must be compared in slices, or by the restore. Comparing them inside `Load` would lengthen a stall that all relays have at once.
+
+A large tenant that the restore does change would still fence the host.

@@ -42,7 +42,7 @@ The switches counted 20,722 drops as `holder_timeout`, on the same machines. Tha
 
 The limit is five one-way trips and one `fdatasync`. The shortest round trips were 1.7 ms to the controllers and 2.0 to the median host; the sync's 0.5 ms are those of [the earlier run](edit-phases.md).
 
-Up to the 90%, the 17 ms were 0.4 computing, 0.5 on disk, 4.5 sending and 11.6 waiting: 4.8 for the control plane's threads, 4.9 to get into a host's machine, and 1.9 for a switch to wake there.
+Up to the 90%, the 17 ms were 0.6 computing, 0.5 on disk, 4.5 sending and 11.4 waiting: 4.8 for the control plane's threads, 4.9 to get into a host's machine, and 1.7 for a switch to wake there. These are differences of medians.
 The host machines computed for 14% of their time, spent 34% in the kernel, were idle for 44%, and had 8% stolen. A switch waited 0.13 ms for a core at each wake-up.
 
 The last hosts were on slower machines: the five that were last in 339 edits had 16 to 30% of their time stolen, against a median of 6%. The slowest host is within 5 ms of the bare datagram, so what the product can still gain here is on the median host's path.

@@ -52,7 +52,7 @@ absl::flat_hash_set<const policy::Host*> FindExcludedHosts(const policy::Host& o
   FindScarceHosts(hosts, std::array{&policy::Host::zone, &policy::Host::rack, &policy::Host::machine}, scarce_hosts);
   if (scarce_hosts.empty()) return {};
   const auto is_outside = [&](const policy::Host* host) { return host->zone != owner.zone; };
-  absl::flat_hash_set<std::string_view> zones{owner.zone};
+  absl::flat_hash_set<std::string_view> zones{std::string_view(owner.zone)};
   for (const policy::Host* host : hosts) zones.insert(host->zone);
   zones.erase("");
   const size_t outside_count =

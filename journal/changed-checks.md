@@ -306,3 +306,41 @@ By the developer (a model) who fixed [fix5-two-dead-holders-stop-opens](bugs/fix
 | A SYN-ACK excuses the loss of a deferred copy only if it came after the entry, and a pin has taken the copy's place. | **Narrowed.** |
 | Such a SYN-ACK may be for another remote port, and also excuses that copy when its holder is delisted. | **Looser,** for [`recovery` 745](simulator.md#new-seeds-on-040). Not reviewed. |
 | An overtaken datagram may have the translation of an assignment that has ended. | **Looser,** for [`gateways` 7101074](simulator.md#new-seeds-on-040). Not reviewed. |
+
+## The last changes for 0.5.0
+
+By a reader (a model) who wrote none of them, and ran nothing. These rows settle the two above that are marked as not reviewed.
+
+| Change | Verdict |
+| --- | --- |
+| 2548037a: `test_connections_of_one_vm_use_every_worker` passes if one of eight samples, each from a new attachment, gives every worker 5% instead of 2.5%. | **Looser, and not accepted.** The former test was wrong, since the balancer may empty a preempted worker. But this one repeats until it passes, so a balancer that gives up a worker in most runs goes unnoticed. It still catches a steering that never reaches one. Counting each queue's packets instead of each worker's would need no repetition. |
+| 9e0c5791: at a change of placement, the simulator forgets a deferred holder's TCP copy after any later SYN-ACK on its tuple. | **Looser, and not accepted as it is.** A real override justifies it, which is limit 6. But unlike the excuse for a deletion it needs no pin, so a repeated SYN-ACK that overrode nothing also hides "a responsive holder was delisted unread". Stray SYN-ACKs do not count. |
+| 9e0c5791: the audit's `may_await_holders`. | **Restored:** `traffic_checks.py` equals 0.4.0's. |
+| 9e0c5791: `MayAwaitSeveralHolders`, `MayHaveLateHolder`, `inherited_sources` and `has_left_pin`. | **Stricter** than the state before. **Looser** than 0.4.0, with the design: an open now waits for late holders. With two unavailable, the excuse covers any that is not down throughout, also one that is only being refilled. |
+| ab12588f: an overtaken datagram may have another translation. | **Looser,** rightly. TCP and datagrams that were sent later are judged as before, and the address must still pass `CheckPolicy`. `IsIntact` is also false for an assignment that began after the open, so that one is excused too. |
+| `SnatLargeTest.IndexIsRebuiltInSlicesAndWholly` requires the reply at once, and shows the slices by a waiting open. | **Changed with the switch,** rightly. The whole index is still checked. The table is small enough for one call of the priority scan, so the test neither bounds that scan's slice nor has a reply that waits. |
+| `DetachedDeviceIsNotReadAndThenClosed` waits for the close. | **As strict.** Another thread closes now. Nothing may be read, and every socket must be closed. |
+| `test_pause_between_the_gate_and_the_send_delivers_nothing` waits for its count. | **As strict.** A frame counts as voided only when it is dropped, after its second verdict, so a late delivery would leave the count at 0. |
+| `test_a_recovery_keeps_the_cluster_version_while_a_host_is_down` lost its mark, and waits for the version. | **Looser** than the expected failure, which required the version at once. It catches the wait of 10 minutes. The second that remains is a known issue, **now without a test**. |
+| `conftest.py` ignores one Go panic after etcd has logged its own removal. | **Looser,** rightly: the pattern for sanitizers had matched it by chance. Their reports, and any other panic, still fail. |
+| `test_datagrams_that_waited_in_a_device_do_not_pass` starts its program before the fault. | **As strict.** The datagrams are still sent during it. |
+| `test_batch_of_a_paused_worker_survives_an_unrelated_edit` lost its mark; `test_bench.py` and `test_project_appears_once_on_its_first_use` gained assertions. | **Stricter.** |
+| `test_fleet.h`, `VmOutputTest`, `ZoneStatusTest`, `LateReplicationTest`, `test_slow_vm.py` and `test_translation.py`. | **As strict.** Only interfaces and fixtures changed. |
+| The mutant `drop_one_frame_on_change` matches another line. | **As strict.** It is at the same place in `DeliverPacket`. |
+| The benchmark reports `unproved_losses`. | **As strict.** It excuses nothing, and no workload changed. |
+| `.ci/run` pipes each stage, and `tests/xdist_scheduler.py` replaces `--dist loadfile`. | **As strict.** `pipefail` keeps each exit code. The scheduler only groups tests, so all run. More open bugs' scripts run at once, and one whose set-up fails is skipped, as before. |
+| 31 scripts left `tests/open_bugs`. | **Each has a regular test,** which its journal file names. Most of those run in memory, where the script ran real processes. |
+| Before those: `switch_node.cc`, `profile.h` and `scenario_test.cc`. | **Stricter.** Two profiles with handovers keep their originals' limits, and a handover excuses no lost policy. Four scenarios are new. |
+| `edge_editor.h`: a disabled router ends no assignment. | **Stricter.** Its connections must resume, and pass nothing meanwhile. |
+| `tests/model`: deferred TCP entries count until an override, the exemption for a held SYN-ACK is gone, and so is most of that for an address pair's pin. | **Stricter.** Eight variants are new, and every earlier one must still be caught. |
+| `tests/model`: more rounds for deferred holders, and a restart may lose the host's own deferred entry. | **Looser** only for entries that 0.4.0's model had given up altogether, and for the round trip that an override needs. |
+| `catalog.py`: seven mutants follow their code, and two are new. | **As strict.** Each breaks the same rule, and keeps its test or profile. |
+
+The manual's promises, beside 0.4.0's:
+
+| Sentence | Verdict |
+| --- | --- |
+| Hairpins need one epoch; limit 4; the pin of an address pair. | **Stronger.** |
+| The 100 ms hold on saturated links, but connections that open as a link fails count as new. | **Stronger** for saturation. The exception is **new in writing**, and only a wait of every open would remove it. It is now a known issue, without a test. |
+| A flow other than TCP leaves its outside peer for a private owner. | **Narrower** than the external P2, rightly: [keeping it outside](bugs/edge-udp-flow-stays-outside-after-route.md) broke the promise that packets for a private destination stay inside. One had to yield. |
+| Only the sender's network and routers keep a packet inside. | **Narrower,** and [no breach of P4](bugs/edge-disabled-interface-leaks-private-traffic.md). It is a known issue again. Its test requires today's behaviour. |

@@ -24,6 +24,9 @@ route to an appliance behind a disabled interface blocks too.
 No port gets a packet that is not its own, and the sender's egress rules apply. A flow that a router did carry stays blocked when its subnet is detached, and never continues outside.
 To keep a range inside, deny it in a rule, or give the router a route for it.
 
+**Review.** An independent reader (a model) accepts that this breaks no P4, and that Neutron's behaviour is the better one. But the four points show that the former sentence is harmful, not that it cannot be implemented,
+so its withdrawal is a [known issue](../../docs/known-issues.md#isolation).
+
 **Cost.** One lookup in an empty index for each external verdict, unless a router has a disabled interface.
 
 **Test.** `SubnetAndRoutesOfADisabledInterfaceAreNotTheOutside` in `src/switch/pipeline/external_routes_test.cc` and

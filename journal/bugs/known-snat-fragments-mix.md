@@ -28,6 +28,8 @@ sending no fragment for the server's reassembly timeout, up to 120 s, or by havi
 each owner its own. Any address that moves between two machines has this limit. Between projects, the quarantine of 180 s is that wait.
 For the same reason, a VM's first datagrams after a wipe or a migration may meet its own incomplete one. They start at the VM's own ID, so a stack that counts its IDs does not.
 
+**Review.** An independent reader (a model) accepts that no choice of IDs closes the last case. The wait of 120 s would, at the cost of the new owner's fragments, and was not tried. So it is an open bug, not an unavoidable limit.
+
 **Cost.** One VM reuses an ID for a destination after 768 fragmented datagrams instead of up to 65,536. Linux discards an incomplete datagram after 64 later fragments of its source
 (`ipfrag_max_dist`), long before that. A receiver without that rule, on a lossy path, depends on the L4 checksum sooner.
 An ICMP error quotes the translated ID. A datagram whose fragments straddle the upgrade of its switch is lost. A port that sends fragments takes one page of the table.

@@ -32,6 +32,9 @@ For the underlay I tried sending a denied datagram without an entry only from a 
 or a deletion, and `ConnectionWithoutTheRespondersEntryHasNoDrops` and `RepliesReachAnyOfThousandsOfOwners` failed. Every server's entries time out, so no flag for a port can tell.
 Still to try: the sender holds the datagram, and asks whether the other end has a confirmed entry. Step 1 then keeps the request behind it. That costs a round trip and queue space for every denied datagram.
 
+**Review.** An independent reader (a model) accepts that no fix exists for a delay in the VM's kernel or in the outside. The device's backlog, the gateway and the switches' sockets are within the product's sight:
+there a fix was rejected for its cost, or because a delay elsewhere has the same effect. Those cases are open bugs.
+
 **Cost.** While a worker is paused with unread frames of a VM, new UDP and ICMP flows to that VM wait, for up to 2 s. If the responder's switch is wiped before it has either confirmed or replicated a flow, its replies pass only after the next request.
 
 **Rejected.**

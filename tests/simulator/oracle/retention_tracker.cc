@@ -242,6 +242,12 @@ void RetentionTracker::RecordEntry(Connection& connection, Side side, size_t hos
   if ((openers & GetOpener(copy.is_opener ? side : 1 - side)) == 0) {
     context_.ledger.ReportViolation("invariant", connection, side, "the table's orientation is not what the VM did");
   }
+  // A previous host that is unaware of a migration also overrides the copies of the deferrals that it has applied.
+  if (copy.binding < context_.placements.GetPlacement(connection.ports[side]).binding &&
+      copy.is_opener != end.last_recorded_as_opener) {
+    end.last_table_epoch = std::max(end.last_table_epoch, context_.fleet.switches[host].GetAppliedEpoch());
+    UpdateListedCopies(connection, side);
+  }
   if (std::exchange(end.last_recorded_as_opener, copy.is_opener) != copy.is_opener && end.is_retained) {
     if (!is_tcp) context_.ledger.ReportViolation("retention", connection, side, "a retained entry was reversed");
     EndRetention(connection, side);

@@ -744,6 +744,30 @@ TEST_P(DeferredReversalTest, LaterTableRevivesNoEntryAfterTheReversedOneHasExpir
   EXPECT_EQ(CountEntries(), 1);
 }
 
+// The SYN-ACK waits at switch 4 for holder 2 until the migration has been committed. Both miss that epoch for a while.
+TEST_P(DeferredReversalTest, ReversalByThePreviousHostOverridesTheDeferredCopies) {
+  const size_t flow = vms.AddFlow(kTenant, Protocol::kTcp, {1, 0}, kManualAnswers);
+  ExchangeSyns(flow, kClient);
+  EvacuateWithoutReplicas();
+  vms.Open(vms.AddFlow(kTenant, Protocol::kTcp, {0, 2}, {}), kClient);
+  world.RunFor(2500ms);
+  for (const Side side : kSides) vms.Close(flow, side, Vms::CloseMode::kSilent);
+  vms.Open(flow, kServer);
+  world.RunFor(50ms);
+  for (const size_t host : {2, 4}) faults.CutFromRelays(fleet.switches[host], 500ms);
+  faults.Cut(fleet.switches[2], fleet.switches[4], 100ms);
+  vms.Send(flow, kClient);
+  world.RunFor(50ms);
+  for (const size_t host : {2, 4}) faults.Cut(fleet.switches[1], fleet.switches[host], 400ms);
+  Migrate(0, 1, 3s);
+  DamageSwitches({1});
+  world.RunFor(kOutageLength);
+  AllowOnlyFrom(1);
+  EXPECT_FALSE(SendAndReceive(flow, kClient));
+  AllowOnlyFrom(0);
+  EXPECT_TRUE(SendAndReceive(flow, kClient));
+}
+
 TEST_P(DeferredReversalTest, LaterTableUsesNoDeferredCopy) {
   const size_t flow = ReverseConnection();
   DamageSwitches({1, 2, 4});

@@ -498,5 +498,44 @@ TEST_P(ExternalFlowLogTest, SnatRecordsHaveThePublicL4Port) {
   EXPECT_THAT(TakeEvents(), ElementsAre("deny no_egress_rule"));
 }
 
+// A handshake that completes after a deferral must have an admission epoch that is not below the deferral's.
+class DeferredHandshakeLogTest : public FlowLogTest {
+ protected:
+  static constexpr uint32_t kSequence = 100'000;
+
+  // The restored entry lets the SYN pass before the deferral. Another SYN causes that, after the revocation.
+  void DeferHoldersWhileHandshakeIsDenied() {
+    AllowReverse();
+    ASSERT_TRUE(Connect());
+    fleet.Run(1s);
+    const std::vector<size_t> holders = ListHolders(client.host_index);
+    CutTunnels({holders[0], holders[1]});
+    WipeAndStart({client.host_index});
+    fleet.Run(2s);
+    ASSERT_TRUE(
+        Passes(client, server, Build(client, server, {kClientPort, kServerPort, packet::kTcpSyn, kSequence, 0})));
+    Revoke();
+    ASSERT_TRUE(Passes(server, client, Build(server, client, {kServerPort, 1000, packet::kTcpSyn, 0, 0}), 2s));
+  }
+  bool PassesSynAck() {
+    return Passes(server, client,
+                  Build(server, client, {kServerPort, kClientPort, kTcpSynAck, kSequence, kSequence + 1}));
+  }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(DeferredHandshakeLogTest, scenario.is_tcp && !scenario.is_same_host);
+
+TEST_P(DeferredHandshakeLogTest, CloseHasAnEpochThatAllowedTheConnection) {
+  ASSERT_NO_FATAL_FAILURE(DeferHoldersWhileHandshakeIsDenied());
+  const Epoch allow_epoch = fleet.Commit(1, {server.PutRule(kIngress)});
+  ASSERT_TRUE(PassesSynAck());
+  TakeEvents();
+  DeleteConnections({client.host_index});
+  ASSERT_THAT(TakeEvents(), ElementsAre("close deleted"));
+  EXPECT_TRUE(records[0].verdict.allowed);
+  EXPECT_EQ(records[0].verdict.epoch, allow_epoch);
+  EXPECT_EQ(records[0].admission.epoch, allow_epoch);
+  EXPECT_EQ(records[0].admission.ingress_rule, RuleId{server.GetRuleNumber(kIngress)});
+}
+
 }  // namespace
 }  // namespace epochwall::datapath::testing

@@ -1,4 +1,6 @@
 // A connection survives three wipes once it is 100 ms old, whatever the links to its holders do.
+#include <gtest/gtest-spi.h>
+
 #include <random>
 
 #include "tests/fixtures/pipeline/test_fixture.h"
@@ -172,6 +174,27 @@ TEST_P(LateReplicationTest, OneDeadHolderDelaysNoOpen) {
   }
 }
 
+// Expected to fail: journal/bugs/dead-holder-beside-lossy-link-delays-opens.md.
+TEST_P(LateReplicationTest, KnownIssueDeadHolderBesideALossyLinkDelaysNoOpen) {
+  if (GetParam().is_same_host) return;
+  const size_t index = GetParam().is_tcp ? client.host_index : server.host_index;
+  const size_t dead_index = ListHolders(index)[0];
+  ImpairPushes(/*loss_percent=*/35, 0ms);
+  const auto measure_longest_open = [&](uint16_t first_port) {
+    Duration longest{};
+    for (uint16_t port = first_port; port < first_port + 30; ++port) {
+      const Instant start_time = fleet.now();
+      Open(port);
+      longest = std::max(longest, fleet.now() - start_time);
+      fleet.Run(kPromisedAge);
+    }
+    return longest;
+  };
+  ASSERT_LT(measure_longest_open(1000), 400ms);
+  fleet.Kill(dead_index);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_longest_open(2000), 400ms), "measure_longest_open");
+}
+
 // After a migration the port has four holders.
 TEST_P(LateReplicationTest, TwoDeadHoldersDelayNoOpenBesideTwoThatWork) {
   if (!GetParam().is_same_host) return;
@@ -318,6 +341,27 @@ TEST_P(DeferredPortTest, TwoOfFiveHostsOpenConnections) {
   Migrate(server, destination);
   fleet.Run(2s);
   EXPECT_TRUE(Open(1000, 2s));
+}
+
+// Expected to fail: journal/bugs/deferral-raises-admission-epoch.md.
+TEST_P(DeferredPortTest, KnownIssueFormerOwnersConnectionKeepsItsAdmissionEpoch) {
+  if (GetParam().is_ipv6) return;
+  Vm pair = client;
+  pair.address = "10.0.9.9";
+  const Epoch admission_epoch = fleet.Commit(1, {PutPortWithPair(client, pair.address)});
+  const auto connect_from = [&](const Vm& owner, uint32_t isn) {
+    return Passes(owner, server, Build(pair, server, {kClientPort, kServerPort, packet::kTcpSyn, isn, 0}), 2s) &&
+           Passes(server, owner, Build(server, pair, {kServerPort, kClientPort, kTcpSynAck, isn, isn + 1}), 2s);
+  };
+  ASSERT_TRUE(connect_from(client, 0));
+  const Vm other{5, client.host_index, MakeAddress(3)};
+  fleet.Commit(1, {client.PutPort(), PutPortWithPair(other, pair.address), other.PutRule(kEgress)});
+  WipeServerBesideTwoSilentHolders();
+  ASSERT_TRUE(connect_from(other, 100'000));
+  const std::vector<ConnectionView> views = ListConnections(server.host_index);
+  const auto view = std::ranges::find(views, PortId{client.port}, &ConnectionView::initiator_port);
+  ASSERT_NE(view, views.end());
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(view->admission.epoch, admission_epoch), "admission_epoch");
 }
 
 TEST_P(DeferredPortTest, ClosedConnectionsLeaveRoomForNewOnes) {

@@ -344,3 +344,9 @@ The manual's promises, beside 0.4.0's:
 | The 100 ms hold on saturated links, but connections that open as a link fails count as new. | **Stronger** for saturation. The exception is **new in writing**, and only a wait of every open would remove it. It is now a known issue, without a test. |
 | A flow other than TCP leaves its outside peer for a private owner. | **Narrower** than the external P2, rightly: [keeping it outside](bugs/edge-udp-flow-stays-outside-after-route.md) broke the promise that packets for a private destination stay inside. One had to yield. |
 | Only the sender's network and routers keep a packet inside. | **Narrower,** and [no breach of P4](bugs/edge-disabled-interface-leaks-private-traffic.md). It is a known issue again. Its test requires today's behaviour. |
+
+## A previous host's override
+
+| Change | Verdict |
+| --- | --- |
+| A TCP reversal by a previous host voids the copies of the deferrals that it has applied, as one by the current host does. | **Looser,** for [`zones` 344](simulator.md#three-seeds-after-a-change-of-timing). Not reviewed. |

@@ -473,3 +473,16 @@ Two more failed among 86,000 later ones. None passed a denied packet.
 Each was replayed at db2537ce. All but 7100405, whose trace shows its cause, were also run there with only their own fix, and pass. That of 7101074 has an unchanged trace.
 
 `recovery` 745 failed after the fixes for dead holders had moved its timing. A SYN-ACK for another port had overridden a deferred holder's copy, which is limit 6, and the oracle required that copy when the holder was listed anew.
+
+## Three seeds after a change of timing
+
+A patch that sent fewer probes and pushes, and was not kept, made these fail on e4bc8889. It caused none of them: a test shows each without it.
+
+| Seed | Report | Cause |
+| --- | --- | --- |
+| `zones` 344 | invariant: a holder has a stale copy for 26 ms | The oracle. That holder was deferred. A SYN-ACK waited at the port's host for its override, and reversed the entry 4 ms after a migration that the host had not applied. The new host read the override and skipped the deferred copy, but the oracle counted only overrides by the current binding's table. |
+| `flow-logs` 66 | a `close` record's epoch has the opposite verdict | The product: [a deferral raised the admission epoch](bugs/deferral-raises-admission-epoch.md). Fixed for handshakes. |
+| `workers` 198 | P2 and liveness: two packets are up to 0.74 s late | The product: [a dead holder beside a lossy link is awaited](bugs/dead-holder-beside-lossy-link-delays-opens.md). Open. |
+
+With the patch and their fixes, the first two pass with unchanged fingerprints. `ReversalByThePreviousHostOverridesTheDeferredCopies` scripts the first, wipes the new host, and checks both verdicts
+after the deferred holders have returned. Under the former oracle it fails only by that report.

@@ -12,6 +12,12 @@
 | The connection's owner has the pair `10.0.9.0/24`, and another port gets `10.0.9.9` | The segments are dropped as `no_connection` | `TryPassToNextOwner` visits only owners whose prefix is as long as the active owner's |
 | The address has three owners, and the switch of the standby with the lowest port number is dead | The segments are lost, and counted nowhere, although both other hosts run | The chain visits the owners in order, and does not skip a host that is down |
 
-**To try.** Let a handshake delete its 5-tuple at the other owners, or match a segment's numbers before an entry claims it. Visit the owners of shorter prefixes last. Send a copy to each owner, and count no drop for a copy.
+**Age.** Release 0.4.0 fails all three tests, and delivers to the primary in the first. The chain adds one way to that row: with three owners, an open entry of an owner earlier in the chain gets segments that used to be dropped.
+The chain stays, because without it every failover stalls all of the former owner's connections, with no reuse of a tuple.
 
-**Tests.** `tests/e2e/gateways/test_virtual_ip_owners.py` has one for each row. They are expected to fail.
+**Fixed in part.** A closed entry now passes a segment on, unless it acknowledges one of the last 16 MiB that the VM sent in that connection. A SYN, and a segment to an address without another owner, are handled as before.
+The backup's numbers fall into that range for 1 in 256 connections, and the entry then still captures them. An open entry does so always: a wrong guess there would stall a live connection. The check reads flags of an entry that is already loaded, and was not timed.
+
+**To try.** Let a handshake delete its 5-tuple at the other owners, which would remove the cause. Visit the owners of shorter prefixes last. Send a copy to each owner, and count no drop for a copy.
+
+**Tests.** `tests/e2e/gateways/test_virtual_ip_owners.py` has one for each row. They are expected to fail, except for the closed entry, which `FloatingIpTcpTest.ClosedEntryCapturesNoSegmentOfAnotherOwner` also shows.

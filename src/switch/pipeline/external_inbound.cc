@@ -121,6 +121,15 @@ bool TryPassToNextOwner(Core& core, Ingress& ingress, const InboundPacket& packe
   return true;
 }
 
+// Whether the connection of `entry` is closed, and `ip` acknowledges nothing that the local VM sent in it. The client
+// may have reused the tuple for another owner of the address.
+bool IsUnrelatedToClosedEntry(const Entry& entry, const IpPacket& ip) {
+  if (!conntrack::IsClosed(entry) || entry.tcp.local_sequence == 0 || (ip.tcp_flags & packet::kTcpSyn) != 0)
+    return false;
+  return ip.is_icmp_error || ip.fragment == FragmentKind::kLater || (ip.tcp_flags & packet::kTcpAck) == 0 ||
+         entry.tcp.local_sequence - ip.tcp_acknowledgement > conntrack::kMaxLagBytes;
+}
+
 // Only the SYN's real source knows the number of the SYN-ACK.
 bool MayBeForged(const Entry& entry, const IpPacket& ip) {
   if (!IsUnacknowledgedHandshake(entry) || ip.is_icmp_error || ip.fragment == FragmentKind::kLater ||
@@ -146,6 +155,7 @@ bool Inbound::TryReceiveEstablishedExternal(const InboundPacket& packet) {
   lease::Lease lease;
   if (entry.remote_port != packet.header.source_port || !entry.IsAllowed() ||
       !entry.HasAll(Entry::kResolved | Entry::kReplicated) || IsUnacknowledgedHandshake(entry) ||
+      IsUnrelatedToClosedEntry(entry, packet.ip) ||
       !CheckLease(core_, packet, GetIngressOrientation(entry), core_.tracker.GetEffectiveEpoch(port, entry), lease)
            .is_forward ||
       (!core_.held.empty() && core_.held.HasInboundFlow(port.id, HashFlow(packet))))
@@ -169,8 +179,11 @@ void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
   // The verdict refuses a datagram from a private address before AdmitOutsideOpen can name the reason.
   if (is_open && result.reason == DropReason::kNoRoute && !HasOutsideSource(core_, packet))
     result.reason = DropReason::kSpoofedSource;
-  if (!result.is_forward && result.reason == DropReason::kNoConnection && result.timeout == Duration() &&
-      packet.key.key.IsTcp() && !is_open && connection == kNoSlot && packet.public_l4_port == 0 &&
+  const bool lacks_connection =
+      connection == kNoSlot
+          ? !result.is_forward && result.reason == DropReason::kNoConnection && result.timeout == Duration()
+          : plan.step == HandshakeStep::kNone && IsUnrelatedToClosedEntry(table_.GetEntry(connection), packet.ip);
+  if (lacks_connection && packet.key.key.IsTcp() && !is_open && packet.public_l4_port == 0 &&
       TryPassToNextOwner(core_, ingress_, packet))
     return;
   if (result.is_forward) result = CheckLease(core_, packet, plan.orientations, plan.gate_epoch, lease);

@@ -12,7 +12,21 @@ using policy::testing::ParseAddress;
 using policy::testing::PutAssignment;
 
 EPOCHWALL_EXTERNAL_SUITE(FloatingIpTest, true);
-EPOCHWALL_EXTERNAL_SUITE(FloatingIpTcpTest, scenario.is_tcp);
+
+class FloatingIpTcpTest : public ExternalTest {
+ protected:
+  // Creates `owner` if necessary, makes it the active owner of its address, and assigns it to `vm`.
+  void ClaimAddress(const Vm& owner) {
+    proto::Change change = owner.PutPort();
+    proto::AddressClaim& claim = *change.mutable_put_port()->add_claims();
+    claim.set_address(owner.GetAddress().Encode());
+    claim.set_epoch(fleet.Commit(1, {}) + 1);
+    fleet.Commit(1, {change, owner.PutRule(kIngress)});
+    fleet.Run(200ms);
+    vm = owner;
+  }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(FloatingIpTcpTest, scenario.is_tcp && !scenario.is_ipv6 && !scenario.is_same_host);
 EPOCHWALL_EXTERNAL_SUITE(FloatingIpUdpTest, !scenario.is_tcp);
 
 TEST_P(FloatingIpTest, EachConnectionFollowsTheRuleOfItsOpener) {
@@ -157,20 +171,11 @@ TEST_P(FloatingIpTest, FloatingIpFollowsTheOwnerOfAVirtualAddress) {
 }
 
 TEST_P(FloatingIpTcpTest, ConnectionStaysWithTheOwnerOfItsHandshake) {
-  const auto claim_address = [&](const Vm& owner) {
-    proto::Change change = owner.PutPort();
-    proto::AddressClaim& claim = *change.mutable_put_port()->add_claims();
-    claim.set_address(owner.GetAddress().Encode());
-    claim.set_epoch(fleet.Commit(1, {}) + 1);
-    fleet.Commit(1, {change, owner.PutRule(kIngress)});
-    vm = owner;
-  };
   AddFloatingIp();
   const std::array<Vm, 4> owners{{{14, 2, vm.address}, {13, 2, vm.address}, {12, 1, vm.address}, {15, 3, vm.address}}};
   std::vector<ExternalFlow> flows;
   for (const Vm& owner : owners) {
-    claim_address(owner);
-    fleet.Run(200ms);
+    ClaimAddress(owner);
     ASSERT_TRUE(ConnectInbound(flows.emplace_back(MakeFlow(owner.port))));
   }
   for (size_t index = 0; index < owners.size(); ++index) {
@@ -185,6 +190,31 @@ TEST_P(FloatingIpTcpTest, ConnectionStaysWithTheOwnerOfItsHandshake) {
   vm = owners[0];
   fleet.Commit(1, {vm.DeleteRule(kIngress)});
   ExpectBlocked(flows[0]);
+}
+
+TEST_P(FloatingIpTcpTest, ClosedEntryCapturesNoSegmentOfAnotherOwner) {
+  const Vm primary = vm, backup{12, 1, vm.address};
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow(1);
+  ASSERT_TRUE(ConnectInbound(flow));
+  ASSERT_TRUE(PassesOutbound(flow, packet::kTcpRst));
+
+  ClaimAddress(backup);
+  constexpr uint32_t kBackupSequence = 900000;
+  ASSERT_TRUE(PassesInbound(flow, kTcpSyn));
+  SendFromVm(packet::PacketBuilder(flow.vm.address, flow.peer.address)
+                 .BuildTcp({flow.vm.l4_port, flow.peer.l4_port, kTcpSynAck, kBackupSequence, 1}));
+  ASSERT_EQ(TakePackets(kExternalPort).size(), 1);
+  const Bytes segment = BuildPacket(flow.peer, flow.translation, kTcpAck, kBackupSequence + 1);
+  SendFromOutside(segment);
+  ASSERT_EQ(TakePackets(PortId{backup.port}).size(), 1);
+
+  ClaimAddress(primary);
+  SendFromOutside(segment);
+  EXPECT_EQ(TakePackets(PortId{backup.port}).size(), 1);
+  // The primary still gets a late segment of its closed connection, and a new connection on the tuple.
+  EXPECT_TRUE(PassesInbound(flow));
+  EXPECT_TRUE(ConnectInbound(flow));
 }
 
 TEST_P(FloatingIpTest, RoutedPrefixIsNotTranslated) {

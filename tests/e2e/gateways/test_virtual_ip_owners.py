@@ -81,13 +81,14 @@ class Service:
         assert self.is_delivered(vm, ACK, sequence + 1, sequence + 1)
 
 
-@known_issue
-def test_a_closed_entry_of_the_active_owner_captures_no_segment(outside: Outside, peer: OutsidePeer,
-                                                                tenant: Tenant) -> None:
+@pytest.mark.parametrize("state", ["closed", pytest.param("open", marks=known_issue)])
+def test_an_entry_of_the_active_owner_captures_no_segment(outside: Outside, peer: OutsidePeer, tenant: Tenant,
+                                                          state: str) -> None:
     service = Service(outside, peer, tenant, [VIRTUAL_ADDRESS] * 2)
     primary, backup = service.vms
     service.exchange_segments(primary, 1000, SYN, SYN | ACK)
-    service.exchange_segments(primary, 1001, FIN | ACK, FIN | ACK)
+    if state == "closed":
+        service.exchange_segments(primary, 1001, FIN | ACK, FIN | ACK)
     service.claim_address(backup)
     service.exchange_segments(backup, 900000, SYN, SYN | ACK)
     service.claim_address(primary)

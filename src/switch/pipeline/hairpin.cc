@@ -181,12 +181,25 @@ bool HairpinGate::HandleSourceAnswer(packet::Reader body) {
   const LocalPort* const port = body.is_valid() ? ports_.Find(query.port) : nullptr;
   if (port == nullptr) return body.is_valid();
   // Each verdict holds from its port's last update to its applied epoch. Without an overlap, the query is repeated.
-  answer.epoch = std::min(answer.epoch, port->GetAppliedEpoch(context_));
-  if (answer.epoch < std::max(source_update, port->last_update)) return true;
-  if (const auto is_allowed = IsHalfAllowed(*port, query.assignment, query.key.ToTuple().Reverse(), query.orientations,
-                                            kDestinationOpened)) {
+  const Epoch applied_epoch = port->GetAppliedEpoch(context_);
+  answer.epoch = std::min(answer.epoch, applied_epoch);
+  if (answer.epoch < source_update) return true;
+  if (const auto found = allowed_ranges_.find(query);
+      found != allowed_ranges_.end() && answer.epoch >= found->second.first_epoch) {
+    const Epoch epoch = std::min(answer.epoch, found->second.last_epoch);
+    allowed_ranges_.erase(found);
+    if (epoch >= source_update && answer.epoch < port->last_update)
+      AddAnswer(query, {epoch, answer.source_binding, answer.is_allowed});
+  }
+  const std::optional<bool> is_allowed =
+      IsHalfAllowed(*port, query.assignment, query.key.ToTuple().Reverse(), query.orientations, kDestinationOpened);
+  if (!is_allowed) return true;
+  if (answer.epoch >= port->last_update) {
     answer.is_allowed &= *is_allowed;
     AddAnswer(query, answer);
+  } else if (*is_allowed) {
+    if (allowed_ranges_.size() == kMaxAnswerCount) allowed_ranges_.clear();
+    allowed_ranges_.try_emplace(query, EpochRange{port->last_update, applied_epoch});
   }
   return true;
 }

@@ -90,6 +90,11 @@ class HairpinGate {
   bool HandleSourceAnswer(packet::Reader body);
 
  private:
+  struct EpochRange {
+    Epoch first_epoch = 0;
+    Epoch last_epoch = 0;
+  };
+
   bool HasCommonEpoch(const InboundPacket& packet, Orientations orientations, Epoch verdict_epoch) const;
   // As RenewEpoch, but returns 0 without an answer. Queues a query unless a lease covers the result at `needed_time`.
   std::optional<Epoch> PollAnswer(const LocalPort& port, const DeliveryRecord& record, Instant needed_time);
@@ -105,7 +110,10 @@ class HairpinGate {
   HoldQueue& held_;
   std::vector<std::pair<HairpinQuery, Epoch>> unsent_queries_;  // With the lowest epoch of a useful answer.
   absl::flat_hash_map<HairpinQuery, HairpinAnswer> answers_;
-  Instant answer_time_{};  // Of the last.
+  // Epochs that allow the receiver's half. Each range is kept until the sender's answers reach it, because under
+  // frequent edits they never reach the current one.
+  absl::flat_hash_map<HairpinQuery, EpochRange> allowed_ranges_;
+  Instant answer_time_{};  // Of the last answer.
 };
 
 }  // namespace epochwall::datapath

@@ -128,6 +128,29 @@ TEST_P(HairpinTest, SinglePacketThatCrossesAnEditPassesBehindACutOffGateway) {
   }
 }
 
+TEST_P(HairpinTest, AnswersThatEachCrossAnEditAdmitAPacketBehindACutOffGateway) {
+  SetGatewayRelays(false);
+  fleet.Commit(1, {sender.PutRule(kIngress)});
+  const Bytes delayed = CaptureDatagram();
+  std::vector<Bytes> answers;
+  fleet.filter = [&](const TunnelSend& send) {
+    if (send.source != sender.host_index || send.destination != vm.host_index) return true;
+    answers.push_back(send.bytes);
+    return false;
+  };
+  fleet.Commit(1, {vm.DeleteRule(kEgress)});
+  fleet.SendTunnel(vm.host_index, delayed);
+  size_t delivery_count = 0;
+  for (int edit_index = 0; edit_index < 6; ++edit_index) {
+    delivery_count += CountDeliveries();
+    const std::vector<Bytes> older_answers = std::exchange(answers, {});
+    fleet.Commit(1, {edit_index % 2 == 0 ? vm.PutRule(kEgress) : vm.DeleteRule(kEgress)});
+    answers.clear();
+    for (const Bytes& answer : older_answers) fleet.SendTunnel(vm.host_index, answer);
+  }
+  EXPECT_EQ(delivery_count, 1);
+}
+
 TEST_P(HairpinTest, EditAndUndoInOneUpdateDoNotCombine) {
   fleet.Commit(1, {sender.DeleteRule(kEgress)});
   SetGatewayRelays(false);

@@ -10,7 +10,6 @@ from pathlib import Path
 import pytest
 
 from support.cluster import Cluster
-from support.known_issues import check_promise, intermittent_known_issue
 from support.network import PrivateNetwork
 from support.outside import Outside
 from support.packets import build_udp
@@ -25,7 +24,6 @@ EDIT_INTERVAL_SECONDS = 0.02
 SEND_DURATION_SECONDS = 6
 
 
-@intermittent_known_issue
 def test_a_hairpin_from_a_distant_host_survives_edits_behind_a_cut_off_gateway(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], tmp_path: Path) -> None:
     def try_send() -> bool:
@@ -57,4 +55,4 @@ def test_a_hairpin_from_a_distant_host_survives_edits_behind_a_cut_off_gateway(
                     port_range_min=sent_count, port_range_max=sent_count)
                 time.sleep(EDIT_INTERVAL_SECONDS)
             received_count = len(server.receive_all(timeout=3))
-        check_promise(received_count == sent_count, f"{received_count} of {sent_count} allowed datagrams arrived")
+        assert received_count == sent_count

@@ -48,3 +48,46 @@ The host machines computed for 14% of their time, spent 34% in the kernel, were 
 The last hosts were on slower machines: the five that were last in 339 edits had 16 to 30% of their time stolen, against a median of 6%. The slowest host is within 5 ms of the bare datagram, so what the product can still gain here is on the median host's path.
 
 The switches took 49.4 cores, or 99 ms a second each. Of their tunnel datagrams 93% were tenants' packets, and 90% on the worst machine.
+
+## Run 2: `machines-2000-full` at 21fe123d, after the work on speed
+
+248 host machines, **the noisiest set so far**: the hypervisors stole a median of 11% of the CPU time, over 10% from 143 machines, and 64% from the machine of one of the four hot hosts. Clock error was up to 10 ms.
+Set-up took 106 s and judging 110 s. The machines were held for 18 minutes, or 383 core-hours.
+
+**It failed,** with far more unproved losses than 0.4.0's run. No denied packet passed, of 16.8M, and none crossed tenants. Of 2,430M allowed packets, 8,727,779 are proved lost or late in the underlay, and 6,409,117 are not.
+585,250 of those fall in stalls. The other 5,823,867 count as the product's.
+
+| Unproved losses | Where | Cause |
+| --- | --- | --- |
+| 3,834,441 | every host, in seconds 433 and 434 | All three relays were restarting at once, so every lease lapsed. The workload restarts one every 4 s, and two took 10 s. [An open bug](bugs/rolling-relay-restart-stops-leases.md). |
+| 1,889,936 | to or from the hot host with 64% stolen, throughout | Its switch could not carry 48,000 packets/s: its sockets overflowed, and the interface dropped 4.9M more. The probes show no stall, so this is a lack of CPU time. Not traced further. |
+| 583,642 | in stalls, 92% of them on three machines with 14 to 53 stalled seconds | Their switches logged lapsed leases. |
+| 100,145 | outside stalls, on the 39 other machines whose interfaces dropped over 10,000 packets | **Not traced.** Leases also lapse under a loss that lets some probes through, which is my guess. |
+| 953 | between all other machines | **Not traced.** |
+
+No counted drop was a `holder_timeout`, which run 1 had 20,722 of. But the switches' counters cover only a tenth of the packets here, for [the same reason](fleet-0.4.0.md#run-3-machines-2000-full-at-9ba95f2a) as before.
+Of the tunnel datagrams that they do cover, 92% were tenants' packets, and 93 to 96% on the four worst machines. So the switches' own messages did not fill those networks.
+
+| Phase, 549 denies | Limit | Half of the nodes | 90% | The last | Tail |
+| --- | --- | --- | --- | --- | --- |
+| the sequencer reads the request | 0.6 | | | 1.7 / 14 | |
+| the etcd write starts | 0.6 | | | 2.5 / 16 | |
+| the etcd write returns | 2.3 | | | 7.4 / 29 | |
+| a relay reads it | 2.9 | 11.9 / 44 | | 18 / 493 | |
+| a leaf reads it | 3.7 | 17.0 / 44 | 30 / 79 | 400 / 3,647 | 368 / 3,603 |
+| a switch reads it | 3.7 | 17.7 / 46 | 33 / 88 | 453 / 5,104 | 422 / 5,071 |
+| the switch has applied it | 3.7 | 17.9 / 46 | 33 / 88 | 464 / 5,105 | 425 / 5,072 |
+| **the last packet with the old verdict** | 3.7 | 14.9 / 42 | 26 / 74 | **341 / 1,371** | 315 / 1,347 |
+| a bare datagram | | 6.0 / 12 | | 160 / 1,726 | |
+
+The shortest round trips were 1.2 ms to the controllers and 1.6 to the median host. With the loaded last trip the limit is 8.9 for the median host, which took 1.7 times that; the last host took 2.1 times its limit in the typical edit, and 0.8 times in the slowest 1%.
+There the lease ends the old verdict before the edit arrives.
+
+Up to the 90%, the 33 ms were 0.6 computing, 0.5 on disk, 3.2 sending and 28.6 waiting: 8.8 for the control plane's threads, 17.2 to get into a host's machine, and 2.6 for a switch to wake there.
+The host machines computed for 12% of their time, spent 33% in the kernel, were idle for 41%, and had 14% stolen.
+
+The five machines that were last in 308 edits had 47 to 54% of their time stolen, and their interfaces dropped 41,000 to 657,000 packets each. The edit is late before their leaf reads it. Their network is a ring that a user process reads,
+so [a control link's priority](edits-before-packets.md) has no queue to pass. I did not trace why the typical edit took twice as long as a bare datagram; the floor's datagrams need no acknowledgement from a machine that drops what it sends, and TCP does.
+
+The switches took 161 cores, against 171 for 0.4.0 and a target of 120. Each took 81 ms a second, against 99 in run 1. [The scaled workload](switch-cost.md) had predicted 136; these are single runs on different machines, and stolen time inflates the count.
+The coalescing interval of 4 ms and the noisier machines doubled the typical packet's delay, from 4.6 to 9.2 ms.

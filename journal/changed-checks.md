@@ -349,4 +349,4 @@ The manual's promises, beside 0.4.0's:
 
 | Change | Verdict |
 | --- | --- |
-| A TCP reversal by a previous host voids the copies of the deferrals that it has applied, as one by the current host does. | **Looser,** for [`zones` 344](simulator.md#three-seeds-after-a-change-of-timing). Not reviewed. |
+| A TCP reversal by a previous host voids the copies of the deferrals that it has applied, as one by the current host does. | **Looser,** for [`zones` 344](simulator.md#three-seeds-after-a-change-of-timing). Justified, says a second reader (a model), from the code alone. [Deferral](../docs/placements.md#deferral) voids such copies whichever table recorded the handshake. The exception needs a reversal on a host that is still listed, and covers only TCP and the deferrals up to its applied epoch. The scripted test checks both verdicts by packets, after a wipe. |

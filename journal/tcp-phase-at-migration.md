@@ -1,4 +1,4 @@
-# A migration carries each connection's TCP phase
+# A migration carries each connection's first FIN
 
 ## Problem
 
@@ -13,14 +13,22 @@ That kept quota and SNAT ports after every planned migration.
 | Let the sweeper push the entries that linger in a phase | Not built. It misses those of the last seconds, and a lost push leaves a holder with a phase that is shorter-lived than the connection. |
 | **Only read answers have the phase** | Chosen. The previous host keeps its table as a replica, and the restore reads it anyway. No further message is sent. |
 
-## Why an outdated phase ends no connection
+## What limits an outdated phase
 
 - Pushes have no phase, and overwrite it. So only a former table reports one.
 - A switch whose table is younger than the binding ignores it: the table that it has lost may have seen later segments.
 - It applies only to an entry that has seen no segment since it was copied. For any other, a FIN is taken only if its number equals the local VM's.
 - A FIN is restored as unacknowledged, so it closes nothing until the local VM's numbers match it in all 32 bits.
-- After two migrations, every other phase overrides an unfinished handshake.
-- Such a handshake only selects the timeout and the listed state. For everything else the entry is established, as before.
+- One FIN alone does not shorten the timeout.
+
+## What was undone
+
+At first, answers also reported an unfinished handshake (120 s) and an unconfirmed close (3 hours). We assumed that the last host would override an earlier one's.
+It [cannot if it is dead or wiped](bugs/stale-opening-phase-ends-connection.md), and listings do not show which former host was the last. So neither is reported now.
+Their enumerators and `TcpState::kCopiedOpening` remain, and nothing sets them.
+
+Not built: keep those phases only on a host that applies the new binding while it holds a lease. That host would also have to clear them at the next binding,
+and it could apply two bindings at once unless every second migration waits for the leases. Recording the previous binding in the placement needs neither, but changes a format.
 
 ## Cost
 
@@ -33,4 +41,7 @@ That kept quota and SNAT ports after every planned migration.
 
 ## What remains
 
-After a wipe, a change of `udp_address` or a migration from a dead host, the phase is unknown, and the entry has the longer timeout.
+After a wipe, a change of `udp_address` or a migration from a dead host, the phase is unknown, and the entry has the longer timeout. So has an unfinished handshake or an unconfirmed close after any migration.
+
+A FIN can still be outdated, if it was stray or its 5-tuple was reused on a second host that is then lost. If the local VM's numbers do not go beyond it, a real FIN in the other direction
+gives the half-closed connection 3 hours instead of 5 days. This is from reading the code, and has no test. FINs are still reported, because without them [a planned migration exhausts SNAT ports](bugs/user-migration-forgets-fin-and-holds-snat-port.md).

@@ -1,11 +1,13 @@
-# A migration made unfinished handshakes `established`, and they kept the quota for 5 days
+# A migration makes unfinished handshakes `established`, and they keep the quota for 5 days (open)
 
 **Found by** an independent tester (a model).
 
 **How it showed.** 100 SYNs were answered and never acknowledged, and the server migrated. After 140 s all were listed as `established`, and a new SYN was dropped as `quota_exceeded`.
 
-**Cause.** The end of a handshake is not replicated, so every copy counted as established.
+**Cause.** The end of a handshake is not replicated, so every copy counts as established.
 
-**Fix.** The new host takes the state from [the previous host's answers](../tcp-phase-at-migration.md), and gives such an entry the handshake's timeout until a segment completes it.
+**Failed attempt.** 40d29c2b took the state from [the previous host's answers](../tcp-phase-at-migration.md). An outdated answer then [ended an established connection](stale-opening-phase-ends-connection.md), which is worse, so that part was undone.
 
-**Test.** `TcpTest.UnfinishedHandshakeExpiresAfterAMigration`, and `HandshakeThatEndsAfterAMigrationStaysEstablished` for an outdated answer.
+**To try.** Record the previous binding in the placement, and take a handshake's phase only from that binding's table.
+
+**Test.** `core-migration-establishes-half-open-connections` in tests/open_bugs is expected to fail.

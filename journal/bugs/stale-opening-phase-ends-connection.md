@@ -1,4 +1,4 @@
-# A former host's stale handshake phase ends an established connection (open)
+# A former host's stale handshake phase ended an established connection
 
 **Found by** an independent tester (a model). It is a regression of [carrying the TCP phase](../tcp-phase-at-migration.md). Release 0.4.0 keeps the connection.
 
@@ -15,8 +15,8 @@ After 135 idle seconds, a SNAT connection passed nothing more (`no_connection`),
 A connection between two VMs gets the same state, but has a second entry at its other end.
 
 **Cause.** A's former table still has the unfinished handshake, because no push of B has reached it. Only B's table could override that, and the other holders report no phase.
-`MergeTcpPhase` (`src/switch/conntrack/record.cc`) checks whether its own host has lost a table, but not whether another host has had the port since the record's table did. So the entry gets the handshake timeout of 120 s.
+`MergeTcpPhase` (`src/switch/conntrack/record.cc`) checked whether its own host has lost a table, but not whether another host has had the port since the record's table did. So the entry got the handshake timeout of 120 s. A stray RST that only B had seen undone would likewise have given 3 hours.
 
-**To try.** Take a phase only from the table of the binding just before this one.
+**Fix.** Read answers no longer report an unfinished handshake or an unconfirmed close. That reopens [the lesser bug](core-migration-establishes-half-open-connections.md). [An exact fix](../tcp-phase-at-migration.md#what-was-undone) was not built.
 
-**Test.** `test_an_established_connection_gets_no_handshake_timeout_after_two_evacuations` is expected to fail. It checks the listed state, and does not wait for the timeout.
+**Test.** `test_an_established_connection_gets_no_handshake_timeout_after_two_evacuations`, and `TcpTest.FormerHostsPhaseShortensNoTimeout` for both phases.

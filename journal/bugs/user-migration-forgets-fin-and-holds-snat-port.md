@@ -6,6 +6,6 @@
 
 **Cause.** A record said only whether the connection was closed. The new host saw one FIN.
 
-**Fix.** The new host takes the first FIN and its number from [the previous host's answers](../tcp-phase-at-migration.md). A close that may have been stray keeps its 3 hours in the same way.
+**Fix.** The new host takes the first FIN and its number from [the previous host's answers](../tcp-phase-at-migration.md).
 
 **Test.** `TcpTest.HalfClosedConnectionEndsAfterAMigration`.

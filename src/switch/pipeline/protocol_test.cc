@@ -83,12 +83,24 @@ TEST_P(TcpTest, HalfClosedConnectionEndsAfterAMigration) {
   }
 }
 
-TEST_P(TcpTest, UnfinishedHandshakeExpiresAfterAMigration) {
+// The new host cannot tell whether another host has had the port since, and has seen later segments.
+TEST_P(TcpTest, FormerHostsPhaseShortensNoTimeout) {
+  const auto migrate_and_check_timeout = [&](Vm& vm) {
+    fleet.Run(200ms);
+    Migrate(vm, 2);
+    fleet.Run(200ms);
+    const conntrack::Table& table = fleet.GetDatapath(vm.host_index).GetTable();
+    std::vector<uint32_t> timeouts;
+    table.Scan(*table.FindPartition(PortId{vm.port}), 0, SIZE_MAX, [&](Slot slot) {
+      if (table.GetEntry(slot).IsConnection()) timeouts.push_back(conntrack::GetTimeoutSeconds(table.GetEntry(slot)));
+      return true;
+    });
+    EXPECT_EQ(timeouts, std::vector{conntrack::kTcpEstablishedTimeoutSeconds});
+  };
   ASSERT_TRUE(SendToServer(kTcpSyn, 100, 0) && SendToClient(kTcpSynAck, 500, 101));
-  fleet.Run(200ms);
-  Migrate(server, 2);
-  fleet.Run(140s);
-  EXPECT_EQ(CountEntries(), 0);
+  migrate_and_check_timeout(server);
+  ASSERT_TRUE(SendToServer(kTcpAck, 101, 501) && SendToClient(kTcpRst, 9000, 0));
+  migrate_and_check_timeout(client);
 }
 
 TEST_P(TcpTest, HandshakeThatEndsAfterAMigrationStaysEstablished) {

@@ -4,13 +4,11 @@ from collections.abc import Callable
 
 from support.cluster import Cluster
 from support.connection import Connection
-from support.known_issues import check_promise, intermittent_known_issue
 from support.packets import ACK, SYN
 from support.vm import Tenant
 from support.waiting import wait_until
 
 
-@intermittent_known_issue
 def test_an_established_connection_gets_no_handshake_timeout_after_two_evacuations(
         start_cluster: Callable[..., Cluster]) -> None:
     def migrate_client(host_index: int) -> None:
@@ -39,4 +37,4 @@ def test_an_established_connection_gets_no_handshake_timeout_after_two_evacuatio
     cluster.wait_until_healthy("switch-0")
     migrate_client(2)
     states = wait_until(list_states, "host-2 has restored the entry")
-    check_promise(states == ["established"], f"the restored entry is {states}")
+    assert states == ["established"]

@@ -123,6 +123,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [What the fixes of 0.3.0 cost](cost-of-fixes.md)
 - [The figures of earlier versions](earlier-figures.md)
 - [What each change of 0.4.0 costs](cost-of-0.4.0.md)
+- [What 0.5.0 costs and gains](cost-of-0.5.0.md)
 - [Runs of 0.4.0 on real machines](fleet-0.4.0.md)
 
 ## Testing

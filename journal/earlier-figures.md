@@ -453,3 +453,30 @@ of three runs on a shared machine.
 | `history` | 236 |
 | `export` | 397 |
 | `connections --limit 10000` | 327 |
+
+## The release of 0.4.0 on one machine
+
+`baseline`, with the last two versions in alternating runs:
+
+| Measure | [The first baseline](baseline.md), which does not coalesce | 0.3.0 | 0.4.0, encrypted |
+| --- | --- | --- | --- |
+| enforcement on 100+ hosts, p50 / p99 ms | 19 / 37, 16 / 31, 16 / 29 | 11 / 23, 10 / 19, 9.8 / 22 | 7.8 / 15, 8.2 / 15, 9.1 / 17 |
+| of the edit that cuts 1M connections, ms | 29, 21, 14 | 23, 12, 18 | 12, 7.5, 11 |
+| acknowledgement, p99 ms | 31, 27, 24 | 16, 13, 15 | 13, 12, 14 |
+| forwarding, p50 / p99 ms | 0.4 / 3.1 to 4.1 | 2.3 / 4.6 | 2.3 / 4.6 |
+| control-plane cores | 1.4 to 1.5 | 1.6 to 1.7 | 1.6 to 1.7 |
+| switches' CPU time for a packet through both, us | 41, 39, 38 | 29, 28, 30 | 31, 32, 33: the target of 16 is [**missed**](datapath-scaling.md#a-packet-in-baseline) |
+| switches' resident sizes summed, GiB | 3.6 | 4.1 | 4.7 |
+
+`fleet-2000` ran alternately too, and in the first run of each version the vCPUs waited about 300 s in all for their host. The last two rows are single runs of `bench/region.py --hosts 10000`.
+
+| Measure | 0.3.0 | 0.4.0 | Target |
+| --- | --- | --- | --- |
+| `fleet-2000`: enforcement on 100+ hosts, ms | 57, 82, 286 in earlier runs | 99 in one run; two were not recorded | 25: **missed** |
+| the slowest of its six edits of a group on 720 hosts, ms | 71, 67, 67 | 43, 78, 75 | |
+| its switches' cores | 15.7, 14.5, 15.2 | 17.8, 17.2, 17.6 | 7: **missed** |
+| their resident sizes summed, GiB | 67, 68, 68 | 73, 72, 72 | 40: **missed** |
+| the same with each shared page counted once | 37, 38, 38 | 36, 36, 36 | |
+| its allowed packets lost outside faults | 0, 0, 0 | [14](../docs/known-issues.md#floods-and-overload), 0, 0 | none: **missed** |
+| the sequencer's share of its thread at 3,000 edits/s | 0.60 | 0.59 | 0.2: **missed** |
+| edits/s acknowledged of 15,000 offered | about 10,000 | about 9,000 | all: **missed** |

@@ -125,6 +125,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [What each change of 0.4.0 costs](cost-of-0.4.0.md)
 - [What 0.5.0 costs and gains](cost-of-0.5.0.md)
 - [Runs of 0.4.0 on real machines](fleet-0.4.0.md)
+- [Runs of 0.5.0 on real machines](fleet-0.5.0.md)
 
 ## Testing
 

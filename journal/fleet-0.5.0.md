@@ -66,7 +66,7 @@ Set-up took 106 s and judging 110 s. The machines were held for 18 minutes, or 3
 | 953 | between all other machines | **Not traced.** |
 
 No counted drop was a `holder_timeout`, which run 1 had 20,722 of. But the switches' counters cover only a tenth of the packets here, for [the same reason](fleet-0.4.0.md#run-3-machines-2000-full-at-9ba95f2a) as before.
-Of the tunnel datagrams that they do cover, 92% were tenants' packets, and 93 to 96% on the four worst machines. So the switches' own messages did not fill those networks.
+Of the tunnel datagrams that they do cover, 92% were tenants' packets, and 92 to 96% on the four worst machines. So the switches' own messages did not fill those networks.
 
 | Phase, 549 denies | Limit | Half of the nodes | 90% | The last | Tail |
 | --- | --- | --- | --- | --- | --- |
@@ -91,3 +91,65 @@ so [a control link's priority](edits-before-packets.md) has no queue to pass. I 
 
 The switches took 161 cores, against 171 for 0.4.0 and a target of 120. Each took 81 ms a second, against 99 in run 1. [The scaled workload](switch-cost.md) had predicted 136; these are single runs on different machines, and stolen time inflates the count.
 The coalescing interval of 4 ms and the noisier machines doubled the typical packet's delay, from 4.6 to 9.2 ms.
+
+## Run 3: `region` at 21fe123d
+
+135 machines of 3 cores with 74 hosts and a leaf each, six relays on 4 cores, three zones and an MTU of 9,000. Nothing was traced. The hypervisors stole a median of 5%, and at worst 27%. The machines were held for 34 minutes, or 256 core-hours.
+
+**It reached its load for the first time, and failed under it.** No denied packet passed, of 209,306, none crossed tenants, and every acknowledged edit was durable. Of 224M allowed packets, 18.8M were lost outside the faults:
+18.0M without proof, of which 3.3M fall in stalls. 39,928 leases lapsed on hosts without a fault.
+
+| Step | Result | [0.4.0's last attempt](fleet-0.4.0.md#run-10-region-on-twice-the-machines), with 33 hosts a core instead of 25 |
+| --- | --- | --- |
+| registering 10,000 hosts | 13 s | 20 s |
+| creating and loading the policy | 152 s | 220 s |
+| opening connections | the planned 250,000 a second up to 97M; 99.4M after 563 s | stopped at 72.7M |
+| machines with no idle time | 1 of 135 | 29 of 102 |
+
+That one machine, with 14% stolen, never finished its opens, so I ended the set-up there; the report lists that as a failure. It stayed saturated throughout. Its switches took 62% of it in a flat profile, and the network's own process 18%.
+
+| Second | Event | The relays' threads, in cores | The median machine's idle time | Unproved losses a second |
+| --- | --- | --- | --- | --- |
+| 0 to 30 | 1,500 edits/s | 0.5 to 0.8 | 32 to 38% | 2,300 to 3,200 |
+| 30 to 50 | 1,000 new ports a second in the tenant that is on every host, and 500 more edits | 0.8 to 1.0 | 12 to 20% | 22,000, then 85,000 |
+| 50 to 70 | none | 0.9 to 1.0 | 7 to 9% | 101,000, then 65,000 |
+| 70 to 140 | the zone's partition and its wipe | all that ran stayed near 1 | 9 to 26% | mostly excused |
+| 140 to 180 | the zone returns | 1.0 on the four that had kept running | 25 to 30% | about 100,000 |
+| 220 to 260 | the load has ended | 0.4 to 0.9, falling | 54 to 60% | 57,000, then 33,000, in the final check |
+
+- **The collapse begins with the new ports, before any zone's fault.** The relays' single threads saturated then, and the host machines nearly did. Both stayed so after the burst had ended, and edits took over a minute to be acknowledged. Which of the two keeps the other overloaded is **not traced**.
+  [`bench/region.py`](../bench/region.py) carries the same burst, but its subscribers discard their updates and never fail over.
+- **The zone's partition, loss and return are therefore still untested** on a healthy region. Edits resumed after 1.5 s and 0.9 s, but its hosts had not been restored by the end: the switches counted 6.2M drops as `restore_timeout`, and 3.8M as `unknown_port`.
+- **It did not recover within 10 s.** Five minutes after the load, 130 machines had idle time again, and five had none. On the worst machines that returned counters, the switches' own datagrams were up to four times the tenants'.
+- The switches counted 28,762 drops as `replayed`, which no other run had. That is a lead, perhaps on wiped switches.
+
+Even the first 10 s were slow: a wide edit took 10 to 52 ms on its median host, and up to 3 s on its last.
+
+## Run 4: `machines-60` at 21fe123d
+
+63 host machines of 6 vCPUs, for the workload's 40 s. The hypervisors stole a median of 9%, and at worst 32%. The machines were held for 4 minutes, or 27 core-hours.
+
+**It passed.** No lease lapsed, and all 1,454 lost packets were proved lost in the underlay.
+
+| Phase, 125 denies | Limit | Half of the nodes | 90% | The last | Tail |
+| --- | --- | --- | --- | --- | --- |
+| the sequencer reads the request | 0.5 | | | 0.8 / 4.6 | |
+| the etcd write starts | 0.5 | | | 1.1 / 4.8 | |
+| the etcd write returns | 1.9 | | | 4.7 / 11 | |
+| a relay reads it | 2.3 | 5.9 / 13 | | 8.1 / 26 | |
+| a leaf reads it | 2.8 | 8.3 / 15 | 11.4 / 20 | 25 / 95 | 13 / 84 |
+| the switch has applied it | 2.8 | 9.1 / 18 | 13.1 / 24 | 36 / 130 | 21 / 117 |
+| **the last packet with the old verdict** | 2.8 | **7.2** / 15 | 10.0 / 18 | 24 / 94 | 13 / 86 |
+| a bare datagram | | 2.1 / 5.0 | | 22 / 87 | |
+
+The median host meets its target of 8 ms, from 13.8. **Much of that is the machines':** their round trip was 0.9 ms instead of 1.2 to 1.4, and 0.4.0's active controller had a quarter of its time stolen. Against the limit with the loaded last trip,
+it went from 2.4 times to 1.6. The last host is within 2 ms of the bare datagram. The five machines that were last in 92 edits had 25 to 38% stolen.
+
+## What stands in the way
+
+| Target | Result | Obstacle |
+| --- | --- | --- |
+| no unproved loss at full load | 6.4M | a relay's slow restart, and hosts that get too little CPU time for their packets |
+| denies within 10 ms of a bare datagram, and 1.25 times it at p99 | met in runs 1 and 4; in run 2 only at p99 | machines that drop what they send |
+| 120 cores | 161 | [a wake-up's cost in the kernel](switch-cost.md), with 1.8 packets in a tunnel message |
+| a region through a zone's faults | collapsed earlier | a relay has one thread, and the burst of ports saturates it together with the hosts |

@@ -14,4 +14,6 @@ Only owners whose prefix is as long as the active one's count, so a port with th
 
 **Rejected.** Copies to all owners would count a drop at each but one. Pins at the gateways would be lost with a gateway.
 
+**Since replaced** by [a query to all owners](floating-ip-former-owner-unreachable.md).
+
 **Test.** `FloatingIpTcpTest.ConnectionStaysWithTheOwnerOfItsHandshake`.

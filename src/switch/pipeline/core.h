@@ -4,6 +4,7 @@
 #include "switch/pipeline/deletion_log.h"
 #include "switch/pipeline/entry_queries.h"
 #include "switch/pipeline/hairpin.h"
+#include "switch/pipeline/owner_locator.h"
 #include "switch/pipeline/packet_kinds.h"
 #include "switch/pipeline/peer_exchange.h"
 #include "switch/pipeline/pin_recovery.h"
@@ -49,6 +50,7 @@ struct Core {
   Tracker tracker;
   PinTracker pins{context, tracker};
   PinRecovery pin_recovery;
+  OwnerLocator owner_locator;
   DeletionLog deletions;
   DropLog drops;
   PendingDrops pending_drops{context, ports, drops};

@@ -2,6 +2,7 @@
 //
 // The tuple is translated before the lookup, and the bytes only at delivery, so a packet that is held or redirected is
 // still as the gateway sent it. inbound_plan.h decides as for any sender without an entry.
+#include "protocol/policy/cluster_version.h"
 #include "switch/conntrack/pins.h"
 #include "switch/packet/builder.h"
 #include "switch/packet/tcp_burst.h"
@@ -82,26 +83,27 @@ bool HasOutsideSource(Core& core, const InboundPacket& packet) {
   return IsOutsideAddress(MakeReceiverQuery(*packet.port, packet.ip.tuple.Reverse()));
 }
 
-// A gateway sends to an address's active owner, but a TCP connection stays with the owner of its handshake. So a
-// segment without a connection visits the other owners, in ascending order of their numbers. Returns false at the last.
-bool TryPassToNextOwner(Core& core, Ingress& ingress, const InboundPacket& packet) {
-  Context& context = core.context;
+// Whether another owner of the address may have the connection of a TCP packet, and has not been asked.
+bool MayBeForOtherOwner(const Context& context, const InboundPacket& packet) {
   const LocalPort& port = *packet.port;
   const IpAddress& address = packet.ip.tuple.destination;
-  PacketHeader header = packet.header;
-  const policy::Port* const active = port.scope->FindPortByAddress(port.network, address);
-  const PortId visited_port = header.Has(PacketHeader::kRedirected) ? port.id : PortId{};
-  const policy::Port* next = nullptr;
-  for (const PortId id : port.scope->ListOtherOwners(port.network, address, port.id)) {
-    const policy::Port* const owner = port.scope->FindPort(id);
-    const bool is_visited = header.Has(PacketHeader::kRedirected) && owner == active;
-    if (id > visited_port && !is_visited && (next == nullptr || id < next->id) &&
-        policy::GetMatchLength(*owner, address) == policy::GetMatchLength(*active, address))
-      next = owner;
-  }
+  // A switch of release 0.4.0 answers no query.
+  if (packet.public_l4_port != 0 || context.store.GetClusterVersion() < policy::kClusterVersion ||
+      !port.scope->HasOtherOwner(port.network, address, port.id))
+    return false;
+  // The port's previous host sets that flag too.
+  return !packet.header.Has(PacketHeader::kRedirected) ||
+         port.scope->FindPortByAddress(port.network, address)->id == port.id;
+}
+
+// Returns false if `owner` has no host.
+bool TryRedirectToOwner(Core& core, Ingress& ingress, const InboundPacket& packet, PortId owner) {
+  Context& context = core.context;
+  const policy::Port* const next = packet.port->scope->FindPort(owner);
   if (next == nullptr) return false;
   const Endpoint peer = core.locations.Resolve(next->id, {next->binding, context.store.GetTunnel(*next)}).peer;
   if (peer == Endpoint{}) return false;
+  PacketHeader header = packet.header;
   header.destination_port = next->id;
   header.destination_binding = next->binding;
   header.stamp = std::max(header.stamp, next->binding);
@@ -119,15 +121,6 @@ bool TryPassToNextOwner(Core& core, Ingress& ingress, const InboundPacket& packe
     ingress.ProcessPacket(header, ip);
   }
   return true;
-}
-
-// Whether the connection of `entry` is closed, and `ip` acknowledges nothing that the local VM sent in it. The client
-// may have reused the tuple for another owner of the address.
-bool IsUnrelatedToClosedEntry(const Entry& entry, const IpPacket& ip) {
-  if (!conntrack::IsClosed(entry) || entry.tcp.local_sequence == 0 || (ip.tcp_flags & packet::kTcpSyn) != 0)
-    return false;
-  return ip.is_icmp_error || ip.fragment == FragmentKind::kLater || (ip.tcp_flags & packet::kTcpAck) == 0 ||
-         entry.tcp.local_sequence - ip.tcp_acknowledgement > conntrack::kMaxLagBytes;
 }
 
 // Only the SYN's real source knows the number of the SYN-ACK.
@@ -151,15 +144,16 @@ bool Inbound::TryReceiveEstablishedExternal(const InboundPacket& packet) {
   LocalPort& port = *packet.port;
   const Slot slot = core_.tracker.FindCurrent(port, packet.key);
   if (slot == kNoSlot || MayConcernSynEntry(packet.ip)) return false;
-  const Entry& entry = table_.GetEntry(slot);
+  Entry& entry = table_.GetEntry(slot);
   lease::Lease lease;
   if (entry.remote_port != packet.header.source_port || !entry.IsAllowed() ||
       !entry.HasAll(Entry::kResolved | Entry::kReplicated) || IsUnacknowledgedHandshake(entry) ||
-      IsUnrelatedToClosedEntry(entry, packet.ip) ||
+      (entry.IsTcp() && !ContinuesConnection(entry, packet.ip)) ||
       !CheckLease(core_, packet, GetIngressOrientation(entry), core_.tracker.GetEffectiveEpoch(port, entry), lease)
            .is_forward ||
       (!core_.held.empty() && core_.held.HasInboundFlow(port.id, HashFlow(packet))))
     return false;
+  entry.flags |= Entry::kOwnerVerified;
   core_.tracker.RecordPacket(port, slot, conntrack::Sender::kRemote, packet.ip);
   DeliverExternalPacket(packet, GetIngressOrientation(entry), slot, slot, lease);
   return true;
@@ -179,13 +173,7 @@ void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
   // The verdict refuses a datagram from a private address before AdmitOutsideOpen can name the reason.
   if (is_open && result.reason == DropReason::kNoRoute && !HasOutsideSource(core_, packet))
     result.reason = DropReason::kSpoofedSource;
-  const bool lacks_connection =
-      connection == kNoSlot
-          ? !result.is_forward && result.reason == DropReason::kNoConnection && result.timeout == Duration()
-          : plan.step == HandshakeStep::kNone && IsUnrelatedToClosedEntry(table_.GetEntry(connection), packet.ip);
-  if (lacks_connection && packet.key.key.IsTcp() && !is_open && packet.public_l4_port == 0 &&
-      TryPassToNextOwner(core_, ingress_, packet))
-    return;
+  if (packet.key.key.IsTcp() && !is_open && result.timeout == Duration() && TryPassToOwner(packet, plan)) return;
   if (result.is_forward) result = CheckLease(core_, packet, plan.orientations, plan.gate_epoch, lease);
   if (result.is_forward) result = is_open ? AdmitOutsideOpen(packet, plan) : TrackExternalPacket(packet, plan, slots);
   // A packet that has used its SYN entry could not be judged again.
@@ -207,6 +195,33 @@ void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
   if (has_connection) core_.tracker.RecordPacket(port, connection, conntrack::Sender::kRemote, packet.ip);
   DeliverExternalPacket(packet, plan.orientations, has_connection ? connection : kNoSlot,
                         packet.ip.IsSyn() ? plan.flow[EntryType::kReceivedSyn] : connection, lease);
+}
+
+bool Inbound::TryPassToOwner(const InboundPacket& packet, const InboundPlan& plan) {
+  const LocalPort& port = *packet.port;
+  const IpPacket& ip = packet.ip;
+  const Slot slot = plan.flow[EntryType::kConnection];
+  // No number identifies a challenge ACK.
+  if (IsAdmittedBySynEntry(plan.step) || (plan.flow[EntryType::kSentSyn] != kNoSlot && conntrack::IsEmptyAck(ip)))
+    return false;
+  PortId receiver = port.id;
+  PacketDisposition result = MayBeForOtherOwner(core_.context, packet)
+                                 ? core_.owner_locator.FindReceiver(core_, packet, plan.flow, receiver)
+                                 : kForward;
+  if (result.is_forward && slot != kNoSlot) {
+    Entry& entry = table_.GetEntry(slot);
+    if (receiver != port.id) {
+      entry.flags &= ~Entry::kOwnerVerified;
+    } else if ((!ip.IsSynAck() && !IsUnacknowledgedHandshake(entry) && ContinuesConnection(entry, ip)) ||
+               !port.scope->HasOtherOwner(port.network, ip.tuple.destination, port.id)) {
+      entry.flags |= Entry::kOwnerVerified;
+    }
+  }
+  if (result.is_forward && receiver == port.id) return false;
+  if (result.is_forward) result = PollEarlierPackets(packet);
+  if (result.is_forward && !TryRedirectToOwner(core_, ingress_, packet, receiver)) result = {DropReason::kNoConnection};
+  if (!result.is_forward) HoldOrDropPacket(packet, result);
+  return true;
 }
 
 PacketDisposition Inbound::AdmitOutsideOpen(const InboundPacket& packet, InboundPlan& plan) {

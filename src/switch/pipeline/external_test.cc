@@ -1,4 +1,5 @@
 // A host's side of connections through a floating IP or a routed prefix.
+#include "gmock/gmock.h"
 #include "tests/fixtures/pipeline/external_fixture.h"
 
 namespace epochwall::datapath::testing {
@@ -10,6 +11,8 @@ using packet::PacketBuilder;
 using policy::testing::DeleteAssignment;
 using policy::testing::ParseAddress;
 using policy::testing::PutAssignment;
+using ::testing::ElementsAre;
+using ::testing::IsEmpty;
 
 EPOCHWALL_EXTERNAL_SUITE(FloatingIpTest, true);
 
@@ -25,6 +28,35 @@ class FloatingIpTcpTest : public ExternalTest {
     fleet.Run(200ms);
     vm = owner;
   }
+  // The ports that receive a segment from the outside. All of these functions use the tuple of MakeFlow().
+  std::vector<uint64_t> SendSegment(uint8_t flags, uint32_t sequence, uint32_t acknowledgement,
+                                    Duration timeout = 30ms) {
+    const ExternalFlow flow = MakeFlow();
+    SendFromOutside(PacketBuilder(flow.peer.address, floating_address)
+                        .BuildTcp({flow.peer.l4_port, flow.vm.l4_port, flags, sequence, acknowledgement}));
+    fleet.Run(timeout);
+    std::vector<uint64_t> ports;
+    for (const Delivery& delivery : fleet.TakeDeliveries())
+      ports.push_back(packet::Load<uint64_t>(delivery.frame.data()));
+    return ports;
+  }
+  void SendVmSegment(uint8_t flags, uint32_t sequence, uint32_t acknowledgement) {
+    const ExternalFlow flow = MakeFlow();
+    SendFromVm(PacketBuilder(flow.vm.address, flow.peer.address)
+                   .BuildTcp({flow.vm.l4_port, flow.peer.l4_port, flags, sequence, acknowledgement}));
+    EXPECT_EQ(TakePackets(kExternalPort, 200ms).size(), 1);
+  }
+  // Both ends use `isn`.
+  void AcceptConnection(uint32_t isn) {
+    EXPECT_THAT(SendSegment(kTcpSyn, isn, 0), ElementsAre(vm.port));
+    SendVmSegment(kTcpSynAck, isn, isn + 1);
+    EXPECT_THAT(SendSegment(kTcpAck, isn + 1, isn + 1), ElementsAre(vm.port));
+  }
+  void CutHost(size_t host_index) {
+    fleet.filter = [=](const TunnelSend& send) { return send.source != host_index && send.destination != host_index; };
+  }
+
+  const Vm primary = vm, backup{12, 1, vm.address};
 };
 EPOCHWALL_INSTANTIATE_FLEET_SUITE(FloatingIpTcpTest, scenario.is_tcp && !scenario.is_ipv6 && !scenario.is_same_host);
 EPOCHWALL_EXTERNAL_SUITE(FloatingIpUdpTest, !scenario.is_tcp);
@@ -193,7 +225,6 @@ TEST_P(FloatingIpTcpTest, ConnectionStaysWithTheOwnerOfItsHandshake) {
 }
 
 TEST_P(FloatingIpTcpTest, ClosedEntryCapturesNoSegmentOfAnotherOwner) {
-  const Vm primary = vm, backup{12, 1, vm.address};
   AddFloatingIp();
   ExternalFlow flow = MakeFlow(1);
   ASSERT_TRUE(ConnectInbound(flow));
@@ -215,6 +246,103 @@ TEST_P(FloatingIpTcpTest, ClosedEntryCapturesNoSegmentOfAnotherOwner) {
   // The primary still gets a late segment of its closed connection, and a new connection on the tuple.
   EXPECT_TRUE(PassesInbound(flow));
   EXPECT_TRUE(ConnectInbound(flow));
+}
+
+// The later connection's numbers are just behind the earlier one's, where they could be those of a retransmission.
+TEST_P(FloatingIpTcpTest, OpenEntryCapturesNoSegmentOfAnotherOwner) {
+  AddFloatingIp();
+  AcceptConnection(9000);
+  ClaimAddress(backup);
+  AcceptConnection(5000);
+  ClaimAddress(primary);
+  EXPECT_THAT(SendSegment(kTcpAck, 5100, 4900), ElementsAre(backup.port));
+  EXPECT_THAT(SendSegment(kTcpAck, 5001, 5001), ElementsAre(backup.port));
+  WipeAndStart(primary.host_index);
+  fleet.Run(5s);
+  EXPECT_THAT(SendSegment(kTcpAck, 5100, 4900), ElementsAre(backup.port));
+  WipeAndStart(backup.host_index);
+  fleet.Run(5s);
+  EXPECT_THAT(SendSegment(kTcpAck, 5001, 5001), ElementsAre(backup.port));
+  EXPECT_THAT(SendSegment(packet::kTcpRst, 5001, 0), ElementsAre(backup.port));
+
+  AcceptConnection(7000);
+  EXPECT_THAT(SendSegment(kTcpAck, 7100, 6900), ElementsAre(primary.port));
+}
+
+TEST_P(FloatingIpTcpTest, SilenceOfAnOwnerGivesItsSegmentsToNoOther) {
+  AddFloatingIp();
+  AcceptConnection(9000);
+  ClaimAddress(backup);
+  AcceptConnection(5000);
+  ClaimAddress(primary);
+  CutHost(backup.host_index);
+  EXPECT_THAT(SendSegment(kTcpAck, 5001, 5001, 3s), IsEmpty());
+  EXPECT_EQ(CountDrops(DropReason::kNoConnection), 1);
+  fleet.filter = nullptr;
+  EXPECT_THAT(SendSegment(kTcpAck, 5001, 5001), ElementsAre(backup.port));
+}
+
+TEST_P(FloatingIpTcpTest, SilentOwnerStallsNoOtherOwnersConnection) {
+  AddFloatingIp();
+  ClaimAddress(backup);
+  AcceptConnection(5000);
+  ClaimAddress({13, 2, vm.address});
+  CutHost(primary.host_index);
+  EXPECT_THAT(SendSegment(kTcpAck, 5001, 5001), ElementsAre(backup.port));
+  ClaimAddress(backup);
+  // The first segment follows a lost one.
+  EXPECT_THAT(SendSegment(kTcpAck, 5100, 5001), ElementsAre(backup.port));
+  EXPECT_THAT(SendSegment(kTcpAck, 5200, 4900), ElementsAre(backup.port));
+  vm.host_index = 3;
+  ClaimAddress(vm);
+  EXPECT_THAT(SendSegment(kTcpAck, 5001, 5001, 3s), ElementsAre(backup.port));
+}
+
+TEST_P(FloatingIpTcpTest, ForgedSynToTheActiveOwnerDivertsNoConnection) {
+  AddFloatingIp();
+  AcceptConnection(9000);
+  ClaimAddress(backup);
+  EXPECT_THAT(SendSegment(kTcpSyn, 5000, 0), ElementsAre(backup.port));
+  SendVmSegment(kTcpSynAck, 5000, 5001);
+  EXPECT_THAT(SendSegment(kTcpAck, 9100, 8900), ElementsAre(primary.port));
+  EXPECT_THAT(SendSegment(kTcpAck, 9001, 9001), ElementsAre(primary.port));
+}
+
+TEST_P(FloatingIpTcpTest, StandbyOpensAConnectionOnTheActiveOwnersFormerTuple) {
+  ClaimAddress(backup);
+  fleet.Commit(1, {backup.PutRule(kEgress)});
+  ClaimAddress(primary);
+  AddFloatingIp();
+  for (const auto& [owner, isn] : {std::pair(primary, 9000U), std::pair(backup, 5000U)}) {
+    vm = owner;
+    SendVmSegment(kTcpSyn, isn, 0);
+    EXPECT_THAT(SendSegment(kTcpSynAck, isn, isn + 1), ElementsAre(owner.port));
+    SendVmSegment(kTcpAck, isn + 1, isn + 1);
+    EXPECT_THAT(SendSegment(kTcpAck, isn + 1, isn + 1), ElementsAre(owner.port));
+  }
+}
+
+TEST_P(FloatingIpTcpTest, ResetEndsTheActiveOwnersTimeWait) {
+  ClaimAddress(backup);
+  ClaimAddress(primary);
+  AddFloatingIp();
+  AcceptConnection(9000);
+  SendVmSegment(packet::kTcpFin | kTcpAck, 9001, 9001);
+  EXPECT_THAT(SendSegment(packet::kTcpFin | kTcpAck, 9001, 9002), ElementsAre(primary.port));
+  SendVmSegment(kTcpAck, 9002, 9002);
+  EXPECT_THAT(SendSegment(kTcpSyn, 5000, 0), ElementsAre(primary.port));
+  SendVmSegment(kTcpAck, 9002, 9002);
+  EXPECT_THAT(SendSegment(packet::kTcpRst, 9002, 0), ElementsAre(primary.port));
+}
+
+TEST_P(FloatingIpTcpTest, SegmentFromAGatewayThatLagsReachesTheActiveOwner) {
+  AddFloatingIp();
+  ClaimAddress(backup);
+  AcceptConnection(5000);
+  ClaimAddress({13, 2, vm.address});
+  fleet.SetRelay(kGateway, false);
+  ClaimAddress(backup);
+  EXPECT_THAT(SendSegment(kTcpAck, 5001, 5001), ElementsAre(backup.port));
 }
 
 TEST_P(FloatingIpTest, RoutedPrefixIsNotTranslated) {

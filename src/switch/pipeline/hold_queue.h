@@ -59,6 +59,7 @@ class HoldQueue {
   Instant GetArrivalTime() const {
     return replayed_ != nullptr ? replayed_->packet.arrival_time : std::min(context_.now, imported_arrival_time_);
   }
+  bool IsReplaying() const { return replayed_ != nullptr; }
   bool empty() const { return queues_.empty(); }
 
   // Something that the port's packets may be waiting for has happened.

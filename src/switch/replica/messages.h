@@ -59,6 +59,9 @@ enum class MessageType : uint8_t {
   // From a gateway that lags to the sender's host, and from there to the receiver's.
   kHairpinSourceQuery = 99,
   kHairpinSourceAnswer = 100,
+  // Between the owners of an address. See pipeline/owner_locator.h.
+  kOwnerQuery = 104,
+  kOwnerAnswer = 105,
 };
 
 // In the flags of a kGatewayPong: the gateway has a relay's lease, and all of its tenants.

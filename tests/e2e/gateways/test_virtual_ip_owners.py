@@ -11,7 +11,6 @@ import pytest
 from conftest import run_cluster
 from support.cluster import Cluster
 from support.external_record import PEER_ADDRESS, OutsidePeer
-from support.known_issues import check_promise, known_issue
 from support.outside import Outside
 from support.packets import ACK, FIN, SYN, build_tcp, parse_packet
 from support.vm import Tenant, Vm
@@ -81,7 +80,7 @@ class Service:
         assert self.is_delivered(vm, ACK, sequence + 1, sequence + 1)
 
 
-@pytest.mark.parametrize("state", ["closed", pytest.param("open", marks=known_issue)])
+@pytest.mark.parametrize("state", ["closed", "open"])
 def test_an_entry_of_the_active_owner_captures_no_segment(outside: Outside, peer: OutsidePeer, tenant: Tenant,
                                                           state: str) -> None:
     service = Service(outside, peer, tenant, [VIRTUAL_ADDRESS] * 2)
@@ -93,19 +92,17 @@ def test_an_entry_of_the_active_owner_captures_no_segment(outside: Outside, peer
     service.exchange_segments(backup, 900000, SYN, SYN | ACK)
     service.claim_address(primary)
     is_delivered = service.is_delivered(backup, ACK, 900001, 900001)
-    check_promise(is_delivered, f"the backup got no segment, and the primary got {len(primary.receive_all())}")
+    assert is_delivered, f"the backup got no segment, and the primary got {len(primary.receive_all())}"
 
 
-@known_issue
 def test_a_connection_stays_with_an_owner_of_a_shorter_prefix(outside: Outside, peer: OutsidePeer,
                                                               tenant: Tenant) -> None:
     service = Service(outside, peer, tenant, ["10.0.9.0/24"])
     service.exchange_segments(service.vms[0], 1000, SYN, SYN | ACK)
     tenant.create_vm(1, [tenant.create_open_security_group()], allowed_address_pairs=[{"ip_address": VIRTUAL_ADDRESS}])
-    check_promise(service.is_delivered(service.vms[0], ACK, 1001, 1001), "the owner of the handshake got no segment")
+    assert service.is_delivered(service.vms[0], ACK, 1001, 1001)
 
 
-@known_issue
 def test_a_dead_standbys_switch_stalls_no_other_owners_connection(outside: Outside, peer: OutsidePeer,
                                                                   tenant: Tenant) -> None:
     service = Service(outside, peer, tenant, [VIRTUAL_ADDRESS] * 3)
@@ -119,4 +116,4 @@ def test_a_dead_standbys_switch_stalls_no_other_owners_connection(outside: Outsi
         is_delivered = any(service.is_delivered(former_owner, ACK, 1001, 1001) for _ in range(2))
     finally:
         tenant.cluster.start_nodes("switch-0")
-    check_promise(is_delivered, "the owner of the handshake got no segment")
+    assert is_delivered

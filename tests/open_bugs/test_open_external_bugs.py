@@ -7,8 +7,6 @@ test_open_bug = make_test(
         "known-floating-ip-tuple-in-use",
         "known-new-owner-syn-times-out",
         "reports-half-range-pairs-cut-off-network",
-        "reports-router-ignores-echo-to-some-addresses",
-        "reports-unicast-to-dhcp-port-never-leaves",
     ],
     timing_dependent_names=[
         "history-paused-gateway-reorders",

@@ -1,5 +1,6 @@
 #include "protocol/policy/link_table.h"
 
+#include "absl/container/flat_hash_set.h"
 #include "protocol/policy/address_index.h"
 #include "protocol/policy/set_edit.h"
 
@@ -29,9 +30,13 @@ const Port* LinkTable::FindPortByMacAddress(NetworkId network, MacAddress addres
 }
 
 std::vector<IpAddress> LinkTable::ListClaimedAddresses(NetworkId network, size_t max_port_count) const {
+  // Each guest's announcer repeats this after every edit. A port is indexed once for each of its MAC addresses.
+  constexpr size_t kMaxReadClaimCount = 4096;
   std::vector<IpAddress> addresses;
+  absl::flat_hash_set<PortId> claiming_ports;
   ports_.VisitFrom({network}, [&](const IndexedPort& entry) {
-    if (entry.network != network || max_port_count-- == 0) return false;
+    if (entry.network != network || max_port_count-- == 0 || addresses.size() >= kMaxReadClaimCount) return false;
+    if (entry.port->claims.empty() || !claiming_ports.insert(entry.id).second) return true;
     for (const AddressClaim& claim : entry.port->claims) addresses.push_back(claim.address);
     return true;
   });

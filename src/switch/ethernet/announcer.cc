@@ -12,15 +12,18 @@ constexpr size_t kMaxVisitedPortCount = 2048;
 }  // namespace
 
 std::vector<Frame> Announcer::Poll(Instant now, const Link& link) {
-  std::vector<Frame> frames;
-  std::optional<Frame> advertisement = BuildRouterAdvertisement(link);
-  if (advertisement && (advertisement != advertisement_ || now >= next_advertisement_time_)) {
-    frames.push_back(*advertisement);
-    next_advertisement_time_ = now + kRouterAdvertisementInterval;
-  }
-  advertisement_ = std::move(advertisement);
+  std::vector<Frame> frames = AdvertiseRouter(now, link);
   if (has_backlog_ || checked_epoch_ != link.tenant.last_change()) AnnounceNeighbors(link, frames);
   return frames;
+}
+
+std::vector<Frame> Announcer::AdvertiseRouter(Instant now, const Link& link) {
+  RouterSettings settings = ListRouterSettings(link);
+  if (settings == router_settings_ && now < next_advertisement_time_) return {};
+  next_advertisement_time_ = now + kRouterAdvertisementInterval;
+  const RouterOptions withdrawn = ListWithdrawnOptions(link, router_settings_.options);
+  router_settings_ = std::move(settings);
+  return BuildRouterAdvertisements(router_settings_, withdrawn);
 }
 
 void Announcer::AnnounceNeighbors(const Link& link, std::vector<Frame>& frames) {
@@ -32,7 +35,9 @@ void Announcer::AnnounceNeighbors(const Link& link, std::vector<Frame>& frames) 
   has_backlog_ = false;
   for (auto entry = neighbors_.begin(); entry != neighbors_.end();) {
     auto& [address, announced] = *entry;
-    const Neighbor neighbor = link.FindNeighbor(address).value_or(Neighbor());
+    // A guest that may claim the address would take the announcement for a conflict (RFC 4862, RFC 5227).
+    const Neighbor neighbor =
+        link.tenant.HasLongestPrefix(link.port, address) ? Neighbor() : link.FindNeighbor(address).value_or(Neighbor());
     if (neighbor != announced && neighbor != Neighbor()) {
       has_backlog_ = frames.size() >= kMaxAddressesPerPoll;
       if (has_backlog_) return;

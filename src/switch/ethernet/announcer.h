@@ -7,7 +7,7 @@
 #include <map>
 
 #include "common/clock.h"
-#include "switch/ethernet/link.h"
+#include "switch/ethernet/router_advertisement.h"
 
 namespace epochwall::ethernet {
 
@@ -23,9 +23,10 @@ class Announcer {
   bool HasBacklog() const { return has_backlog_; }
 
  private:
+  std::vector<Frame> AdvertiseRouter(Instant now, const Link& link);
   void AnnounceNeighbors(const Link& link, std::vector<Frame>& frames);
 
-  std::optional<Frame> advertisement_;
+  RouterSettings router_settings_;  // As last advertised.
   Instant next_advertisement_time_;
   std::optional<Epoch> checked_epoch_;  // The tenant's last change that `neighbors_` covers.
   std::map<IpAddress, Neighbor> neighbors_;

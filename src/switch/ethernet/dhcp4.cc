@@ -19,6 +19,8 @@ enum OptionCode : uint8_t {
   kLeaseTime = 51,
   kMessageType = 53,
   kServerId = 54,
+  kRequestedOptions = 55,
+  kMaxMessageSize = 57,
   kRenewalTime = 58,
   kRebindingTime = 59,
   kClientId = 61,
@@ -34,9 +36,9 @@ constexpr uint32_t kMagicCookie = 0x6382'5363;
 constexpr uint16_t kBroadcastFlag = 0x8000;
 constexpr size_t kBootFileOffset = 108;
 constexpr size_t kCookieOffset = 236;
-constexpr size_t kMinMessageSize = 300;  // BOOTP's, which some clients require.
-// The routes to a network's other subnets are omitted beyond this size.
-constexpr size_t kMaxOptionalRoutesSize = UINT8_MAX;
+constexpr size_t kMinMessageSize = 300;      // BOOTP's, which some clients require.
+constexpr size_t kMinPacketSizeLimit = 576;  // Every client accepts an IP packet of this size.
+constexpr size_t kOptionHeaderSize = 2;
 constexpr IpAddress kBroadcastAddress = IpAddress::FromV4(UINT32_MAX);
 
 struct Request {
@@ -47,6 +49,8 @@ struct Request {
   MacAddress mac_address{};
   IpAddress requested_address;
   ByteSpan client_id;
+  Bytes requested_codes;
+  size_t max_packet_size = 0;  // 0 if the client names none.
 };
 
 std::optional<Request> ParseRequest(ByteSpan message) {
@@ -68,34 +72,58 @@ std::optional<Request> ParseRequest(ByteSpan message) {
     if (code == kMessageType) request.type = value.Read<uint8_t>();
     if (code == kRequestedAddress) request.requested_address = ReadAddress(value, IpFamily::kV4);
     if (code == kClientId) request.client_id = value.rest();
+    if (code == kRequestedOptions) std::ranges::copy(value.rest(), std::back_inserter(request.requested_codes));
+    if (code == kMaxMessageSize)
+      request.max_packet_size = std::max<size_t>(value.Read<uint16_t>(), kMinPacketSizeLimit);
   }
   return reader.is_valid() ? std::optional(request) : std::nullopt;
 }
 
-void WriteRoute(const IpPrefix& destination, const IpAddress& next_hop, MessageWriter& routes) {
+Bytes EncodeRoute(const IpPrefix& destination, const IpAddress& next_hop) {
   const std::string address = destination.address.Encode().substr(0, (destination.length + 7) / 8);
-  routes.Write<uint8_t>(destination.length).WriteBytes(packet::AsBytes(address)).WriteAddress(next_hop);
+  return MessageWriter()
+      .Write<uint8_t>(destination.length)
+      .WriteBytes(packet::AsBytes(address))
+      .WriteAddress(next_hop)
+      .bytes();
 }
 
-// A client that gets this option ignores the router option, so the default route is repeated in it.
-Bytes EncodeRoutes(const Link& link, const policy::Subnet& subnet, ByteSpan router_option) {
+// The leading routes that fit in `max_size` bytes of options. Each option has whole routes, for a client that does not
+// join them. A client that gets one ignores the router option, so the default route always follows.
+Bytes EncodeRouteOptions(const Link& link, const policy::Subnet& subnet, ByteSpan router_option, size_t max_size) {
   constexpr IpAddress kOnLink;
   packet::Reader routers(router_option);
   const IpAddress gateway = ReadAddress(routers, IpFamily::kV4);
-  MessageWriter routes;
-  if (routers.is_valid() && !subnet.prefix.Contains(gateway)) WriteRoute({gateway, 32}, kOnLink, routes);
-  bool needs_default_route = routers.is_valid();
-  for (const auto& [destination, next_hop] : subnet.routes) {
-    WriteRoute(destination, next_hop, routes);
-    needs_default_route &= destination.length != 0;
-  }
+  std::vector<Bytes> routes;
+  Bytes default_route;
+  if (routers.is_valid() && !subnet.prefix.Contains(gateway)) routes.push_back(EncodeRoute({gateway, 32}, kOnLink));
+  for (const auto& [destination, next_hop] : subnet.routes)
+    (destination.length == 0 && default_route.empty() ? default_route : routes.emplace_back()) =
+        EncodeRoute(destination, next_hop);
   if (!routers.is_valid()) {
-    for (const IpPrefix& prefix : link.ListOtherSubnets(IpFamily::kV4)) {
-      if (routes.size() < kMaxOptionalRoutesSize) WriteRoute(prefix, kOnLink, routes);
-    }
+    for (const IpPrefix& prefix : link.ListOtherSubnets(IpFamily::kV4)) routes.push_back(EncodeRoute(prefix, kOnLink));
+  } else if (default_route.empty() && !routes.empty()) {
+    default_route = EncodeRoute({}, gateway);
   }
-  if (routes.size() > 0 && needs_default_route) WriteRoute({}, gateway, routes);
-  return routes.bytes();
+  Bytes options;
+  size_t length_offset = 0;
+  const auto try_add_route = [&](const Bytes& route, size_t reserved_size) {
+    const bool starts_option = options.empty() || options[length_offset] + route.size() > UINT8_MAX;
+    if (options.size() + (starts_option ? kOptionHeaderSize : 0) + route.size() + reserved_size > max_size)
+      return false;
+    if (starts_option) {
+      options.insert(options.end(), {kClasslessRoutes, 0});
+      length_offset = options.size() - 1;
+    }
+    options[length_offset] += route.size();
+    options.insert(options.end(), route.begin(), route.end());
+    return true;
+  };
+  for (const Bytes& route : routes) {
+    if (!try_add_route(route, kOptionHeaderSize + default_route.size())) break;
+  }
+  if (!default_route.empty()) try_add_route(default_route, 0);
+  return options;
 }
 
 DhcpSettings ListSettings(const Link& link, const policy::Subnet& subnet, bool has_lease) {
@@ -106,7 +134,6 @@ DhcpSettings ListSettings(const Link& link, const policy::Subnet& subnet, bool h
       {kLeaseTime, MessageWriter().Write<uint32_t>(kLeaseSeconds).bytes()}};
   if (subnet.gateway) settings[kRouter] = MessageWriter().WriteAddress(*subnet.gateway).bytes();
   ApplyExtraOptions(link.port, IpFamily::kV4, settings);
-  settings.try_emplace(kClasslessRoutes, EncodeRoutes(link, subnet, settings[kRouter]));
   if (!has_lease) {
     for (const uint16_t code : {kLeaseTime, kRenewalTime, kRebindingTime}) settings.erase(code);
   }
@@ -117,6 +144,41 @@ DhcpSettings ListSettings(const Link& link, const policy::Subnet& subnet, bool h
 void WriteOption(uint8_t code, ByteSpan value, MessageWriter& writer) {
   ForEachChunk(value, UINT8_MAX,
                [&](ByteSpan chunk) { writer.Write<uint8_t>(code).Write<uint8_t>(chunk.size()).WriteBytes(chunk); });
+}
+
+// Writes the options that fit, the most needed first. A client discards a reply that exceeds its maximum size. One that
+// names no maximum gets the options that it requests up to the MTU. `subnet` is null in a DHCPNAK.
+void WriteSettings(const Link& link, const Request& request, const policy::Subnet* subnet, DhcpSettings settings,
+                   MessageWriter& writer) {
+  const auto is_requested = [&](uint16_t code) {
+    return request.requested_codes.empty() || std::ranges::count(request.requested_codes, code) > 0;
+  };
+  const auto get_free_size = [&](bool is_needed) {
+    const size_t limit = request.max_packet_size != 0 ? request.max_packet_size
+                         : is_needed                  ? SIZE_MAX
+                                                      : kMinPacketSizeLimit;
+    const size_t used_size = packet::kIpv4HeaderSize + packet::kUdpHeaderSize + writer.size() + sizeof kEnd;
+    return std::max(std::min<size_t>(limit, link.port.mtu), used_size) - used_size;
+  };
+  const auto write_setting = [&](uint8_t code, bool is_needed) {
+    const auto setting = settings.find(code);
+    if (setting == settings.end()) return;
+    MessageWriter option;
+    WriteOption(code, setting->second, option);
+    if (option.size() <= get_free_size(is_needed)) writer.WriteBytes(option.bytes());
+    settings.erase(setting);
+  };
+  const Bytes router_option = settings[kRouter];
+  const bool has_subnet_routes = subnet != nullptr && !settings.contains(kClasslessRoutes);
+  settings[kClientId].assign(request.client_id.begin(), request.client_id.end());
+  for (const uint8_t code : {kLeaseTime, kNetmask, kRouter, kMtu, kClientId}) write_setting(code, /*is_needed=*/true);
+  for (const bool is_needed : {true, false}) {
+    for (uint8_t code = 1; code != kEnd; ++code) {
+      if (is_requested(code) == is_needed) write_setting(code, is_needed);
+    }
+    if (has_subnet_routes && is_requested(kClasslessRoutes) == is_needed)
+      writer.WriteBytes(EncodeRouteOptions(link, *subnet, router_option, get_free_size(is_needed)));
+  }
 }
 
 Frame BuildReply(const Link& link, const Request& request, MessageType type, const FixedIp& fixed_ip) {
@@ -137,9 +199,7 @@ Frame BuildReply(const Link& link, const Request& request, MessageType type, con
   WriteOption(kMessageType, std::array{uint8_t{type}}, writer);
   WriteOption(kServerId, packet::AsBytes(server.Encode()), writer);
   settings.erase(policy::kNextServerOptionCode);
-  for (const auto& [code, value] : settings) WriteOption(code, value, writer);
-  const size_t size_without_id = packet::kIpv4HeaderSize + packet::kUdpHeaderSize + writer.size() + 3;
-  if (size_without_id + request.client_id.size() <= link.port.mtu) WriteOption(kClientId, request.client_id, writer);
+  WriteSettings(link, request, type == kNak ? nullptr : fixed_ip.subnet, std::move(settings), writer);
   writer.Write<uint8_t>(kEnd).PadTo(kMinMessageSize);
 
   const bool is_configured = !IsUnspecified(client_address);

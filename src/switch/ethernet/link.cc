@@ -11,12 +11,20 @@ bool HasMacAddress(const Port& port, MacAddress address) {
          std::ranges::count(port.link->address_pairs, address, &policy::PortLink::AddressPair::mac_address) > 0;
 }
 
-// VRRP routers may share a virtual MAC address. It then belongs to the active owner of their virtual IP.
+// `port` has a `link`.
+bool HasFixedIp(const Port& port, const IpAddress& address) {
+  return std::ranges::count(std::span(port.addresses).first(port.link->fixed_ip_count), address, &IpPrefix::address) >
+         0;
+}
+
+// VRRP routers may share a virtual MAC address. It then belongs to the active owner of their virtual IP. Each also
+// pairs it with its own fixed IP, from which it advertises.
 const Port* FindMacAddressOwner(const Link& link, MacAddress address) {
   const Port* const port = link.tenant.link_table().FindPortByMacAddress(link.port.network, address);
   if (port == nullptr) return nullptr;
   for (const policy::PortLink::AddressPair& pair : port->link->address_pairs) {
     if (pair.mac_address != address || pair.prefix.length != GetBitCount(pair.prefix.address.family)) continue;
+    if (HasFixedIp(*port, pair.prefix.address)) continue;
     const Port* const owner = link.tenant.FindPortByAddress(port->network, pair.prefix.address);
     if (owner != nullptr && HasMacAddress(*owner, address)) return owner;
   }
@@ -40,7 +48,7 @@ MacAddress GetInterfaceMacAddress(const policy::Router::Interface& interface) {
 }  // namespace
 
 MacAddress GetMacAddress(const Port& port, const IpAddress& address) {
-  if (port.link) {
+  if (port.link && !port.link->address_pairs.empty() && !HasFixedIp(port, address)) {
     for (const policy::PortLink::AddressPair& pair : port.link->address_pairs) {
       if (pair.prefix.Contains(address) && pair.prefix.length == policy::GetMatchLength(port, address))
         return pair.mac_address;

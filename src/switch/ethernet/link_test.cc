@@ -1,3 +1,4 @@
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "switch/ethernet/announcer.h"
@@ -23,9 +24,10 @@ class LinkTest : public ::testing::Test, protected TestNetwork {
   uint64_t SelectPort(MacAddress mac_address, std::string_view destination, uint64_t port = kGuest) const {
     return ToNumber(GetLink(port).SelectPort(mac_address, ParseAddress(destination)));
   }
-  static Bytes BuildAdvertisement(std::string_view source, std::string_view address) {
+  static Bytes BuildAdvertisement(std::string_view source, const std::vector<std::string_view>& addresses) {
     MessageWriter message;
-    message.Write<uint32_t>(0x31'05'64'01).Write<uint32_t>(0).WriteAddress(ParseAddress(address));
+    message.Write<uint32_t>(0x31'05'64'00 | addresses.size()).Write<uint32_t>(0);
+    for (const std::string_view address : addresses) message.WriteAddress(ParseAddress(address));
     const bool is_ipv4 = ParseAddress(source).family == IpFamily::kV4;
     Bytes bytes = packet::PacketBuilder(ParseAddress(source), ParseAddress(is_ipv4 ? "224.0.0.18" : "ff02::12"))
                       .BuildIp(packet::kVrrpProtocol, message.bytes());
@@ -77,10 +79,38 @@ TEST_F(LinkTest, AClaimOverridesAStaleCacheExceptOfItsOwnPort) {
   EXPECT_EQ(SelectPort(GetTestMacAddress(kFirstRouter), "10.0.0.200", kSecondRouter), kFirstRouter);
 }
 
+TEST_F(LinkTest, AVirtualMacAddressBelongsToTheMasterAndHidesNoFixedIp) {
+  constexpr MacAddress kVirtualMacAddress{0x0000'5e00'0133};
+  for (const uint64_t port : {kFirstRouter, kSecondRouter}) {
+    proto::Change change = port == kSecondRouter ? PutRouterPort(port, {"10.0.0.200"}, 2) : PutRouterPort(port);
+    for (const std::string& address : {"10.0.0." + std::to_string(port), std::string("10.0.0.200")}) {
+      proto::PortLink::AddressPair& pair = *change.mutable_put_port()->mutable_link()->add_address_pairs();
+      pair.set_prefix(ParsePrefix(address).Encode());
+      pair.set_mac_address(EncodeMacAddress(kVirtualMacAddress));
+    }
+    ApplyChanges({change});
+  }
+  EXPECT_EQ(Resolve("10.0.0.13"), GetTestMacAddress(kFirstRouter));
+  EXPECT_EQ(Resolve("10.0.0.200"), kVirtualMacAddress);
+  EXPECT_EQ(SelectPort(kVirtualMacAddress, "10.244.1.1"), kSecondRouter);
+}
+
+TEST_F(LinkTest, ListingClaimsReadsABoundedNumber) {
+  std::vector<proto::Change> changes;
+  for (uint64_t port = 100; port < 150; ++port) {
+    std::vector<std::string> addresses;
+    addresses.reserve(256);
+    for (int index = 0; index < 256; ++index) addresses.push_back(fmt::format("10.244.{}.{}", port, index));
+    changes.push_back(PutRouterPort(port, addresses, 2));
+  }
+  ApplyChanges(changes);
+  EXPECT_THAT(GetLink().tenant.link_table().ListClaimedAddresses(GetLink().port.network, 2048), SizeIs(4096));
+}
+
 TEST_F(LinkTest, AnnouncesEachChangeOfAClaimedAddressOnce) {
   Announcer announcer;
   const Instant now{1000s};
-  const Frame advertisement = BuildRouterAdvertisement(GetLink()).value();
+  const Frame advertisement = BuildRouterAdvertisements(ListRouterSettings(GetLink())).at(0);
   const auto build_arp = [](uint64_t port) {
     return BuildGratuitousArp(ParseAddress("10.0.0.200"), GetTestMacAddress(port));
   };
@@ -115,7 +145,7 @@ TEST_F(LinkTest, ManyClaimsAreAnnouncedInBoundedSteps) {
 TEST_F(LinkTest, VrrpReachesOnlyTheOtherOwnersAndArrivesUnchanged) {
   for (const auto& [source, address, receiver] :
        {std::array{"10.0.0.13", "10.0.0.200", "10.0.0.14"}, std::array{"fe80::13", "fd00::200", "fd00::14"}}) {
-    const Bytes advertisement = BuildAdvertisement(source, address);
+    const Bytes advertisement = BuildAdvertisement(source, {address});
     const std::vector<Bytes> packets =
         EncapsulateVrrp(GetLink(kFirstRouter), packet::ParseIpPacket(advertisement).value());
     ASSERT_THAT(packets, SizeIs(1));
@@ -126,9 +156,19 @@ TEST_F(LinkTest, VrrpReachesOnlyTheOtherOwnersAndArrivesUnchanged) {
   }
 }
 
+TEST_F(LinkTest, VrrpReachesTheOwnersOfAnyAdvertisedAddress) {
+  ApplyChanges({PutPort(kFirstRouter, {"10.0.0.200", "192.0.2.0/24", "fe80::200"}),
+                PutPort(kSecondRouter, {"10.0.0.200", "fe80::200"})});
+  for (const Bytes& advertisement :
+       {BuildAdvertisement("10.0.0.13", {"192.0.2.1", "192.0.2.2", "192.0.2.3", "192.0.2.4", "10.0.0.200"}),
+        BuildAdvertisement("fe80::13", {"fe80::200"})}) {
+    EXPECT_THAT(EncapsulateVrrp(GetLink(kFirstRouter), packet::ParseIpPacket(advertisement).value()), SizeIs(1));
+  }
+}
+
 TEST_F(LinkTest, AnEncapsulatedAdvertisementCannotHaveAnotherSource) {
   const Bytes outer = packet::PacketBuilder(ParseAddress("10.0.0.11"), ParseAddress("10.0.0.14"))
-                          .BuildIp(packet::kVrrpProtocol, BuildAdvertisement("10.0.0.13", "10.0.0.200"));
+                          .BuildIp(packet::kVrrpProtocol, BuildAdvertisement("10.0.0.13", {"10.0.0.200"}));
   EXPECT_FALSE(DecapsulateVrrp(packet::ParseIpPacket(outer).value()));
 }
 

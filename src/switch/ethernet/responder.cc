@@ -7,6 +7,8 @@
 #include "switch/ethernet/dhcp4.h"
 #include "switch/ethernet/dhcp6.h"
 #include "switch/ethernet/neighbor_discovery.h"
+#include "switch/ethernet/router_advertisement.h"
+#include "switch/packet/builder.h"
 
 namespace epochwall::ethernet {
 namespace {
@@ -31,11 +33,45 @@ bool IsDatagramTo(const IpPacket& ip, uint16_t ipv4_port, uint16_t ipv6_port) {
          ip.tuple.ports.dst_port == (ip.tuple.source.family == IpFamily::kV4 ? ipv4_port : ipv6_port);
 }
 
-bool IsDhcpReply(const IpPacket& ip) { return IsDatagramTo(ip, kDhcp4ClientPort, kDhcp6ClientPort); }
+// A client may accept a reply from any source port. A fragment need not show the message's type.
+bool IsDhcpReply(const IpPacket& ip) {
+  constexpr uint8_t kBootReply = 2;
+  constexpr std::array<uint8_t, 3> kDhcp6ServerTypes = {2, 7, 10};  // Advertise, Reply and Reconfigure.
+  if (!IsDatagramTo(ip, kDhcp4ClientPort, kDhcp6ClientPort)) return false;
+  const bool is_ipv4 = ip.tuple.source.family == IpFamily::kV4;
+  if (ip.tuple.ports.src_port == (is_ipv4 ? kDhcp4ServerPort : kDhcp6ServerPort) ||
+      ip.fragment != packet::FragmentKind::kNone)
+    return true;
+  const auto type = packet::Reader(ip.bytes.subspan(ip.payload_offset)).Read<uint8_t>();
+  return is_ipv4 ? type == kBootReply : std::ranges::count(kDhcp6ServerTypes, type) > 0;
+}
 
 // A relay agent sends from the server's port, and its packets are forwarded.
 bool IsDhcpRequest(const IpPacket& ip) {
   return IsDatagramTo(ip, kDhcp4ServerPort, kDhcp6ServerPort) && ip.tuple.ports.src_port != ip.tuple.ports.dst_port;
+}
+
+// A renewal goes to the server of the lease, whose subnet the port may have left since.
+bool IsToDhcpServer(const Link& link, const packet::Tuple& tuple) {
+  const IpAddress& address = tuple.destination;
+  if (IsUnspecified(tuple.source) || IsGroupAddress(address)) return true;
+  if (address.family == IpFamily::kV6) return address == kSwitchLinkLocalAddress;
+  const auto has_server = [&](const policy::Subnet* subnet) {
+    return subnet != nullptr && GetDhcpServerAddress(*subnet) == address;
+  };
+  return address.low == UINT32_MAX || has_server(link.tenant.link_table().FindSubnet(link.port.network, address)) ||
+         std::ranges::any_of(link.ListFixedIps(IpFamily::kV4), has_server, &FixedIp::subnet);
+}
+
+// To the guest's default IPv6 router.
+bool IsEchoToSwitch(const IpPacket& ip) {
+  return ip.tuple.destination == kSwitchLinkLocalAddress && GetIcmpRequestType(ip) == ICMP6_ECHO_REQUEST;
+}
+
+Response RespondToRouterSolicitation(const Link& link) {
+  std::vector<Frame> frames = BuildRouterAdvertisements(ListRouterSettings(link));
+  if (frames.empty()) return {};
+  return {.reply = std::move(frames.front()), .further_replies = {frames.begin() + 1, frames.end()}};
 }
 
 bool IsGroupMembershipReport(const IpPacket& ip) {
@@ -46,7 +82,7 @@ bool IsGroupMembershipReport(const IpPacket& ip) {
 
 Response RespondToNeighborDiscovery(const Link& link, MacAddress client, const IpPacket& ip) {
   const uint8_t type = GetIcmpRequestType(ip);
-  if (type == ND_ROUTER_SOLICIT) return {.reply = BuildRouterAdvertisement(link)};
+  if (type == ND_ROUTER_SOLICIT) return RespondToRouterSolicitation(link);
   if (type == ND_NEIGHBOR_SOLICIT) return RespondToNeighborSolicitation(link, client, ip);
   if (type != ND_NEIGHBOR_ADVERT) return {Status::kForged};
   const packet::AddressAnnouncement announcement = packet::ParseAddressAnnouncement(ip);
@@ -63,11 +99,12 @@ bool IsLinkConfiguration(const IpPacket& ip) {
   return type == ICMP_REDIRECT || type == ICMP_ROUTERADVERT || IsNeighborDiscovery(ip) || IsDhcpReply(ip);
 }
 
-bool IsLinkRequest(const IpPacket& ip) { return IsNeighborDiscovery(ip) || IsDhcpRequest(ip); }
+bool IsLinkRequest(const IpPacket& ip) { return IsNeighborDiscovery(ip) || IsDhcpRequest(ip) || IsEchoToSwitch(ip); }
 
-bool IsForSwitch(const EthernetHeader& header, const IpPacket& ip) {
+bool IsForSwitch(const Link& link, const EthernetHeader& header, const IpPacket& ip) {
   if (IsMulticast(header.GetDestination())) return ip.tuple.protocol != packet::kVrrpProtocol;
-  return ip.tuple.protocol != IPPROTO_TCP && (IsNeighborDiscovery(ip) || IsDhcpRequest(ip));
+  if (ip.tuple.protocol == IPPROTO_TCP) return false;
+  return IsLinkConfiguration(ip) || IsEchoToSwitch(ip) || (IsDhcpRequest(ip) && IsToDhcpServer(link, ip.tuple));
 }
 
 Response RespondToFrame(const Link& link, const EthernetHeader& header, ByteSpan payload) {
@@ -76,7 +113,9 @@ Response RespondToFrame(const Link& link, const EthernetHeader& header, ByteSpan
   if (!header.HasIpPayload()) return {Status::kUnsupported};
   IpPacket ip;
   if (!packet::ParseIpPacket(payload, ip)) return {Status::kMalformed};
-  if (ip.fragment != packet::FragmentKind::kNone) return {Status::kUnsupported};
+  if (ip.fragment != packet::FragmentKind::kNone) return {IsDhcpReply(ip) ? Status::kForged : Status::kUnsupported};
+  if (IsEchoToSwitch(ip))
+    return {.reply = Frame{{header.GetSource(), kSwitchMacAddress, EtherType::kIpv6}, packet::ReflectEchoRequest(ip)}};
   if (IsNeighborDiscovery(ip)) return RespondToNeighborDiscovery(link, header.GetSource(), ip);
   if (IsDhcpRequest(ip)) {
     const auto respond = ip.tuple.source.family == IpFamily::kV4 ? RespondToDhcp4 : RespondToDhcp6;

@@ -10,8 +10,6 @@ namespace {
 
 constexpr IpAddress kIpv4Group = IpAddress::FromV4(0xe000'0012);
 constexpr IpAddress kIpv6Group{IpFamily::kV6, 0xff02'0000'0000'0000, 0x12};
-// Routers that share one address of an advertisement normally share all.
-constexpr size_t kMaxCheckedAddressCount = 4;
 constexpr size_t kMaxReceiverCount = 16;
 
 // The first address that leads to `port` alone.
@@ -39,11 +37,12 @@ std::vector<Bytes> EncapsulateVrrp(const Link& link, const IpPacket& advertiseme
       IsLinkLocal(advertisement.tuple.source) ? FindUnicastAddress(tenant, port, family) : advertisement.tuple.source;
   if (!source || !port.OwnsAddress(*source)) return {};
   std::vector<IpAddress> addresses = packet::ParseAddressAnnouncement(advertisement).addresses;
-  std::erase_if(addresses, IsLinkLocal);
-  addresses.resize(std::min(addresses.size(), kMaxCheckedAddressCount));
+  // Every port with the pair ::/0 owns a link-local address, and those must not displace the other addresses' owners.
+  std::ranges::stable_partition(addresses, std::not_fn(IsLinkLocal));
   std::set<PortId> receivers;
   std::vector<Bytes> packets;
   for (const IpAddress& address : addresses) {
+    if (receivers.size() == kMaxReceiverCount) break;
     if (!port.OwnsAddress(address)) continue;
     for (const PortId id : tenant.ListOtherOwners(port.network, address, port.id)) {
       if (receivers.size() == kMaxReceiverCount || !receivers.insert(id).second) continue;

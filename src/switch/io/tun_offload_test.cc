@@ -51,7 +51,7 @@ class OffloadTest : public testing::TestWithParam<std::pair<const char*, const c
 };
 
 TEST_P(OffloadTest, SplittingAJoinedRunGivesTheOriginalPackets) {
-  for (const std::vector<size_t>& sizes : {std::vector<size_t>{1000, 1000, 1000, 333}, {77, 77}, {5}}) {
+  for (const std::vector<size_t>& sizes : {std::vector<size_t>{1000, 1000, 1000, 333}, {77, 77}, {5}, {1, 1, 1}}) {
     const std::vector<Bytes> stream = BuildStream(sizes);
     EXPECT_EQ(Join(stream), stream.size());
     EXPECT_EQ(Split(message_), stream);
@@ -79,6 +79,13 @@ TEST_P(OffloadTest, NoDamagedSegmentIsJoined) {
       EXPECT_EQ(Join(damaged), 1) << "packet " << index << ", offset " << offset;
     }
   }
+}
+
+TEST_P(OffloadTest, BurstWithTooManySegmentsIsRefused) {
+  Join(BuildStream(std::vector<size_t>(9, 1000)));
+  message_[offsetof(OffloadHeader, gso_size)] = 1;
+  message_[offsetof(OffloadHeader, gso_size) + 1] = 0;
+  EXPECT_TRUE(Split(message_).empty());
 }
 
 TEST_P(OffloadTest, TruncatedBurstIsRefused) {

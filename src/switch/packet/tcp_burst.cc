@@ -10,14 +10,14 @@ namespace {
 constexpr size_t kIpv4SizeOffset = 2;
 constexpr size_t kIpv4ChecksumOffset = 10;
 constexpr uint8_t kTcpCwr = 0x80;
-// Linux's smallest MSS with timestamps. It bounds the packets that one burst expands to.
-constexpr size_t kMinSegmentSize = 8;
+// Of the largest burst with Linux's smallest MSS. A VM that forwards joined segments has smaller ones, but fewer.
+constexpr size_t kMaxSegmentCount = 8192;
 constexpr size_t kMaxPlainSegmentCount = 256;
 
 size_t GetPlainTcpOffset(ByteSpan burst) { return IsIpv4(burst.data()) ? kIpv4HeaderSize : kIpv6HeaderSize; }
 
 bool IsConsistentBurst(ByteSpan burst, size_t tcp_offset, size_t gso_size) {
-  if (GetIpPacketSize(burst) != burst.size() || gso_size < kMinSegmentSize ||
+  if (GetIpPacketSize(burst) != burst.size() || gso_size == 0 ||
       tcp_offset < (IsIpv4(burst.data()) ? kIpv4HeaderSize : kIpv6HeaderSize) ||
       tcp_offset + kTcpHeaderSize > burst.size()) {
     return false;
@@ -25,7 +25,8 @@ bool IsConsistentBurst(ByteSpan burst, size_t tcp_offset, size_t gso_size) {
   const size_t header_size = tcp_offset + GetTcpHeaderSize(&burst[tcp_offset]);
   if (header_size < tcp_offset + kTcpHeaderSize || header_size >= burst.size()) return false;
   // Refuses a burst whose repeated headers would make it many times larger.
-  return (burst.size() - header_size) / gso_size * header_size <= 16 * kMaxBurstSize;
+  const size_t segment_count = (burst.size() - header_size) / gso_size;
+  return segment_count <= kMaxSegmentCount && segment_count * header_size <= 16 * kMaxBurstSize;
 }
 
 // Sums the header fields that a burst's segments share only once. Reading each segment's header back would stall on

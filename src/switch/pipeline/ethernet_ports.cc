@@ -3,6 +3,7 @@
 #include "protocol/policy/cluster_version.h"
 #include "switch/ethernet/arp.h"
 #include "switch/ethernet/neighbor_discovery.h"
+#include "switch/ethernet/router_advertisement.h"
 #include "switch/ethernet/vrrp.h"
 #include "switch/packet/builder.h"
 #include "switch/pipeline/outbound_plan.h"
@@ -49,6 +50,8 @@ void HoldNeighborRequest(Core& core, const LocalPort& port, packet::ByteSpan fra
   const ethernet::Response response =
       ethernet::RespondToFrame(GetLink(port), EthernetHeader(frame), frame.subspan(kEthernetHeaderSize));
   if (response.reply) WriteLinkFrame(core.context.worker->output, port, *response.reply, /*is_ethernet=*/true);
+  for (const ethernet::Frame& reply : response.further_replies)
+    WriteLinkFrame(core.context.worker->output, port, reply, /*is_ethernet=*/true);
   if (response.is_neighbor_unknown && port.scope->ports().size() >= core.context.min_deferring_port_count)
     HoldNeighborRequest(core, port, frame);
   if (!is_replay) core.HandleAnnouncement(port, response.announcement);
@@ -69,13 +72,28 @@ bool ParseEthernetFrame(Core& core, LocalPort& port, packet::ByteSpan frame, boo
   const bool is_ip = header.HasIpPayload() && packet::ParseIpPacket(frame.subspan(kEthernetHeaderSize), ip);
   if (!link.OwnsMacAddress(header.GetSource())) [[unlikely]]
     return drop_frame(DropReason::kForgedFrame, is_ip ? &ip.tuple : nullptr);
-  if (!is_ip || ethernet::IsForSwitch(header, ip)) [[unlikely]] {
+  if (!is_ip || ethernet::IsForSwitch(link, header, ip)) [[unlikely]] {
     const bool is_request = is_ip ? ethernet::IsLinkRequest(ip) : header.GetType() == packet::EtherType::kArp;
     const std::optional<DropReason> reason = AnswerFrame(core, port, frame, is_request && !is_metered, is_metered);
     return reason && drop_frame(*reason, is_ip ? &ip.tuple : nullptr);
   }
   ip.next_hop = header.GetDestination();
   return true;
+}
+
+void WithdrawStalePrefix(Core& core, LocalPort& port, const IpPacket& ip) {
+  // At most 10 times a second, and only from the upper half of the bucket, which leaves the rest to the guest's
+  // requests.
+  constexpr Duration kReservedTokenTime = 500ms;
+  constexpr int kTokenCount = 100;
+  const Instant now = core.context.now;
+  if (ip.next_hop == MacAddress{} || port.policy->disabled ||
+      port.responder_limiter.GetReadyTime(now - kReservedTokenTime) > now - kReservedTokenTime)
+    return;
+  const std::vector<ethernet::Frame> frames = ethernet::BuildPrefixWithdrawal(GetLink(port), ip.tuple.source);
+  if (!frames.empty()) port.responder_limiter.TakeToken(now, kTokenCount);
+  for (const ethernet::Frame& frame : frames)
+    WriteLinkFrame(core.context.worker->output, port, frame, /*is_ethernet=*/true);
 }
 
 void WriteEthernetFrame(Output& output, TenantId tenant, PortId port, const ethernet::Frame& frame) {

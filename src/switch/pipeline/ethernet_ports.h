@@ -17,6 +17,8 @@ inline PortId SelectOwner(const LocalPort& port, const IpPacket& ip) {
 // Returns true, and sets `ip`, if the guest's frame is to be forwarded. Otherwise answers or drops it. With
 // `is_metered` it is a held request, which has had its side effects.
 bool ParseEthernetFrame(Core& core, LocalPort& port, packet::ByteSpan frame, bool is_metered, IpPacket& ip);
+// For a packet that is dropped because the port does not own its source address.
+void WithdrawStalePrefix(Core& core, LocalPort& port, const IpPacket& ip);
 // `frame` holds nothing from another VM, so it needs no verdict and no lease.
 void WriteEthernetFrame(Output& output, TenantId tenant, PortId port, const ethernet::Frame& frame);
 // `sender` is 0 for a packet that the switch has built.

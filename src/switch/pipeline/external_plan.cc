@@ -73,6 +73,8 @@ Slot FindExternalEntry(const conntrack::Table& table, const conntrack::SlotList&
 }
 
 PortId SelectAssignment(const Context& context, const OutboundPacket& packet, const conntrack::SlotList& slots) {
+  // An earlier entry of its flow stays, so that the peer cannot open the flow in reverse.
+  if (!packet.ip.is_icmp_error && IsEchoToRouter(*packet.port, packet.ip.tuple)) return {};
   const conntrack::Table& table = context.table;
   const Slot external_slot = FindExternalEntry(table, slots);
   const PortId used_assignment = external_slot != kNoSlot ? table.GetEntry(external_slot).remote_port : PortId{};
@@ -81,8 +83,6 @@ PortId SelectAssignment(const Context& context, const OutboundPacket& packet, co
       const policy::ReceiverQuery query = MakeReceiverQuery(*packet.port, packet.ip.tuple);
       if (table.GetEntry(external_slot).IsInitiator() ? IsRoutedOutside(query) : IsOutsideAddress(query))
         return used_assignment;
-      // Its entry is blocked, and stays so that the peer cannot open the flow in reverse.
-      if (!packet.ip.is_icmp_error && IsEchoToRouter(*packet.port, packet.ip.tuple)) return {};
     }
     const PortId remote_port = ResolveDestination(context, packet, slots);
     if (HasConnectionOrNote(table.SelectFlow(slots, remote_port)))

@@ -19,6 +19,14 @@ bool HasRouteToOtherNetwork(const LocalPort& port, const packet::Tuple& tuple) {
   return route && !route->IsToRouter() && route->interface->network != port.network;
 }
 
+// No router has an interface in network 0, so it suspends SNAT there for every address that it has.
+bool IsToOwnSnatAddress(const LocalPort& port, const packet::Tuple& tuple) {
+  const policy::RouteTable& routes = port.scope->route_table();
+  return routes.SuspendsSnat(tuple.destination, NetworkId{}, tuple.source) &&
+         !routes.SuspendsSnat(tuple.destination, port.network, tuple.source) &&
+         IsOutsideAddress(MakeReceiverQuery(port, tuple));
+}
+
 bool MayAnswerWithError(const LocalPort& port, const IpPacket& ip) {
   return !ip.is_icmp_error && ip.fragment != FragmentKind::kLater && !port.policy->disabled &&
          port.policy->OwnsAddress(ip.tuple.source);
@@ -76,7 +84,8 @@ bool IsEchoToRouter(const LocalPort& port, const packet::Tuple& tuple) {
   const int request_type = tuple.source.family == IpFamily::kV4 ? ICMP_ECHO : ICMP6_ECHO_REQUEST;
   if (!tuple.IsIcmp() || tuple.ports.is_icmp_reply || tuple.ports.dst_port >> 8 != request_type) return false;
   const std::optional<policy::Route> route = FindRoute(port, tuple);
-  return route && route->IsToRouter() && !port.policy->disabled && port.policy->OwnsAddress(tuple.source);
+  return ((route && route->IsToRouter()) || IsToOwnSnatAddress(port, tuple)) && !port.policy->disabled &&
+         port.policy->OwnsAddress(tuple.source);
 }
 
 bool Outbound::TryProcessAtGateway(const OutboundPacket& packet, const conntrack::SlotList& slots) {

@@ -85,6 +85,24 @@ def test_nothing_is_flooded_and_no_forged_frame_reaches_a_neighbour(tenant: Tena
     assert receiver.get_neighbor(link_vm.address) == link_vm.port["mac_address"]
 
 
+def test_a_guest_cannot_configure_another_kind_of_port(tenant: Tenant, attach_guest: AttachGuest) -> None:
+    group_id = tenant.create_open_security_group()
+    sender, receiver = attach_guest(tenant, 0, [group_id]), tenant.create_vm(1, [group_id])
+    forged_count = count_drops(tenant, 0, "forged_frame")
+    forged_packets = [(IPV4, build_udp(sender.address, receiver.address, 67, 68, b"marker")),
+                      (IPV4, build_udp(sender.address, receiver.address, 9, 68, b"\x02marker")),
+                      (IPV4, build_icmp(sender.address, receiver.address, 5, payload=b"marker")),
+                      (IPV4, build_icmp(sender.address, receiver.address, 9, payload=b"marker")),
+                      (IPV6, build_udp(sender.address6, receiver.address6, 9, 546, b"\x07marker"))]
+    final_packet = build_udp(sender.address, receiver.address, 9, 9, b"final")
+    for ether_type, packet in [*forged_packets, (IPV4, final_packet)]:
+        sender.send_frames(build_frame(receiver.port["mac_address"], sender.mac_address, ether_type, packet))
+    received = receiver.receive()
+    assert received and received.data == final_packet
+    wait_until(lambda: count_drops(tenant, 0, "forged_frame") == forged_count + len(forged_packets),
+               "each forged frame is counted")
+
+
 def test_a_guest_cannot_reach_the_machines_own_stack(tenant: Tenant, attach_guest: AttachGuest) -> None:
     def count_echo_requests() -> str:
         return subprocess.run(["nstat", "--ignore", "--noupdate", "--zeros", "IcmpInEchos"], check=True,

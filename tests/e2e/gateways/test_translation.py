@@ -126,6 +126,17 @@ def get_drop_counts(tenant: Tenant) -> dict[str, int]:
     return dict(tenant.api.call("GET", "/v1/drops")["counts"])
 
 
+def test_a_router_answers_its_own_vms_pings_to_its_external_address(outside: Outside, tenant: Tenant) -> None:
+    vm, stranger = create_private_vm(outside, tenant), create_private_vm(outside, Tenant(tenant.cluster))
+    [router] = tenant.api.call("GET", "/v2.0/routers")["routers"]
+    address = router["external_gateway_info"]["external_fixed_ips"][0]["ip_address"]
+    for each in (stranger, vm):
+        each.send(build_icmp(each.address, address, 8, payload=b"ping"))
+    reply = vm.receive()
+    assert reply and (reply.source, reply.data[20], reply.data[-4:]) == (address, 0, b"ping")
+    assert stranger.receive(SILENCE_TIMEOUT) is None
+
+
 def test_exhausted_ports_refuse_only_their_destination_and_return(outside: Outside, peer: OutsidePeer,
                                                                   tenant: Tenant) -> None:
     vm = create_private_vm(outside, tenant)

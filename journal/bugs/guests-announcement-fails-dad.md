@@ -1,0 +1,12 @@
+# The switch announced a dead VM's claim to its successor, whose duplicate address detection failed
+
+**Found by** an independent tester (a model).
+
+**How it showed.** The only VM with a shared IPv6 address had it as `dadfailed`, and so never used or announced it.
+
+**Cause.** Each claimed address was announced to every guest whose link came up. RFC 4862 makes that a duplicate while the address is tentative, and RFC 5227 a conflict for IPv4.
+
+**Fix.** A guest that may claim an address gets no announcement of it, in either family. Its stale cache entry loses nothing, because a claim overrides the MAC address.
+A delay after the link comes up was rejected: a guest can add an address at any time.
+
+**Tests.** `test_a_dead_owners_claim_does_not_fail_duplicate_address_detection`.

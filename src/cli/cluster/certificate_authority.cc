@@ -88,6 +88,11 @@ void SignCertificate(X509* certificate, X509* issuer, EVP_PKEY* issuer_key) {
                      "sign a certificate");
 }
 
+std::shared_ptr<X509> ReadCertificate(const std::string& identity) {
+  const auto input = TakeOwnership(BIO_new_mem_buf(identity.data(), identity.size()), BIO_free, "allocate a buffer");
+  return {PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free};
+}
+
 }  // namespace
 
 std::string CertificateAuthority::GenerateIdentity(const std::string& cluster_id) {
@@ -133,12 +138,18 @@ std::string CertificateAuthority::IssueIdentity(const CertificateSubject& subjec
 }
 
 std::optional<std::string> ReadInstanceId(const std::string& identity) {
-  const auto input = TakeOwnership(BIO_new_mem_buf(identity.data(), identity.size()), BIO_free, "allocate a buffer");
-  const std::shared_ptr<X509> certificate(PEM_read_bio_X509(input.get(), nullptr, nullptr, nullptr), X509_free);
+  const std::shared_ptr<X509> certificate = ReadCertificate(identity);
   if (!certificate) return std::nullopt;
   char text[64] = "";
   X509_NAME_get_text_by_NID(X509_get_subject_name(certificate.get()), NID_serialNumber, text, sizeof text);
   return text;
+}
+
+std::optional<uint64_t> ReadSerial(const std::string& identity) {
+  const std::shared_ptr<X509> certificate = ReadCertificate(identity);
+  uint64_t serial = 0;
+  if (!certificate || !ASN1_INTEGER_get_uint64(&serial, X509_get0_serialNumber(certificate.get()))) return std::nullopt;
+  return serial;
 }
 
 }  // namespace epochwall::cluster

@@ -39,7 +39,8 @@ class CertificateAuthority {
   std::shared_ptr<EVP_PKEY> key_;
 };
 
-// Returns nothing unless `identity` starts with a certificate.
+// Both return nothing unless `identity` starts with a certificate.
 std::optional<std::string> ReadInstanceId(const std::string& identity);
+std::optional<uint64_t> ReadSerial(const std::string& identity);
 
 }  // namespace epochwall::cluster

@@ -154,17 +154,22 @@ struct ReloadCounts {
 
 enum class ReloadState : uint8_t { kPending, kDone, kFailed };
 
-// etcd exits on a damaged disk, and the member rejoins at its next start.
-void RetryIfMemberExits(const NodeList& local_nodes, NodeList& spawned_nodes, const std::function<void()>& run_step) {
-  try {
-    run_step();
-  } catch (const CommandError&) {
-    const NodeList exited_members = SelectNodes(SelectNodes(local_nodes, IsEtcdNode), IsRunningNode, false);
-    if (exited_members.empty()) throw;
-    SpawnNodes(exited_members, spawned_nodes);
-    run_step();
+// Starts each of `nodes` once more if it exits during `run_step`.
+void RetryIfNodeExits(NodeList nodes, NodeList& spawned_nodes, const std::function<void()>& run_step) {
+  while (true) {
+    try {
+      return run_step();
+    } catch (const CommandError&) {
+      const NodeList exited_nodes = SelectNodes(nodes, IsRunningNode, false);
+      if (exited_nodes.empty()) throw;
+      std::erase_if(nodes, [&](const Node* node) { return std::ranges::count(exited_nodes, node) > 0; });
+      SpawnNodes(exited_nodes, spawned_nodes);
+    }
   }
 }
+
+// A node that runs before its start may be stopping. etcd exits on a damaged disk, and rejoins at its next start.
+bool MayExitDuringStart(const Node& node) { return IsEtcdNode(node) || IsRunningNode(node); }
 
 // etcd exits only at its leader's first heartbeat if its log was rolled back. There may be no leader.
 void WaitForFirstHeartbeat(const NodeList& members) {
@@ -211,11 +216,12 @@ void StartCluster(const ClusterDirectory& directory, Duration timeout) {
     directory.WriteManifest();
   }
   StopUnlistedNodes(directory);
+  if (!directory.IsOperatorDirectory()) RemoveUnusedSecrets(directory);
   WriteNodeConfigs(directory, directory.GetLocalNodes());
   NodeList spawned_nodes;
   const bool is_first_start = IsFirstStart(directory);
   try {
-    RetryIfMemberExits(directory.GetLocalNodes(), spawned_nodes, [&] {
+    RetryIfNodeExits(SelectNodes(directory.GetLocalNodes(), MayExitDuringStart), spawned_nodes, [&] {
       if (directory.IsOperatorDirectory()) return StartWholeCluster(directory, deadline, spawned_nodes);
       SpawnNodes(directory.GetLocalNodes(), spawned_nodes);
       WaitForNodes(directory.GetLocalNodes(), NodeCondition::kListening, deadline);
@@ -227,7 +233,10 @@ void StartCluster(const ClusterDirectory& directory, Duration timeout) {
   }
   // After these failures the nodes keep running, because the repair needs them.
   if (directory.IsOperatorDirectory()) {
-    RegistrationClient(directory, deadline).CheckForStrandedPorts();
+    RegistrationClient registration(directory, deadline);
+    // An interrupted `node add` or `node remove` has left that to do.
+    RestartNodes(registration.ListOutdatedLocalControllers(), 1, timeout);
+    registration.CheckForStrandedPorts();
   } else {
     WaitForStartedNodes(directory.GetLocalNodes(), NodeCondition::kJoined, deadline);
   }
@@ -249,13 +258,15 @@ void RemoveConnectionTables(const ClusterDirectory& directory, const NodeList& n
 
 void StartNodes(const NodeList& nodes, Duration timeout) {
   NodeList spawned_nodes;
+  const NodeList retried_nodes = SelectNodes(nodes, MayExitDuringStart);
   SpawnNodes(nodes, spawned_nodes, timeout);
-  WaitForStartedNodes(nodes, NodeCondition::kListening, BootClock::now() + timeout);
+  const Instant deadline = BootClock::now() + timeout;
+  RetryIfNodeExits(retried_nodes, spawned_nodes, [&] { WaitForNodes(nodes, NodeCondition::kListening, deadline); });
 }
 
 void WaitForStartedNodes(const NodeList& nodes, NodeCondition condition, Instant deadline) {
   NodeList spawned_nodes;
-  RetryIfMemberExits(nodes, spawned_nodes, [&] {
+  RetryIfNodeExits(SelectNodes(nodes, IsEtcdNode), spawned_nodes, [&] {
     WaitForNodes(nodes, condition, deadline);
     if (condition == NodeCondition::kJoined) WaitForFirstHeartbeat(SelectNodes(nodes, IsEtcdNode));
   });

@@ -5,6 +5,7 @@
 #include <set>
 #include <thread>
 
+#include "cli/cluster/issued_serials.h"
 #include "cli/cluster/lifecycle.h"
 #include "cli/cluster/node_config.h"
 #include "cli/cluster/node_monitor.h"
@@ -180,6 +181,7 @@ void RemoveNode(const ClusterDirectory& operator_directory, const Node& node, Du
     std::this_thread::sleep_for(lease::kEnforcementDeadline);
   }
 
+  RecordIssuedSerials(operator_directory);
   RemovedNodes(operator_directory).AddNode(node.name());
   proto::ClusterManifest manifest = operator_directory.manifest();
   manifest.clear_nodes();

@@ -13,6 +13,7 @@
 #include "common/command_error.h"
 #include "common/http_client.h"
 #include "common/metrics.h"
+#include "common/stopping_problem.h"
 #include "control/etcd/monitoring.h"
 
 namespace epochwall::cluster {
@@ -73,6 +74,7 @@ std::string GetProbeTarget(const Node& node, NodeCondition condition) {
 }
 
 std::string DescribeProblem(const Node& node, const HttpResponse& response, NodeCondition condition) {
+  if (response.body.starts_with(kStoppingProblem)) return kStoppingProblem;
   if (response.status != 0 && condition == NodeCondition::kListening) return "";
   if (response.status == 200 && condition == NodeCondition::kReplicated) {
     const bool is_replicated = FindMetricValue(response.body, "switch_restoring") == 0 &&

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "absl/strings/escaping.h"
+#include "cli/cluster/issued_serials.h"
 #include "cli/cluster/load_balancer.h"
 #include "cli/cluster/node_config.h"
 #include "cli/cluster/parallel_for.h"
@@ -86,13 +87,18 @@ void IssueOperatorIdentity(const ClusterDirectory& directory, const CertificateA
   WriteFileAtomically(directory.GetOperatorIdentityFile(), authority.IssueIdentity({kOperatorRole, kOperatorRole, {}}));
 }
 
+bool HasLocalRole(const ClusterDirectory& machine, std::string_view role) {
+  return std::ranges::any_of(machine.GetLocalNodes(), [&](const Node* node) { return node->role() == role; });
+}
+
+bool HasLocalSwitch(const ClusterDirectory& machine) {
+  return HasLocalRole(machine, kSwitchRole) || HasLocalRole(machine, kGatewayRole);
+}
+
 void WriteMachineDirectory(const ClusterDirectory& source, const ClusterDirectory& machine) {
   CreateOwnerOnlyDirectory(machine.GetSecretsDirectory());
   WriteFileAtomically(machine.GetCaFile(), ReadFile(source.GetCaFile()), 0644);
-  const auto has_role = [&](std::string_view role) {
-    return std::ranges::any_of(machine.GetLocalNodes(), [&](const Node* node) { return node->role() == role; });
-  };
-  if (has_role(kControllerRole)) {
+  if (HasLocalRole(machine, kControllerRole)) {
     if (const fs::path file = GetAcceptedTokensFile(source.GetAdminTokenFile()); fs::exists(file)) {
       WriteFileAtomically(GetAcceptedTokensFile(machine.GetAdminTokenFile()), ReadFile(file));
     }
@@ -103,8 +109,8 @@ void WriteMachineDirectory(const ClusterDirectory& source, const ClusterDirector
     for (const Node* node : source.GetSwitchesAndGateways()) *switches.add_nodes() = *node;
     WriteFileAtomically(machine.GetSwitchListFile(), FormatJson(switches), 0644);
   }
-  if (has_role(kSwitchRole) || has_role(kGatewayRole))
-    WriteFileAtomically(machine.GetTunnelKeyFile(), ReadFile(source.GetTunnelKeyFile()));
+  if (HasLocalSwitch(machine)) WriteFileAtomically(machine.GetTunnelKeyFile(), ReadFile(source.GetTunnelKeyFile()));
+  RemoveUnusedSecrets(machine);
   machine.WriteManifest();
 }
 
@@ -147,16 +153,31 @@ ClusterDirectory CreateDeployment(const fs::path& path, proto::ClusterManifest m
 void ProvisionMachines(const ClusterDirectory& operator_directory) {
   const std::vector<ClusterDirectory> machines = ListMachineDirectories(operator_directory);
   IssueIdentities(machines, LoadCertificateAuthority(operator_directory), /*replace_existing=*/false);
+  const std::string revoked_serials = FormatRevokedSerials(operator_directory);
   ParallelFor(machines, [&](const ClusterDirectory& machine) {
     if (machine.path() != operator_directory.path()) WriteMachineDirectory(operator_directory, machine);
+    if (!revoked_serials.empty() && HasLocalRole(machine, kEtcdRole))
+      WriteFileAtomically(machine.path() / etcd::kRevokedSerialsFileName, revoked_serials, 0644);
   });
   WriteOperatorFiles(operator_directory);
   operator_directory.WriteManifest();
 }
 
 void ReissueIdentities(const ClusterDirectory& operator_directory, const CertificateAuthority& authority) {
+  RecordIssuedSerials(operator_directory);
   IssueIdentities(ListMachineDirectories(operator_directory), authority, /*replace_existing=*/true);
   IssueOperatorIdentity(operator_directory, authority);
+}
+
+void RemoveUnusedSecrets(const ClusterDirectory& machine) {
+  if (fs::exists(machine.GetCaKeyFile())) return;  // An operator directory that has lost its identity.
+  if (!HasLocalRole(machine, kControllerRole)) {
+    for (const fs::path& file : {machine.GetAdminTokenFile(), GetAcceptedTokensFile(machine.GetAdminTokenFile()),
+                                 machine.GetKeystoneFile(), machine.GetSwitchListFile()}) {
+      fs::remove(file);
+    }
+  }
+  if (!HasLocalSwitch(machine)) fs::remove(machine.GetTunnelKeyFile());
 }
 
 void RemoveRemoteBootstrapMarkers(const ClusterDirectory& operator_directory) {

@@ -20,6 +20,8 @@ ClusterDirectory CreateDeployment(const std::filesystem::path& path, proto::Clus
 void ProvisionMachines(const ClusterDirectory& operator_directory);
 // Replaces the identity of every node and of the operator.
 void ReissueIdentities(const ClusterDirectory& operator_directory, const CertificateAuthority& authority);
+// Deletes those of the roles that `machine` does not have. Its `up` must do so too, because a copy deletes nothing.
+void RemoveUnusedSecrets(const ClusterDirectory& machine);
 // Once etcd has formed, a later copy of a machine's directory must not let a member bootstrap again.
 void RemoveRemoteBootstrapMarkers(const ClusterDirectory& operator_directory);
 

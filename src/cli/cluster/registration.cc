@@ -31,10 +31,17 @@ constexpr Duration kVersionRaiseTimeout = 5s;
 constexpr size_t kHostsPerRequest = 2500;
 constexpr size_t kKeyBytes = 16;
 
+std::string DescribeError(const HttpResponse& response) {
+  boost::system::error_code error;
+  const json::value body = json::parse(response.body, error);
+  const json::value* const message = body.find_pointer("/NeutronError/message", error);
+  return message != nullptr && message->is_string() ? std::string(message->get_string()) : response.body;
+}
+
 void CheckSuccess(const HttpResponse& response, const std::string& operation) {
   if (response.status / 100 == 2) return;
-  throw CommandError(ExitCode::kFailure,
-                     fmt::format("the API refused to {} (status {}): {}", operation, response.status, response.body));
+  throw CommandError(ExitCode::kFailure, fmt::format("the API refused to {} (status {}): {}", operation,
+                                                     response.status, DescribeError(response)));
 }
 
 json::object RenderLabels(const Node& node) { return {{"zone", node.zone()}, {"rack", node.rack()}}; }
@@ -284,15 +291,28 @@ void RegistrationClient::CheckForStrandedPorts() {
                                  fmt::join(host_ids, ", ")));
 }
 
-void RegistrationClient::RequireCurrentControllers(const std::string& ignored_name) {
+json::value RegistrationClient::FetchHealth(const Node& controller) {
   const HttpRequest request{"GET", "/v1/health", {{"X-Auth-Token", directory_.ReadAdminToken()}}};
+  const Endpoint server = Endpoint::ParseField("service_address", controller.service_address());
+  const HttpResponse response =
+      HttpClient(loop_, {.server = server, .tls = &tls_}).SendAndWait(request, kRequestTimeout);
+  return response.status == 200 ? json::parse(response.body) : json::value();
+}
+
+NodeList RegistrationClient::ListOutdatedLocalControllers() {
+  NodeList controllers = directory_.GetNodes(kControllerRole);
+  std::erase_if(controllers, [this](const Node* node) {
+    const json::value health = directory_.IsLocalNode(*node) ? FetchHealth(*node) : json::value();
+    return health.is_null() || DescribeOutdatedLists(directory_, health).empty();
+  });
+  return controllers;
+}
+
+void RegistrationClient::RequireCurrentControllers(const std::string& ignored_name) {
   for (const Node* node : directory_.GetNodes(kControllerRole)) {
     if (node->name() == ignored_name) continue;
-    const Endpoint server = Endpoint::ParseField("service_address", node->service_address());
-    const HttpResponse response =
-        HttpClient(loop_, {.server = server, .tls = &tls_}).SendAndWait(request, kRequestTimeout);
-    if (response.status != 200) continue;
-    const json::value health = json::parse(response.body);
+    const json::value health = FetchHealth(*node);
+    if (health.is_null()) continue;
     const std::string problem = health.as_object().contains("controllers")
                                     ? DescribeOutdatedLists(directory_, health, ignored_name)
                                     : "runs an earlier release; finish the upgrade first";
@@ -310,7 +330,8 @@ void RegistrationClient::UnregisterNode(const Node& node) {
     RequireCurrentControllers(node.name());
     bool is_accepted = false;
     for (; BootClock::now() < deadline_; std::this_thread::sleep_for(kRemovalPollInterval)) {
-      const HttpResponse response = Send("DELETE", "/v1/control-plane/" + node.name());
+      const HttpResponse response =
+          Send("DELETE", "/v1/control-plane/" + node.name(), nullptr, {{kPeerAddressHeader, node.peer_address()}});
       // An accepted removal goes on. A leader that leaves causes an election, in which the others have no majority.
       if (is_accepted && response.status == 409) continue;
       CheckSuccess(response, "remove " + node.name());
@@ -379,7 +400,7 @@ HttpResponse RegistrationClient::Send(const std::string& method, const std::stri
     if (BootClock::now() >= deadline_) {
       throw CommandError(ExitCode::kUnavailable,
                          fmt::format("no controller completed {} {} before the timeout; {} gave: {}", method, target,
-                                     server.ToString(), response.body));
+                                     server.ToString(), DescribeError(response)));
     }
     std::this_thread::sleep_for(kRetryInterval);
   }

@@ -39,6 +39,8 @@ class RegistrationClient {
   // Throws if a running controller has missed an earlier addition or removal of a controller or etcd member. It could
   // otherwise be left with no member or peer that it knows.
   void RequireCurrentControllers(const std::string& ignored_name = "");
+  // Those that run with other lists of the etcd members and controllers than the directory has.
+  NodeList ListOutdatedLocalControllers();
   // Throws while the cluster version is the previous release's. `subject` starts the message.
   void RequireFinishedUpgrade(const std::string& subject);
   // `node` is not a leaf or a simulated host.
@@ -53,6 +55,8 @@ class RegistrationClient {
   };
 
   ApiVersions FetchVersions();
+  // Null if `controller` does not answer.
+  boost::json::value FetchHealth(const Node& controller);
   void PostHosts(const boost::json::array& hosts);
   void UpdateHost(const std::string& host_id, const boost::json::object& fields);
   void UnregisterRemovedHosts(const boost::json::array& hosts);

@@ -5,6 +5,7 @@
 #include "common/cpu_time.h"
 #include "common/crypto.h"
 #include "common/logging.h"
+#include "common/stopping_problem.h"
 #include "common/token_files.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/keystone_projects.h"
@@ -84,7 +85,8 @@ Controller::Controller(Daemon& daemon)
       leader_placement_(daemon, store_, sequencer_.log()),
       certificate_monitor_(daemon, sequencer_.log().replicator()),
       forwarding_server_(daemon, Endpoint::ParseField("link_address", FindOwnEntry(daemon.config()).link_address()),
-                         std::bind_front(&Controller::Submit, this)),
+                         std::bind_front(&Controller::Submit, this),
+                         [this](const std::string& name) { return node_removal_.removed_names().contains(name); }),
       router_(daemon.loop(), sequencer_.log(), std::bind_front(&Controller::Submit, this)),
       api_server_(daemon, http_loop_, Endpoint::ParseField("api_address", FindOwnEntry(daemon.config()).api_address()),
                   openstack_.get(), std::bind_front(&Controller::HandleClientRequest, this)) {
@@ -94,16 +96,19 @@ Controller::Controller(Daemon& daemon)
       sequencer_.log().NoteControllerExit(BootClock::now(), name);
       relay_links_.RequestPoll();
     };
-    router_.AddPeer(peer.name(),
-                    std::make_unique<ForwardingClient>(
-                        daemon, Endpoint::ParseField("link_address", peer.link_address()), handle_exit),
-                    "https://" + peer.api_address());
+    router_.AddPeer(
+        peer.name(),
+        std::make_unique<ForwardingClient>(daemon, Endpoint::ParseField("link_address", peer.link_address()),
+                                           handle_exit, [this] { node_removal_.HandleOwnRemoval(); }),
+        "https://" + peer.api_address());
   }
   if (openstack_) sequencer_.port_notifier().SetSender(std::bind_front(&Controller::SendPortEvents, this));
   sequencer_.AddExtension(MakeFleetEndpoints(sequencer_.log()));
   sequencer_.AddExtension(MakeUpgradeEndpoint(sequencer_.log()));
   sequencer_.AddExtension(inspection::MakeEndpoints(sequencer_, std::bind_front(&Controller::PostToSequencer, this)));
-  daemon.SetHealthCheck([this] { return sequencer_.log().DescribeProblem(BootClock::now()); });
+  daemon.SetHealthCheck([this] {
+    return GetReceivedStopSignal() != 0 ? kStoppingProblem : sequencer_.log().DescribeProblem(BootClock::now());
+  });
   daemon.AddMetricsSource([this](MetricsWriter& writer) {
     WriteMetrics(writer);
     WriteHealthMetrics(sequencer_.log(), writer);
@@ -237,6 +242,7 @@ void Controller::WriteMetrics(MetricsWriter& writer) const {
   enforcement_sampler_.WriteMetrics(writer);
   store_.WriteMetrics(writer);
   certificate_monitor_.WriteMetrics(writer);
+  node_removal_.WriteMetrics(writer);
 }
 
 }  // namespace epochwall::controller

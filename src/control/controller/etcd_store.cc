@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "common/ip_address.h"
+#include "control/etcd/removed_nodes.h"
 #include "control/etcd/restore_lock.h"
 #include "protocol/replication/compression.h"
 #include "protocol/replication/head_encoding.h"
@@ -44,7 +45,7 @@ std::string GetHeadValue(const rpc::RangeResponse& response) {
 }
 
 // Either branch ends by reading the head, unless it ends by writing it.
-rpc::TxnRequest BuildTransaction(const sequencer::StoreWrite& write) {
+rpc::TxnRequest BuildTransaction(const sequencer::StoreWrite& write, const std::string& controller_name) {
   rpc::TxnRequest request;
   *request.add_compare() = etcd::MakeRestoreLockCompare(write.restore_lock_revision);
   if (write.expected_head) {
@@ -57,6 +58,7 @@ rpc::TxnRequest BuildTransaction(const sequencer::StoreWrite& write) {
       compare.set_value(*write.expected_head);
     }
   }
+  if (write.is_takeover) *request.add_compare() = etcd::MakeNotRemovedCompare(controller_name);
   for (const sequencer::KeyRange& range : write.deletions) {
     rpc::DeleteRangeRequest& deletion = *request.add_success()->mutable_request_delete_range();
     deletion.set_key(range.begin);
@@ -95,7 +97,7 @@ std::string GetResultingHead(const rpc::TxnRequest& request, const rpc::TxnRespo
              : GetHeadValue(response.responses().rbegin()->response_range());
 }
 
-// Whether only the first comparison of BuildTransaction has failed.
+// Whether a comparison of BuildTransaction has failed, but not that of the head.
 bool HasLockConflict(const rpc::TxnRequest& request, const rpc::TxnResponse& response) {
   return !response.succeeded() &&
          (request.compare_size() == 1 || request.compare(1).value() == GetResultingHead(request, response));
@@ -207,6 +209,7 @@ class EtcdStore::HedgedCall : public std::enable_shared_from_this<HedgedCall<Res
 
 EtcdStore::EtcdStore(EventLoop& loop, const proto::NodeConfig& config, std::function<void()> after_callback)
     : loop_(loop),
+      controller_name_(config.name()),
       after_callback_(std::move(after_callback)),
       client_(loop, config.controller().etcd_members(), config.tls(),
               Endpoint::ParseField("address", config.address() + ":1").address),
@@ -230,7 +233,7 @@ std::vector<int> EtcdStore::ListMemberIndexes() const {
 
 void EtcdStore::Write(const sequencer::StoreWrite& write, WriteCallback callback) {
   const bool is_barrier = write.puts.empty() && write.deletions.empty();
-  auto request = std::make_shared<rpc::TxnRequest>(BuildTransaction(write));
+  auto request = std::make_shared<rpc::TxnRequest>(BuildTransaction(write, controller_name_));
   Duration delay = is_barrier ? kBarrierHedgeDelay
                               : kHedgeDelay + kHedgeDelayPerByte * static_cast<int64_t>(request->ByteSizeLong());
   // On the sequencer's thread, compression would lower the highest edit rate by a tenth.

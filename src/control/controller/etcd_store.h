@@ -64,6 +64,7 @@ class EtcdStore final : public sequencer::LogStore {
   void NoteLeader(int index, uint64_t term);
 
   EventLoop& loop_;
+  std::string controller_name_;
   std::function<void()> after_callback_;
   etcd::Client client_;
   std::optional<int> local_member_index_;

@@ -1,6 +1,7 @@
 #include "control/controller/forwarding.h"
 
 #include "common/logging.h"
+#include "control/sequencer/responses.h"
 #include "control/sequencer/store_layout.h"
 #include "proto/forwarding.pb.h"
 #include "protocol/replication/link.h"
@@ -41,8 +42,13 @@ bool IsExpired(const HttpRequest& request) {
   return request.arrival_time && BootClock::now() - *request.arrival_time > kMaxRequestAge;
 }
 
-ForwardingClient::ForwardingClient(Daemon& daemon, Endpoint peer_address, std::function<void()> handle_exit)
-    : daemon_(daemon), peer_address_(peer_address), handle_exit_(std::move(handle_exit)), timer_(daemon.loop()) {
+ForwardingClient::ForwardingClient(Daemon& daemon, Endpoint peer_address, std::function<void()> handle_exit,
+                                   std::function<void()> handle_removal)
+    : daemon_(daemon),
+      peer_address_(peer_address),
+      handle_exit_(std::move(handle_exit)),
+      handle_removal_(std::move(handle_removal)),
+      timer_(daemon.loop()) {
   Connect(State::kConnecting);
   timer_.StartPeriodic(kCheckInterval, [this] { CheckLink(); });
 }
@@ -101,6 +107,7 @@ void ForwardingClient::HandleMessage(std::string_view message) {
   if (!response.ParseFromArray(message.data(), message.size())) return Close();
   store_format_version_ = std::max(store_format_version_, response.store_format_version());
   if (response.has_clock_nanoseconds()) clock_offset_ = Instant(response.clock_nanoseconds() * 1ns) - BootClock::now();
+  if (response.is_client_removed()) handle_removal_();
   if (!transfers_.Receive(*link_, response)) return;
   if (const auto callback = callbacks_.extract(response.request_id())) {
     callback.mapped()({response.status(), DecodeHeaders(response), std::move(*response.mutable_body())});
@@ -118,8 +125,9 @@ void ForwardingClient::CheckLink() {
   if (silent_interval_count_ > kMaxSilentIntervalCount) Close();
 }
 
-ForwardingServer::ForwardingServer(Daemon& daemon, Endpoint address, Handler handler)
+ForwardingServer::ForwardingServer(Daemon& daemon, Endpoint address, Handler handler, RemovalCheck is_removed)
     : handler_(std::move(handler)),
+      is_removed_(std::move(is_removed)),
       listener_(std::in_place, daemon.loop(), daemon.tls(), address,
                 [this](std::unique_ptr<MessageLink> link) { HandleAccept(std::move(link)); }),
       heartbeat_timer_(daemon.loop()) {
@@ -131,7 +139,10 @@ void ForwardingServer::SendHeartbeats() {
   proto::ForwardedResponse heartbeat;
   heartbeat.set_clock_nanoseconds(now.time_since_epoch() / 1ns);
   heartbeat.set_store_format_version(sequencer::kStoreFormatVersion);
-  for (const auto& [link_id, peer] : peers_) peer.link->Send(heartbeat.SerializeAsString());
+  for (const auto& [link_id, peer] : peers_) {
+    heartbeat.set_is_client_removed(peer.is_removed);
+    peer.link->Send(heartbeat.SerializeAsString());
+  }
   // Tells a takeover that this process's stall caused from one that the network caused.
   if (const Duration gap = now - std::exchange(heartbeat_time_, now);
       gap >= kCheckInterval * (kSuspectIntervalCount - 1)) {
@@ -153,6 +164,7 @@ void ForwardingServer::HandleAccept(std::unique_ptr<MessageLink> link) {
   const uint64_t link_id = ++last_link_id_;
   link->Start({.on_message = [this, link_id](std::string_view message) { HandleMessage(link_id, message); },
                .on_close = [this, link_id](std::string_view) { peers_.erase(link_id); }});
+  peers_[link_id].is_removed = is_removed_(link->peer().name);
   peers_[link_id].link = std::move(link);
 }
 
@@ -169,7 +181,7 @@ void ForwardingServer::HandleMessage(uint64_t link_id, std::string_view message)
   const auto request = std::make_shared<api::ParsedRequest>(
       HttpRequest{fields.method(), fields.target(), DecodeHeaders(fields), std::move(*fields.mutable_body())});
   if (fields.has_arrival_nanoseconds()) request->arrival_time = Instant(fields.arrival_nanoseconds() * 1ns);
-  handler_(request, [this, link_id, request, request_id = fields.request_id()](HttpResponse response) {
+  const auto respond = [this, link_id, request, request_id = fields.request_id()](HttpResponse response) {
     const auto peer = peers_.find(link_id);
     if (peer == peers_.end()) return;
     proto::ForwardedResponse answer;
@@ -178,7 +190,8 @@ void ForwardingServer::HandleMessage(uint64_t link_id, std::string_view message)
     EncodeHeaders(response.headers, answer);
     peer->second.transfers.Send(*peer->second.link, request->sender, std::move(answer),
                                 std::make_shared<std::string>(std::move(response.body)));
-  });
+  };
+  sender.is_removed ? respond(sequencer::MakeNotActiveResponse()) : handler_(request, respond);
 }
 
 }  // namespace epochwall::controller

@@ -24,8 +24,10 @@ class ForwardingClient {
   // The status is 0 if the link closed first; the request may then have been executed.
   using Callback = std::function<void(HttpResponse)>;
 
-  // `handle_exit` is called when the peer resigns, or closes the link and refuses another.
-  ForwardingClient(Daemon& daemon, Endpoint peer_address, std::function<void()> handle_exit);
+  // `handle_exit` is called when the peer resigns, or closes the link and refuses another. `handle_removal` is
+  // called when it reports that this controller has been removed.
+  ForwardingClient(Daemon& daemon, Endpoint peer_address, std::function<void()> handle_exit,
+                   std::function<void()> handle_removal);
 
   bool IsOpen() const { return state_ == State::kOpen; }
   bool IsSilent() const;
@@ -48,6 +50,7 @@ class ForwardingClient {
   Daemon& daemon_;
   Endpoint peer_address_;
   std::function<void()> handle_exit_;
+  std::function<void()> handle_removal_;
   std::unique_ptr<MessageLink> link_;
   BodyTransfers<proto::ForwardedRequest> transfers_;
   State state_ = State::kClosed;
@@ -65,7 +68,9 @@ class ForwardingServer {
   // The responder must be called on the loop's thread.
   using Handler = std::function<void(SharedRequest, HttpServer::Responder)>;
 
-  ForwardingServer(Daemon& daemon, Endpoint address, Handler handler);
+  using RemovalCheck = std::function<bool(const std::string& controller_name)>;
+
+  ForwardingServer(Daemon& daemon, Endpoint address, Handler handler, RemovalCheck is_removed);
 
   // Makes the other controllers take over and close their links.
   void AnnounceResignation();
@@ -75,6 +80,7 @@ class ForwardingServer {
   struct Peer {
     std::unique_ptr<MessageLink> link;
     BodyTransfers<proto::ForwardedResponse> transfers;
+    bool is_removed = false;  // When it connected. One that is removed later may finish its requests.
   };
 
   void SendHeartbeats();
@@ -82,6 +88,7 @@ class ForwardingServer {
   void HandleMessage(uint64_t link_id, std::string_view message);
 
   Handler handler_;
+  RemovalCheck is_removed_;
   std::map<uint64_t, Peer> peers_;
   uint64_t last_link_id_ = 0;
   std::optional<MessageListener> listener_;

@@ -20,25 +20,36 @@ class NodeRemoval {
   // The caller must be the operator.
   void Serve(const HttpRequest& request, HttpServer::Responder respond);
 
+  // For news from elsewhere than etcd, which refuses a revoked certificate.
+  void HandleOwnRemoval();
+  void WriteMetrics(MetricsWriter& writer) const;
+
   bool is_removed() const { return is_removed_; }
+  // As of the latest check.
+  const std::set<std::string>& removed_names() const { return removed_names_; }
 
  private:
-  // Returns why the cluster cannot do without the node `name`, or an empty string.
-  std::string DescribeObstacle(const std::string& name, const etcd::rpc::MemberListResponse& list,
-                               const EtcdStore::MemberStatuses& statuses,
-                               const std::set<std::string>& upgraded_names) const;
-  void FetchUpgradedMembers(const std::string& name, const EtcdStore::MemberStatuses& statuses,
-                            HttpServer::Responder respond);
-  void RemoveNode(const std::string& name, int member_index, const EtcdStore::MemberStatuses& statuses,
-                  const std::set<std::string>& upgraded_names, HttpServer::Responder respond);
-  void RemoveDuringSpaceAlarm(const std::string& name, int member_index, const etcd::rpc::MemberListResponse& list,
-                              const EtcdStore::MemberStatuses& statuses, HttpServer::Responder respond);
+  // One request, and what its steps have read from etcd.
+  struct Removal;
+  using SharedRemoval = std::shared_ptr<Removal>;
+
+  // Calls the removal's member and then `next` with the response, or answers 503.
+  template <typename Request, typename Response, typename Callback>
+  void CallMember(const SharedRemoval& removal, etcd::Method<Request, Response> method, const Request& request,
+                  Callback next);
+  void FetchState(const SharedRemoval& removal);
+  // Returns why the cluster cannot do without the node, or an empty string.
+  std::string DescribeObstacle(const Removal& removal) const;
+  void RemoveNode(const SharedRemoval& removal);
+  void RemoveDuringSpaceAlarm(const SharedRemoval& removal, const etcd::rpc::AlarmResponse& alarms);
+  void RemoveMember(const SharedRemoval& removal, uint64_t member_id);
   void CheckOwnRemoval();
 
   Daemon& daemon_;
   EtcdStore& store_;
   const RequestRouter& router_;
   Timer timer_;
+  std::set<std::string> removed_names_;
   bool is_removed_ = false;
 };
 

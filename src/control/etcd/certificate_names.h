@@ -6,5 +6,7 @@ namespace epochwall::etcd {
 
 inline constexpr char kClientCertificateName[] = "etcd-client.epochwall";  // Controllers and members.
 inline constexpr char kPeerCertificateName[] = "etcd-peer.epochwall";      // Members.
+// Beside the trusted authorities. Each line has a removed node's name and the serial number of one of its certificates.
+inline constexpr char kRevokedSerialsFileName[] = "revoked-serials";
 
 }  // namespace epochwall::etcd

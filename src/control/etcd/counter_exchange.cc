@@ -31,6 +31,11 @@ void CounterExchange::Update(PeerSurvey& survey, StampCounters& known) {
     MemberState& state = survey.members[index];
     const uint64_t published_counter = known.GetCounter(member_.config().etcd().members(index).name());
     state.is_outdated = state.stamp_counter < published_counter;
+    // Without a running member's list: only a voter can publish, and does so every second.
+    if (!survey.listed_indexes && published_counter == 0 && state.phase == MemberState::Phase::kUnreachable &&
+        known.GetCounter(member_.config().name()) != 0) {
+      state.is_voter = false;
+    }
     // The cluster has continued without this disk, whose log may have other entries and later terms.
     if (state.stamp_counter < known.GetBase() && published_counter >= known.GetBase()) state.stamp_counter = 0;
   }

@@ -17,7 +17,7 @@ class CounterExchange {
  public:
   CounterExchange(const Member& member, Client& client) : member_(member), client_(client) {}
 
-  // Raises `known`, and marks the outdated members in `survey`.
+  // Raises `known`, and marks the outdated members and those that never joined in `survey`.
   void Update(PeerSurvey& survey, StampCounters& known);
 
   const std::set<int>& source_indexes() const { return source_indexes_; }

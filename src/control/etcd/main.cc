@@ -14,6 +14,7 @@
 #include "control/etcd/environment.h"
 #include "control/etcd/maintenance.h"
 #include "control/etcd/process.h"
+#include "control/etcd/revocation_list.h"
 #include "control/etcd/startup.h"
 #include "control/etcd/version.h"
 
@@ -48,6 +49,7 @@ FileDescriptor ForkMaintenance(const Member& member, const Arguments& arguments)
   PrepareEnvironment();
   const Member member(config, ParseMinorVersion(ReadEtcdVersion()));
   CreateOwnerOnlyDirectory(config.state_dir());
+  WriteRevocationList(config, ReadRevokedSerials(config));
   std::signal(SIGPIPE, SIG_IGN);
   // etcd rereads its certificates for every connection, and would exit on the SIGHUP that reloads the other daemons.
   std::signal(SIGHUP, SIG_IGN);

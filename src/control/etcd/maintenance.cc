@@ -21,6 +21,7 @@
 #include "control/etcd/peer_survey.h"
 #include "control/etcd/removed_nodes.h"
 #include "control/etcd/restore_lock.h"
+#include "control/etcd/revocation_list.h"
 
 namespace epochwall::etcd {
 namespace {
@@ -216,7 +217,8 @@ class Maintenance {
       if (revision == own->kvs(0).mod_revision()) return;
       spdlog::error("a write has revision {} here and {} on {}: one of the databases is damaged",
                     own->kvs(0).mod_revision(), revision, config_.etcd().members(index).name());
-      if (2 * ++member_counts[revision] > config_.etcd().members_size())
+      const auto list = CallSelf(kMemberList, {});
+      if (list && 2 * ++member_counts[revision] > std::ranges::count(list->members(), false, &rpc::Member::is_learner))
         EndMember("its database differs from the majority's");
     }
   }
@@ -331,13 +333,19 @@ class Maintenance {
 void RunMaintenance(const Member& initial_member, const Arguments& arguments) {
   Member member = initial_member;
   std::optional<Maintenance> maintenance;
+  std::optional<std::set<uint64_t>> revoked_serials;
   while (true) {
     Duration interval = kSteadyInterval;
     try {
       if (!maintenance) maintenance.emplace(member, arguments);
       interval = maintenance->RunStep();
-      if (interval == kSteadyInterval && member.ReplaceMembers(ReadConfigFile(arguments.config_file).etcd().members()))
-        maintenance.reset();
+      if (interval == kSteadyInterval) {
+        const proto::NodeConfig config = ReadConfigFile(arguments.config_file);
+        if (member.ReplaceMembers(config.etcd().members())) maintenance.reset();
+        const std::set<uint64_t> serials = ReadRevokedSerials(config);
+        if (serials != revoked_serials) WriteRevocationList(member.config(), serials);
+        revoked_serials = serials;
+      }
     } catch (const std::exception& error) {
       spdlog::error("etcd maintenance failed: {}", error.what());
     }

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "control/etcd/certificate_names.h"
+#include "control/etcd/revocation_list.h"
 
 namespace epochwall::etcd {
 namespace {
@@ -62,11 +63,13 @@ std::vector<std::string> Member::BuildCommandLine(const InitialCluster& initial_
 
       "--client-cert-auth",
       fmt::format("--client-cert-allowed-hostname={}", kClientCertificateName),
+      "--client-crl-file=" + GetRevocationListFile(config_).string(),
       "--trusted-ca-file=" + tls.ca_file(),
       "--cert-file=" + tls.certificate_file(),
       "--key-file=" + tls.key_file(),
       "--peer-client-cert-auth",
       fmt::format("--peer-cert-allowed-hostname={}", kPeerCertificateName),
+      "--peer-crl-file=" + GetRevocationListFile(config_).string(),
       "--peer-trusted-ca-file=" + tls.ca_file(),
       "--peer-cert-file=" + tls.certificate_file(),
       "--peer-key-file=" + tls.key_file(),

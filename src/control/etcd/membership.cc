@@ -28,10 +28,7 @@ bool MembershipClient::RemoveSelf(int other_index) {
   const std::optional<rpc::MemberListResponse> list = FetchCurrentMembers(other_index);
   if (!list) return false;
   const std::optional<uint64_t> id = FindOwnId(*list);
-  if (!id) return true;
-  rpc::MemberRequest request;
-  request.set_id(*id);
-  return client_.CallAndWait(other_index, kMemberRemove, request, kChangeTimeout).has_value();
+  return !id || RemoveMember(other_index, *id);
 }
 
 std::optional<Learner> MembershipClient::AddSelfAsLearner(int other_index) {
@@ -51,15 +48,17 @@ std::optional<Learner> MembershipClient::AddSelfAsLearner(int other_index) {
   return learner;
 }
 
-void MembershipClient::RemoveLearner(int other_index, int learner_index) {
+std::optional<rpc::Member> MembershipClient::FindLearner(int other_index) {
   const std::optional<rpc::MemberListResponse> list = FetchCurrentMembers(other_index);
-  if (!list) return;
-  for (const rpc::Member& listed : list->members()) {
-    if (!listed.is_learner() || member_.FindIndex(listed.peer_urls(0)) != learner_index) continue;
-    rpc::MemberRequest request;
-    request.set_id(listed.id());
-    client_.CallAndWait(other_index, kMemberRemove, request, kChangeTimeout);
-  }
+  if (!list) return std::nullopt;
+  const auto learner = std::ranges::find_if(list->members(), &rpc::Member::is_learner);
+  return learner == list->members().end() ? std::nullopt : std::optional(*learner);
+}
+
+bool MembershipClient::RemoveMember(int other_index, uint64_t member_id) {
+  rpc::MemberRequest request;
+  request.set_id(member_id);
+  return client_.CallAndWait(other_index, kMemberRemove, request, kChangeTimeout).has_value();
 }
 
 // MemberList alone is answered from the member's own state, which may be stale.

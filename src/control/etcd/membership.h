@@ -30,8 +30,9 @@ class MembershipClient {
   // Returns true once a quorum does not list this member.
   bool RemoveSelf(int other_index);
   std::optional<Learner> AddSelfAsLearner(int other_index);
-  // Does nothing unless the member `learner_index` is a learner.
-  void RemoveLearner(int other_index, int learner_index);
+  // etcd has at most one.
+  std::optional<rpc::Member> FindLearner(int other_index);
+  bool RemoveMember(int other_index, uint64_t member_id);
 
  private:
   std::optional<rpc::MemberListResponse> FetchCurrentMembers(int other_index);

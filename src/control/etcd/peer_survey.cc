@@ -125,7 +125,14 @@ std::vector<int> PeerSurvey::ListRunningIndexes() const {
 }
 
 bool PeerSurvey::IsMajorityPresent() const {
-  return 2 * std::ranges::count(members, Phase::kUnreachable, &MemberState::phase) < std::ssize(members);
+  int present_count = 0;
+  int missing_voter_count = 0;
+  for (const MemberState& state : members) {
+    present_count += state.phase != Phase::kUnreachable;
+    missing_voter_count += state.phase == Phase::kUnreachable && state.is_voter;
+  }
+  // Alone, a member has only its own disk's word on who votes, and that disk may be from before the others joined.
+  return present_count > missing_voter_count && (present_count > 1 || members.size() == 1);
 }
 
 HttpResponse MakeSurveyResponse(const MemberState& state, const ExchangeReport& report) {
@@ -161,6 +168,13 @@ PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, c
   survey.members[member.index()] = own_state;
   if (const std::optional<Membership> membership = FindAgreedMembership(views)) ApplyMembership(*membership, survey);
   return survey;
+}
+
+bool IsEtcdRunning(EventLoop& loop, TlsContext& tls, const Member& member, std::string_view peer_url) {
+  const Endpoint server = Endpoint::ParseField("peer URL", std::string(peer_url.substr(peer_url.rfind('/') + 1)));
+  return HttpClient(loop, {server, &tls, member.local_address()})
+             .SendAndWait({"GET", "/members"}, kSurveyTimeout)
+             .status == 200;
 }
 
 uint64_t FetchOwnMemberId(EventLoop& loop, TlsContext& tls, const Member& member) {

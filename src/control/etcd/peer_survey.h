@@ -25,6 +25,7 @@ struct ExchangeReport {
 
 struct PeerSurvey {
   std::vector<int> ListRunningIndexes() const;
+  // A configured member that is unreachable counts only if it votes: it may never have joined, or have been removed.
   bool IsMajorityPresent() const;
 
   std::vector<MemberState> members;  // By index in the configuration.
@@ -41,6 +42,8 @@ HttpResponse MakeSurveyResponse(const MemberState& state, const ExchangeReport& 
 // `own_state` becomes the entry of `member` itself.
 PeerSurvey SurveyPeers(EventLoop& loop, TlsContext& tls, const Member& member, const MemberState& own_state);
 
+// Whether etcd itself answers `member` at `peer_url`.
+bool IsEtcdRunning(EventLoop& loop, TlsContext& tls, const Member& member, std::string_view peer_url);
 // Returns the ID under which the etcd of `member` lists itself, or 0. Needs no quorum.
 uint64_t FetchOwnMemberId(EventLoop& loop, TlsContext& tls, const Member& member);
 // Returns the ID under which the etcd of `member` lists itself as a learner, if it does. That is its current ID only

@@ -16,10 +16,24 @@ rpc::RangeRequest MakePrefixRequest(std::string_view prefix) {
 
 }  // namespace
 
-rpc::PutRequest MakeRemovalRequest(const std::string& node_name) {
-  rpc::PutRequest request;
-  request.set_key(std::string(kKeyPrefix) + node_name);
+rpc::TxnRequest MakeRemovalRequest(const std::string& node_name, int64_t revision) {
+  const rpc::RangeRequest range = MakeRemovedNodesRequest();
+  rpc::TxnRequest request;
+  rpc::Compare& compare = *request.add_compare();
+  compare.set_key(range.key());
+  compare.set_range_end(range.range_end());
+  compare.set_target(rpc::Compare::CREATE);
+  compare.set_result(rpc::Compare::LESS);
+  compare.set_create_revision(revision + 1);
+  request.add_success()->mutable_request_put()->set_key(range.key() + node_name);
   return request;
+}
+
+rpc::Compare MakeNotRemovedCompare(const std::string& node_name) {
+  rpc::Compare compare;
+  compare.set_key(std::string(kKeyPrefix) + node_name);
+  compare.set_version(0);
+  return compare;
 }
 
 rpc::RangeRequest MakeRemovedNodesRequest() { return MakePrefixRequest(kKeyPrefix); }

@@ -16,7 +16,9 @@ inline constexpr char kRemovedNodeProblem[] = "has been removed from the cluster
 // A member has such a key, which ends with its name, unless it runs release 0.3.0. That release ignores removals.
 inline constexpr char kReplayBarrierPrefix[] = "replay-barrier/";
 
-rpc::PutRequest MakeRemovalRequest(const std::string& node_name);
+// Fails if a node has been removed after `revision`.
+rpc::TxnRequest MakeRemovalRequest(const std::string& node_name, int64_t revision);
+rpc::Compare MakeNotRemovedCompare(const std::string& node_name);
 // Reads the member's own copy. A stale one only delays a removal.
 rpc::RangeRequest MakeRemovedNodesRequest();
 rpc::RangeRequest MakeUpgradedMembersRequest();

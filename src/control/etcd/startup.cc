@@ -32,6 +32,7 @@ constexpr Duration kRetryInterval = 100ms;
 constexpr Duration kRepairDelay = 1s;
 // Much longer than a live learner is unreachable between its two etcd processes.
 constexpr Duration kSilentLearnerTimeout = 5s;
+constexpr Duration kRemovalQueryInterval = 2s;
 
 class Startup {
  public:
@@ -86,9 +87,9 @@ class Startup {
     for (;; loop_.RunFor(kRetryInterval)) {
       if (client_.ReconnectAfterRotation()) tls_.Reload();
       PeerSurvey survey = SurveyPeers(loop_, tls_, member_, GetState());
-      for (const int index : survey.ListRunningIndexes()) silence_start_times_.erase(index);
       DiskStamp stamp = stamp_;
       exchange.Update(survey, stamp.published);
+      QueryOwnRemoval(survey);
       // Not by `survey`, in which a peer's stale membership can make a current disk look obsolete.
       if (stamp.counter < stamp.published.GetCounter(config_.name())) stamp.is_original = false;
       const bool was_original = stamp_.is_original;
@@ -222,7 +223,7 @@ class Startup {
       DiscardDisk();
       const std::optional<Learner> learner = membership_.AddSelfAsLearner(index);
       if (!learner) {
-        RemoveSilentLearners(survey, index);
+        RemoveSilentLearner(index);
         continue;
       }
       spdlog::warn("state_dir {} was empty or old: rejoining as learner {:x}", config_.state_dir(), learner->member_id);
@@ -234,12 +235,21 @@ class Startup {
   }
 
   // etcd accepts one learner at a time. A learner has no vote, and one that is removed rejoins at its next start.
-  void RemoveSilentLearners(const PeerSurvey& survey, int running_index) {
-    for (const int index : member_.ListOtherIndexes()) {
-      if (survey.members[index].phase != Phase::kUnreachable) continue;
-      const Instant silence_start = silence_start_times_.try_emplace(index, BootClock::now()).first->second;
-      if (BootClock::now() >= silence_start + kSilentLearnerTimeout) membership_.RemoveLearner(running_index, index);
-    }
+  // The configuration need not have it.
+  void RemoveSilentLearner(int running_index) {
+    const std::optional<rpc::Member> learner = membership_.FindLearner(running_index);
+    if (!learner) return;
+    if (IsEtcdRunning(loop_, tls_, member_, learner->peer_urls(0))) return silence_start_times_.clear();
+    const Instant silence_start = silence_start_times_.try_emplace(learner->id(), BootClock::now()).first->second;
+    if (BootClock::now() >= silence_start + kSilentLearnerTimeout)
+      membership_.RemoveMember(running_index, learner->id());
+  }
+
+  // Members that have revoked this one's certificate look unreachable, so only the controllers can name the cause.
+  void QueryOwnRemoval(const PeerSurvey& survey) {
+    if (is_reported_as_removed_ || BootClock::now() < next_removal_query_time_ || survey.IsMajorityPresent()) return;
+    is_reported_as_removed_ = IsRemovedAccordingToControllers(loop_, member_);
+    next_removal_query_time_ = BootClock::now() + kRemovalQueryInterval;
   }
 
   void DiscardDisk() {
@@ -253,7 +263,8 @@ class Startup {
                                      stamp_.counter == 0 ? "empty" : "an older copy", problem));
   }
 
-  Decision ReportProblem(const std::string& problem) {
+  Decision ReportProblem(std::string problem) {
+    if (is_reported_as_removed_) problem = kRemovedNodeProblem;
     if (std::exchange(problem_, problem) != problem) spdlog::warn("{}", problem);
     return std::nullopt;
   }
@@ -270,7 +281,9 @@ class Startup {
   bool is_removed_by_operator_ = false;
   bool needs_trial_start_ =
       false;  // The latest WaitForStart chose a disk on which etcd has not served since its last start.
-  std::map<int, Instant> silence_start_times_;  // By member index.
+  std::map<uint64_t, Instant> silence_start_times_;  // By learner ID.
+  bool is_reported_as_removed_ = false;              // Not authenticated, so it only selects a message.
+  Instant next_removal_query_time_ = BootClock::now() + kRemovalQueryInterval;
   Bootstrap bootstrap_{member_};
   std::string problem_ = "starting";
   RepairAction repair_action_ = RepairAction::kWaitForPeers;

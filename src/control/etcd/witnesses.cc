@@ -11,12 +11,15 @@ namespace epochwall::etcd {
 namespace {
 
 constexpr Duration kMetricsTimeout = 1s;
+// Silent controllers must not delay the start of a member much.
+constexpr Duration kRemovalQueryTimeout = 200ms;
 
 // Returns an empty string if `witness` does not answer.
-std::string FetchMetrics(EventLoop& loop, const Member& member, const proto::EtcdConfig::Witness& witness) {
+std::string FetchMetrics(EventLoop& loop, const Member& member, const proto::EtcdConfig::Witness& witness,
+                         Duration timeout = kMetricsTimeout) {
   HttpClient client(loop, {.server = Endpoint::ParseField("monitoring_address", witness.monitoring_address()),
                            .local_address = member.local_address()});
-  const HttpResponse response = client.SendAndWait({"GET", "/metrics"}, kMetricsTimeout);
+  const HttpResponse response = client.SendAndWait({"GET", "/metrics"}, timeout);
   return response.status == 200 ? response.body : "";
 }
 
@@ -49,6 +52,13 @@ std::string CheckWitnesses(EventLoop& loop, const Member& member) {
     common_head = head;
   }
   return "";
+}
+
+bool IsRemovedAccordingToControllers(EventLoop& loop, const Member& member) {
+  const std::string sample = fmt::format("controller_removed_node{{name=\"{}\"}}", member.config().name());
+  return std::ranges::any_of(member.config().etcd().controllers(), [&](const proto::EtcdConfig::Witness& controller) {
+    return FindMetricValue(FetchMetrics(loop, member, controller, kRemovalQueryTimeout), sample).has_value();
+  });
 }
 
 }  // namespace epochwall::etcd

@@ -15,5 +15,7 @@ namespace epochwall::etcd {
 
 // Returns why there is no such proof, or an empty string. Call it only while etcd has no quorum.
 std::string CheckWitnesses(EventLoop& loop, const Member& member);
+// For a message only: the monitoring ports are not authenticated.
+bool IsRemovedAccordingToControllers(EventLoop& loop, const Member& member);
 
 }  // namespace epochwall::etcd

@@ -34,6 +34,7 @@ struct StoreWrite {
   std::vector<KeyValue> puts;
   std::vector<KeyRange> deletions;
   int64_t restore_lock_revision = 0;  // A second condition: see control/etcd/restore_lock.h.
+  bool is_takeover = false;           // Adds a third, that this controller has not been removed.
 };
 
 struct StoreWriteResult {

@@ -186,7 +186,7 @@ void ReplicatedLog::MeasureComputation(Instant now) {
 void ReplicatedLog::StartWrite(Instant now) {
   MeasureComputation(now);
   const Head& previous = GetNewestHead();
-  PendingWrite write{.request = {.expected_head = previous.bytes},
+  PendingWrite write{.request = {.expected_head = previous.bytes, .is_takeover = !is_active_},
                      .number = ++started_write_count_,
                      .start_time = now,
                      .lease_write_ids = std::exchange(lease_write_ids_, {}),

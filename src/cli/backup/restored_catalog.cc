@@ -13,6 +13,7 @@
 #include "common/command_error.h"
 #include "common/crypto.h"
 #include "control/api/store/cluster_version_row.h"
+#include "control/api/store/edit.h"
 
 namespace epochwall::backup {
 namespace {
@@ -46,8 +47,9 @@ class CatalogBuilder {
     records_.LoadRows(IsCatalogCurrent(), result_.catalog);
     if (IsFleetCurrent() && !IsForeign()) KeepAddedSnatBlocks(live_.fleet, epoch_, result_.catalog, result_.notes);
     QuarantineAssignments(live_, IsFleetCurrent() && !IsForeign(), epoch_, result_.catalog, result_.notes);
+    PublishVisibleLinkSettings();
     UpdateTimestamps();
-    PublishLinkSettings();  // Afterwards, because it changes no field that the API shows.
+    PublishLinkSettings();  // Afterwards, because the rest changes no field that the API shows.
     if (live_.catalog != nullptr) AddKeyTombstones(*live_.catalog, result_.catalog);
     for (Resource& resource : saved_hosts_and_ports_) fleet_.RenumberPort(resource);
     AddRestoreHistory(saved_hosts_and_ports_, epoch_, result_.catalog);
@@ -302,6 +304,17 @@ class CatalogBuilder {
     }
     tokens.SaveRemovedProjects(result_.catalog);
     tokens.AddNotes(result_.notes);
+  }
+
+  // These ports' binding:vif_type changes from "other" to "tap".
+  void PublishVisibleLinkSettings() {
+    if (result_.catalog.GetClusterVersion() < policy::kClusterVersion4) return;
+    UpdateResources([this](Resource& resource) {
+      const proto::PortResource& port = resource.port();
+      if (!port.has_host() || port.has_link_in_policy() || !port.udp_address().empty()) return;
+      resource.mutable_port()->set_has_link_in_policy(true);
+      resource.set_revision_number(api::GetFirstRevision(GetGeneration(epoch_)));
+    });
   }
 
   // The ports of a backup from before the upgrade may have Ethernet devices by now. See api/resources/link_settings.h.

@@ -1,6 +1,7 @@
 #include "cli/backup/restored_catalog.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -676,28 +677,29 @@ TEST(RestoredCatalogTest, ImportRevivesNoTokenWhoseRecordWasDiscarded) {
   EXPECT_TRUE(cluster.IsValidToken(last_token));
 }
 
+void EditProject(TestCluster& cluster, const std::string& id, absl::FunctionRef<void(proto::ProjectResource&)> edit) {
+  proto::Resource project =
+      cluster.catalog.FindResource({api::kOperatorTenant}, proto::Resource::kProjectSettings, id).value();
+  edit(*project.mutable_project_settings());
+  proto::LogRecord record;
+  record.set_epoch(cluster.catalog.GetHeadEpoch() + 1);
+  record.add_rows()->set_key(api::MakeKey(api::RowType::kResource, project.number()));
+  record.mutable_rows(0)->set_value(project.SerializeAsString());
+  cluster.catalog.Apply(record);
+}
+
 TEST(RestoredCatalogTest, ImportRevivesNoTokenThatAnEarlierReleaseRevoked) {
-  const auto edit_project = [](TestCluster& cluster, const std::string& id, const auto& edit) {
-    proto::Resource project =
-        cluster.catalog.FindResource({api::kOperatorTenant}, proto::Resource::kProjectSettings, id).value();
-    edit(*project.mutable_project_settings());
-    proto::LogRecord record;
-    record.set_epoch(cluster.catalog.GetHeadEpoch() + 1);
-    record.add_rows()->set_key(api::MakeKey(api::RowType::kResource, project.number()));
-    record.mutable_rows(0)->set_value(project.SerializeAsString());
-    cluster.catalog.Apply(record);
-  };
   for (const bool has_epochs : {false, true}) {  // Since 0.3.0.
     TestCluster cluster("own");
     TestCluster other("other");
-    edit_project(other, other.project_id, [&](proto::ProjectResource& settings) {
+    EditProject(other, other.project_id, [&](proto::ProjectResource& settings) {
       settings.mutable_tokens(0)->clear_is_revocation_recorded();
       if (!has_epochs) settings.mutable_tokens(0)->clear_creation_epoch();
     });
     cluster.keeps_tokens = true;
     cluster.Restore(other.CreateBackup());
     EXPECT_TRUE(cluster.IsValidToken(other.token));
-    edit_project(cluster, other.project_id, [&](proto::ProjectResource& settings) {
+    EditProject(cluster, other.project_id, [&](proto::ProjectResource& settings) {
       settings.set_unrecorded_revocation_epoch(has_epochs ? cluster.catalog.GetHeadEpoch() : 0);
       settings.set_unrecorded_revocation_time(has_epochs ? settings.tokens(0).created_at() : 0);
       settings.clear_tokens();
@@ -705,6 +707,42 @@ TEST(RestoredCatalogTest, ImportRevivesNoTokenThatAnEarlierReleaseRevoked) {
     cluster.Restore(other.CreateBackup());
     EXPECT_FALSE(cluster.IsValidToken(other.token));
   }
+}
+
+// Expected to fail: journal/bugs/operator-failback-keeps-revoked-token.md.
+TEST(RestoredCatalogTest, KnownIssueImportRevivesNoTokenThatAnEarlierReleaseRevokedByASlowClock) {
+  TestCluster cluster("own");
+  TestCluster other("other");
+  EditProject(other, other.project_id,
+              [](proto::ProjectResource& settings) { settings.mutable_tokens(0)->clear_is_revocation_recorded(); });
+  cluster.keeps_tokens = true;
+  cluster.Restore(other.CreateBackup());
+  EditProject(cluster, other.project_id, [&](proto::ProjectResource& settings) {
+    settings.set_unrecorded_revocation_epoch(cluster.catalog.GetHeadEpoch());
+    settings.set_unrecorded_revocation_time(settings.tokens(0).created_at() - 1);
+    settings.clear_tokens();
+  });
+  ASSERT_FALSE(cluster.IsValidToken(other.token));
+  cluster.Restore(other.CreateBackup());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.IsValidToken(other.token)), "IsValidToken");
+}
+
+// The rows are those of the previous test, but the revoked token was another one.
+TEST(RestoredCatalogTest, ImportKeepsATokenOfAnEarlierReleaseThatIsNewerThanItsLastRevocation) {
+  TestCluster cluster("own");
+  TestCluster other("other");
+  cluster.keeps_tokens = true;
+  cluster.Restore(other.CreateBackup());
+  EditProject(cluster, other.project_id, [&](proto::ProjectResource& settings) {
+    settings.set_unrecorded_revocation_epoch(cluster.catalog.GetHeadEpoch());
+    settings.set_unrecorded_revocation_time(settings.tokens(0).created_at());
+    settings.clear_tokens();
+  });
+  const std::string later_token = other.CreateToken(other.project_id);
+  EditProject(other, other.project_id,
+              [](proto::ProjectResource& settings) { settings.mutable_tokens(1)->clear_is_revocation_recorded(); });
+  cluster.Restore(other.CreateBackup());
+  EXPECT_TRUE(cluster.IsValidToken(later_token));
 }
 
 TEST(RestoredCatalogTest, ARetryOfAWriteAfterTheBackupIsRefused) {
@@ -845,6 +883,49 @@ TEST(RestoredCatalogTest, AConfiguredGatewayKeepsTheClusterVersionInARecovery) {
   live.configured_hosts.emplace().emplace_back().set_is_gateway(true);
   cluster.Restore(backup, live);
   EXPECT_EQ(cluster.catalog.GetClusterVersion(), policy::kClusterVersion4);
+}
+
+TEST(RestoredCatalogTest, ImportIntoAnEmptyStoreKeepsNoSettingOfTheOtherClustersHosts) {
+  TestCluster cluster("own");
+  TestCluster other("other");
+  other.Call(R"(PUT /v1/hosts/host-1 {"host": {"draining": true, "zone": "east", "rack": "first"}})");
+  cluster.LoseStore();
+  LiveCluster live = cluster.Inspect();
+  live.fleet = {};
+  live.configured_hosts.emplace();
+  for (proto::Host host : other.catalog.ListHosts()) {
+    host.clear_zone();
+    host.clear_rack();
+    host.clear_draining();
+    host.set_is_gateway(host.host_id() == "host-2");
+    live.configured_hosts->push_back(host);
+  }
+  cluster.Restore(other.CreateBackup(), live);
+  const std::vector<proto::Host> hosts = cluster.catalog.ListHosts();
+  ASSERT_EQ(hosts.size(), 2);  // `up` registers the gateway.
+  for (const proto::Host& host : hosts) {
+    EXPECT_FALSE(host.draining());
+    EXPECT_EQ(host.zone() + host.rack(), "");
+  }
+}
+
+TEST(RestoredCatalogTest, APortWhoseVifTypeChangesHasANewRevision) {
+  TestCluster cluster("own");
+  proto::Resource port = cluster.GetPort();
+  port.mutable_port()->clear_has_link_in_policy();  // As release 0.3.0 wrote it.
+  proto::LogRecord record;
+  record.set_epoch(cluster.catalog.GetHeadEpoch() + 1);
+  record.add_rows()->set_key(api::MakeKey(api::RowType::kResource, port.number()));
+  record.mutable_rows(0)->set_value(port.SerializeAsString());
+  cluster.catalog.Apply(record);
+  const auto get_vif_type = [&] {
+    return api::ReadResponseText(cluster.Call("GET /v2.0/ports/$2"), "/port/binding:vif_type");
+  };
+  ASSERT_EQ(get_vif_type(), "other");
+  cluster.Restore(cluster.CreateBackup());
+  EXPECT_EQ(get_vif_type(), "tap");
+  EXPECT_GT(cluster.GetPort().revision_number(), port.revision_number());
+  EXPECT_GT(cluster.GetPort().updated_at(), port.updated_at());
 }
 
 TEST_F(RestoredAssignmentsTest, KeepsTheSnatBlocksThatAPortHasGainedSinceTheBackup) {

@@ -51,13 +51,15 @@ void RestoredFleet::AddSavedHistory(const proto::HistoryEntry& entry) {
 void RestoredFleet::UseConfiguredHosts(const std::vector<proto::Host>& hosts) {
   std::map<std::string, Resource> saved_hosts = std::exchange(hosts_, {});
   for (const proto::Host& configured : hosts) {
-    auto saved = saved_hosts.extract(configured.host_id());
-    if (!saved) continue;
+    const auto found = saved_hosts.find(configured.host_id());
+    if (found == saved_hosts.end() || found->second.host().is_gateway() != configured.is_gateway()) continue;
+    auto saved = saved_hosts.extract(found);
     proto::Host& host = *saved.mapped().mutable_host();
     host.set_tunnel_address(configured.tunnel_address());
     host.set_machine(configured.machine());
-    if (!configured.zone().empty()) host.set_zone(configured.zone());
-    if (!configured.rack().empty()) host.set_rack(configured.rack());
+    host.set_zone(configured.zone());
+    host.set_rack(configured.rack());
+    host.clear_draining();
     hosts_.insert(std::move(saved));
   }
   const auto removed_ids = std::views::keys(saved_hosts);

@@ -19,7 +19,7 @@ class RestoredFleet {
   void AddSavedHistory(const proto::HistoryEntry& entry);
   // Optional: without it, the backup's hosts and bindings apply.
   void SetLiveFleet(FleetState fleet) { live_ = std::move(fleet); }
-  // For another cluster's backup without a live fleet. Its hosts get the addresses of `hosts`, or are removed.
+  // For another cluster's backup without a live fleet. Its hosts get the settings of `hosts`, or are removed.
   void UseConfiguredHosts(const std::vector<proto::Host>& hosts);
   // For a backup of this cluster. A relay has no fingerprints for the ports that it copied from version 0.2.0. Their
   // numbers identify them, unless one shows that the live fleet has another history than the backup.

@@ -74,8 +74,10 @@ class StatusReport {
     }
   }
 
-  // A load balancer or Keystone's catalog may name only a standby. It forwards queries, but knows no relay's state.
-  void AddUnlistedActiveController(const std::vector<HttpResponse>& responses, const std::string& head_writer) {
+  // A load balancer or Keystone's catalog may name only a standby, which forwards queries.
+  void AddUnlistedActiveController(ApiClient& client, const std::vector<HttpResponse>& responses,
+                                   const std::string& head_writer,
+                                   const std::optional<cluster::ClusterDirectory>& operator_directory) {
     if (!active_controller_.empty() || head_writer.empty() || controllers_.contains(head_writer) ||
         CountReachable(controllers_) < controllers_.size()) {
       return;
@@ -88,6 +90,14 @@ class StatusReport {
     active_controller_ = head_writer;
     active_endpoint_index_ = standby - responses.begin();
     can_query_switches_ = true;
+    try {
+      const json::value health = client.GetOnce(active_endpoint_index_, "/v1/health/active");
+      AddController(active_endpoint_index_, client.endpoints()[active_endpoint_index_],
+                    {200, {}, json::serialize(health)}, GetText(health, "controller"), operator_directory);
+    } catch (const CommandError& error) {
+      // As from a controller of release 0.4.0, which is no problem of the cluster.
+      fmt::print(stderr, "The relays were not checked: {}\n", error.what());
+    }
   }
 
   // The endpoints may name only some controllers, which then report on their links to the others.
@@ -343,7 +353,7 @@ StatusReport QueryControllers(ApiClient& client, const ConnectionOptions& option
   const std::string head_writer = FindHeadWriter(responses);
   for (size_t index = 0; index < responses.size(); ++index)
     report.AddController(index, client.endpoints()[index], responses[index], head_writer, directory);
-  report.AddUnlistedActiveController(responses, head_writer);
+  report.AddUnlistedActiveController(client, responses, head_writer, directory);
   report.AddUnlistedControllers(responses);
   return report;
 }

@@ -39,7 +39,8 @@ const proto::ControllerConfig::Peer& FindOwnEntry(const proto::NodeConfig& confi
 }
 
 sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const api::OperatorTokens& operator_tokens,
-                                     const RequestRouter* router, WorkerThread& worker) {
+                                     const RequestRouter* router, const IsolationDetector* isolation_detector,
+                                     WorkerThread& worker) {
   sequencer::LogOptions options{.cluster_id = config.cluster_id(), .controller_name = config.name(), .worker = &worker};
   options.catalog.admin_token = operator_tokens;
   options.catalog.uses_keystone = !config.controller().keystone_file().empty();
@@ -56,6 +57,9 @@ sequencer::LogOptions MakeLogOptions(const proto::NodeConfig& config, const api:
   }
   options.is_controller_silent = [router](const std::string& name) { return router->IsControllerSilent(name); };
   options.has_outdated_controller = [router] { return router->HasOutdatedController(); };
+  options.is_active_controller_isolated = [isolation_detector] {
+    return isolation_detector->IsActiveControllerIsolated();
+  };
   options.read_cpu_time = GetThreadCpuTime;
   return options;
 }
@@ -80,13 +84,15 @@ Controller::Controller(Daemon& daemon)
       relay_links_(daemon),
       store_(daemon.loop(), daemon.config(), [this] { HandleStoreResult(); }),
       executor_(daemon.loop(), [this] { relay_links_.RequestPoll(); }),
-      sequencer_(MakeLogOptions(daemon.config(), operator_tokens_, &router_, policy_worker_), store_, relay_links_,
-                 executor_),
+      sequencer_(MakeLogOptions(daemon.config(), operator_tokens_, &router_, &isolation_detector_, policy_worker_),
+                 store_, relay_links_, executor_),
       leader_placement_(daemon, store_, sequencer_.log()),
       certificate_monitor_(daemon, sequencer_.log().replicator()),
-      forwarding_server_(daemon, Endpoint::ParseField("link_address", FindOwnEntry(daemon.config()).link_address()),
-                         std::bind_front(&Controller::Submit, this),
-                         [this](const std::string& name) { return node_removal_.removed_names().contains(name); }),
+      forwarding_server_(
+          daemon, Endpoint::ParseField("link_address", FindOwnEntry(daemon.config()).link_address()),
+          std::bind_front(&Controller::Submit, this),
+          [this](const std::string& name) { return node_removal_.removed_names().contains(name); },
+          [this] { return router_.ListSilentControllers(); }),
       router_(daemon.loop(), sequencer_.log(), std::bind_front(&Controller::Submit, this)),
       api_server_(daemon, http_loop_, Endpoint::ParseField("api_address", FindOwnEntry(daemon.config()).api_address()),
                   openstack_.get(), std::bind_front(&Controller::HandleClientRequest, this)) {
@@ -152,10 +158,17 @@ void Controller::HandleClientRequest(SharedRequest request, HttpServer::Responde
     return attachment_endpoint_.Serve(*request, std::move(respond));
   }
   if (!IsHealthRequest(*request) && !IsRemovalRequest(*request)) return Route(std::move(request), std::move(respond));
-  // The operator's token is configuration, so checking it needs no current catalog.
-  if (!operator_tokens_.IsAccepted(request->token_digest()) && !api::IsKeystoneOperator(*request))
-    return respond(api::MakeUnauthorizedResponse());
+  if (!IsOperator(*request)) return respond(api::MakeUnauthorizedResponse());
   if (IsRemovalRequest(*request)) return node_removal_.Serve(*request, std::move(respond));
+  ServeHealth(std::move(respond));
+}
+
+// The operator's token is configuration, so checking it needs no current catalog.
+bool Controller::IsOperator(api::ParsedRequest& request) const {
+  return operator_tokens_.IsAccepted(request.token_digest()) || api::IsKeystoneOperator(request);
+}
+
+void Controller::ServeHealth(HttpServer::Responder respond) {
   store_.FetchMemberStatuses([this, respond = std::move(respond)](const EtcdStore::MemberStatuses& statuses) {
     respond(DescribeHealth(daemon_, sequencer_.log(), statuses, certificate_monitor_, token_fingerprint_, router_));
   });
@@ -170,6 +183,8 @@ void Controller::Route(SharedRequest request, HttpServer::Responder respond) {
 }
 
 void Controller::Submit(SharedRequest request, HttpServer::Responder respond) {
+  if (IsActiveHealthRequest(*request))
+    return IsOperator(*request) ? ServeHealth(std::move(respond)) : respond(api::MakeUnauthorizedResponse());
   if (std::optional<RefusedRetry> retry = FindRefusedRetry(*request)) {
     // The lookup gets 401 if the project has no row, and therefore no key.
     return SubmitToSequencer(retry->key_lookup, [refusal = retry->refusal, respond](const HttpResponse& response) {

@@ -10,6 +10,7 @@
 #include "control/controller/certificate_monitor.h"
 #include "control/controller/enforcement_sampler.h"
 #include "control/controller/etcd_store.h"
+#include "control/controller/isolation_detector.h"
 #include "control/controller/leader_placement.h"
 #include "control/controller/link_thread.h"
 #include "control/controller/node_removal.h"
@@ -35,6 +36,8 @@ class Controller {
  private:
   void LoadOperatorTokens();
   void HandleClientRequest(SharedRequest request, HttpServer::Responder respond);
+  bool IsOperator(api::ParsedRequest& request) const;
+  void ServeHealth(HttpServer::Responder respond);
   void Route(SharedRequest request, HttpServer::Responder respond);
   void Submit(SharedRequest request, HttpServer::Responder respond);
   void SubmitToSequencer(SharedRequest request, HttpServer::Responder respond);
@@ -62,6 +65,7 @@ class Controller {
   CertificateMonitor certificate_monitor_;
   ForwardingServer forwarding_server_;
   RequestRouter router_;
+  IsolationDetector isolation_detector_{daemon_, sequencer_.log(), router_};
   NodeRemoval node_removal_{daemon_, store_, router_};
   ApiServer api_server_;
   Timer spare_link_timer_{daemon_.loop()};

@@ -96,6 +96,7 @@ void ForwardingClient::Close() {
   state_ = State::kClosed;
   store_format_version_ = 0;
   clock_offset_.reset();
+  silent_names_.clear();
   silent_interval_count_ = 0;
   for (const auto& [request_id, callback] : std::exchange(callbacks_, {})) callback({});
 }
@@ -106,7 +107,10 @@ void ForwardingClient::HandleMessage(std::string_view message) {
   proto::ForwardedResponse response;
   if (!response.ParseFromArray(message.data(), message.size())) return Close();
   store_format_version_ = std::max(store_format_version_, response.store_format_version());
-  if (response.has_clock_nanoseconds()) clock_offset_ = Instant(response.clock_nanoseconds() * 1ns) - BootClock::now();
+  if (response.has_clock_nanoseconds()) {
+    clock_offset_ = Instant(response.clock_nanoseconds() * 1ns) - BootClock::now();
+    silent_names_ = {response.silent_controllers().begin(), response.silent_controllers().end()};
+  }
   if (response.is_client_removed()) handle_removal_();
   if (!transfers_.Receive(*link_, response)) return;
   if (const auto callback = callbacks_.extract(response.request_id())) {
@@ -125,9 +129,11 @@ void ForwardingClient::CheckLink() {
   if (silent_interval_count_ > kMaxSilentIntervalCount) Close();
 }
 
-ForwardingServer::ForwardingServer(Daemon& daemon, Endpoint address, Handler handler, RemovalCheck is_removed)
+ForwardingServer::ForwardingServer(Daemon& daemon, Endpoint address, Handler handler, RemovalCheck is_removed,
+                                   std::function<std::vector<std::string>()> list_silent_controllers)
     : handler_(std::move(handler)),
       is_removed_(std::move(is_removed)),
+      list_silent_controllers_(std::move(list_silent_controllers)),
       listener_(std::in_place, daemon.loop(), daemon.tls(), address,
                 [this](std::unique_ptr<MessageLink> link) { HandleAccept(std::move(link)); }),
       heartbeat_timer_(daemon.loop()) {
@@ -139,6 +145,7 @@ void ForwardingServer::SendHeartbeats() {
   proto::ForwardedResponse heartbeat;
   heartbeat.set_clock_nanoseconds(now.time_since_epoch() / 1ns);
   heartbeat.set_store_format_version(sequencer::kStoreFormatVersion);
+  for (const std::string& name : list_silent_controllers_()) heartbeat.add_silent_controllers(name);
   for (const auto& [link_id, peer] : peers_) {
     heartbeat.set_is_client_removed(peer.is_removed);
     peer.link->Send(heartbeat.SerializeAsString());

@@ -5,6 +5,7 @@
 #include <map>
 #include <memory>
 #include <optional>
+#include <set>
 
 #include "common/daemon.h"
 #include "common/message_link.h"
@@ -31,6 +32,8 @@ class ForwardingClient {
 
   bool IsOpen() const { return state_ == State::kOpen; }
   bool IsSilent() const;
+  // According to the peer's latest heartbeat.
+  bool ReportsSilence(const std::string& controller_name) const { return silent_names_.contains(controller_name); }
   // The newest that the peer reads. 0 until it has sent a heartbeat on this link.
   uint32_t store_format_version() const { return store_format_version_; }
   // Only while open.
@@ -58,6 +61,7 @@ class ForwardingClient {
   int silent_interval_count_ = 0;
   uint32_t store_format_version_ = 0;
   std::optional<Duration> clock_offset_;  // The peer's clock minus this one, less the last heartbeat's delay.
+  std::set<std::string> silent_names_;
   uint64_t last_request_id_ = 0;
   std::map<uint64_t, Callback> callbacks_;
   Timer timer_;
@@ -70,7 +74,8 @@ class ForwardingServer {
 
   using RemovalCheck = std::function<bool(const std::string& controller_name)>;
 
-  ForwardingServer(Daemon& daemon, Endpoint address, Handler handler, RemovalCheck is_removed);
+  ForwardingServer(Daemon& daemon, Endpoint address, Handler handler, RemovalCheck is_removed,
+                   std::function<std::vector<std::string>()> list_silent_controllers);
 
   // Makes the other controllers take over and close their links.
   void AnnounceResignation();
@@ -89,6 +94,7 @@ class ForwardingServer {
 
   Handler handler_;
   RemovalCheck is_removed_;
+  std::function<std::vector<std::string>()> list_silent_controllers_;
   std::map<uint64_t, Peer> peers_;
   uint64_t last_link_id_ = 0;
   std::optional<MessageListener> listener_;

@@ -66,6 +66,10 @@ void WriteHealthMetrics(sequencer::ReplicatedLog& log, MetricsWriter& writer) {
 
 bool IsHealthRequest(const HttpRequest& request) { return request.method == "GET" && request.target == "/v1/health"; }
 
+bool IsActiveHealthRequest(const HttpRequest& request) {
+  return request.method == "GET" && request.target == "/v1/health/active";
+}
+
 HttpResponse DescribeHealth(Daemon& daemon, sequencer::ReplicatedLog& log, const EtcdStore::MemberStatuses& statuses,
                             const CertificateMonitor& certificates, uint64_t token_fingerprint,
                             const RequestRouter& router) {

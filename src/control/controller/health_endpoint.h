@@ -15,6 +15,8 @@ HttpResponse AnswerPing(const sequencer::ReplicatedLog& log);
 void WriteHealthMetrics(sequencer::ReplicatedLog& log, MetricsWriter& writer);
 
 bool IsHealthRequest(const HttpRequest& request);
+// The same, but routed like any other request, because only the active controller knows the relays' state.
+bool IsActiveHealthRequest(const HttpRequest& request);
 HttpResponse DescribeHealth(Daemon& daemon, sequencer::ReplicatedLog& log, const EtcdStore::MemberStatuses& statuses,
                             const CertificateMonitor& certificates, uint64_t token_fingerprint,
                             const RequestRouter& router);

@@ -17,6 +17,8 @@ constexpr Duration kRetryInterval = 10ms;
 // A demoted controller that is alive answers within this time, and often knows that a request had no effect.
 constexpr Duration kDemotedPeerTimeout = 50ms;
 constexpr Duration kWaitRoutingTimeout = 4s;
+// With the deadline, this makes the 5 s after which the sequencer ends a first attempt.
+constexpr Duration kRepeatedAttemptGracePeriod = 1s;
 
 bool IsRepeatable(const HttpRequest& request) { return api::IsReadRequest(request) || api::IsKeyedWrite(request); }
 
@@ -89,6 +91,21 @@ bool RequestRouter::IsControllerSilent(const std::string& name) const {
   return peer == peers_.end() || peer->second.client->IsSilent();
 }
 
+std::vector<std::string> RequestRouter::ListSilentControllers() const {
+  std::vector<std::string> names;
+  for (const auto& [name, peer] : peers_) {
+    if (peer.client->IsSilent()) names.push_back(name);
+  }
+  return names;
+}
+
+bool RequestRouter::IsSilentForMajority(const std::string& name) const {
+  const auto agreeing_count = std::ranges::count_if(peers_, [&](const auto& peer) {
+    return !peer.second.client->IsSilent() && peer.second.client->ReportsSilence(name);
+  });
+  return IsControllerSilent(name) && 2 * (agreeing_count + 1) > std::ssize(peers_) + 1;
+}
+
 bool RequestRouter::HasOutdatedController() const {
   return std::ranges::any_of(peers_, [](const auto& peer) {
     return peer.second.client->store_format_version() < sequencer::kStoreFormatVersion;
@@ -101,8 +118,14 @@ void RequestRouter::Dispatch(RoutedRequest routed) {
   if (IsExpired(*request) || (!log_.IsActive() && (peer == peers_.end() || !peer->second.client->IsOpen()))) {
     return HandleResponse(std::move(routed), {.status = sequencer::kNotActiveStatus});
   }
-  auto callback = [this, routed = std::move(routed)](HttpResponse response) mutable {
-    HandleResponse(std::move(routed), std::move(response));
+  const auto attempt = std::make_shared<Attempt>(std::move(routed));
+  if ((*attempt)->is_repeated) {
+    repeated_attempts_.push_back(attempt);
+    ScheduleRetry();
+  }
+  auto callback = [this, attempt](HttpResponse response) {
+    if (Attempt finished = std::exchange(*attempt, std::nullopt))
+      HandleResponse(*std::move(finished), std::move(response));
   };
   if (log_.IsActive()) return submit_(request, std::move(callback));
   peer->second.client->Send(request, std::move(callback));
@@ -125,6 +148,7 @@ void RequestRouter::HandleResponse(RoutedRequest routed, HttpResponse response) 
   const bool hides_effect = routed.may_have_effect && !is_final && CanPrecedeKeyLookup(response.status);
   routed.may_have_effect |= is_unknown && !api::IsReadRequest(*routed.request);
   if (now < routed.deadline && (had_no_effect || (is_unknown && IsRepeatable(*routed.request)))) {
+    routed.is_repeated = true;
     waiting_requests_.push_back(std::move(routed));
     return ScheduleRetry();
   }
@@ -146,9 +170,26 @@ void RequestRouter::ScheduleRetry() {
   retry_timer_.StartAfter(kRetryInterval, [this] { RetryRequests(); });
 }
 
+// The sequencer gives each attempt its full timeouts. But a request that is slow in a working log may take longer.
+void RequestRouter::EndOverdueAttempts(Instant now) {
+  const uint64_t sequence = log_.GetHeadSequence();
+  if (std::exchange(head_sequence_, sequence) != sequence) head_change_time_ = now;
+  for (const std::shared_ptr<Attempt>& attempt : std::exchange(repeated_attempts_, {})) {
+    if (!*attempt) continue;
+    if (now >= (*attempt)->deadline + kRepeatedAttemptGracePeriod &&
+        (now >= head_change_time_ + kRepeatedAttemptGracePeriod || !log_.DescribeProblem(now).empty())) {
+      HandleResponse(*std::exchange(*attempt, std::nullopt), {.status = 0});
+    } else {
+      repeated_attempts_.push_back(attempt);
+      ScheduleRetry();
+    }
+  }
+}
+
 void RequestRouter::RetryRequests() {
   is_retry_scheduled_ = false;
   const Instant now = BootClock::now();
+  EndOverdueAttempts(now);
   for (auto& [name, peer] : peers_) {
     if (!peer.client->HasOutstandingRequests()) continue;
     ScheduleRetry();

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "tests/fixtures/sequencer/virtual_control_plane.h"
 
 namespace epochwall::controller {
@@ -65,6 +67,30 @@ TEST_F(RequestRouterTest, AQueueTimeoutAfterAnUnknownOutcomeDoesNotDenyTheWrite)
   attempts.at(1)(MakeUnavailableResponse("", false));
   EXPECT_EQ(response.status, 503);
   EXPECT_THAT(response.body, HasSubstr("may or may not take effect"));
+}
+
+TEST_F(RequestRouterTest, ARepeatedAttemptEndsSoonAfterTheDeadlineOnlyIfTheLogHasStopped) {
+  EventLoop loop;
+  std::vector<HttpServer::Responder> attempts;
+  RequestRouter router(
+      loop, controllers[GetActiveIndex()]->sequencer.log(),
+      [&](const SharedRequest&, HttpServer::Responder respond) { attempts.push_back(std::move(respond)); });
+  std::vector<HttpResponse> responses;
+  const Instant deadline = BootClock::now() + 2s;
+  router.Route(
+      std::make_shared<api::ParsedRequest>(HttpRequest{"POST", "/v2.0/networks"}),
+      [&](HttpResponse response) { responses.push_back(std::move(response)); }, deadline);
+  attempts.at(0)(sequencer::MakeNotActiveResponse());
+  router.RetryRequests();
+  ASSERT_EQ(attempts.size(), 2);
+  std::this_thread::sleep_for(deadline + 1s - BootClock::now());
+  RunFor(1s);
+  router.RetryRequests();
+  EXPECT_TRUE(responses.empty());
+  ASSERT_TRUE(loop.RunUntil([&] { return !responses.empty(); }, 20s));
+  attempts.at(1)({201});
+  ASSERT_EQ(responses.size(), 1);
+  EXPECT_THAT(responses[0].body, HasSubstr("may or may not take effect"));
 }
 
 TEST_F(RequestRouterTest, ARequestThatArrivedBeforeALongPauseIsNotExecuted) {

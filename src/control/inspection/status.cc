@@ -1,6 +1,8 @@
 // GET /v1/status: what is wrong with the switches. GET /v1/health gives each controller's view of the control plane.
 #include <fmt/format.h>
 
+#include "control/api/resources/quarantine.h"
+#include "control/api/store/allocation_keys.h"
 #include "control/inspection/handlers.h"
 #include "control/inspection/paths.h"
 
@@ -66,6 +68,14 @@ class StatusReport {
   std::map<std::string, uint64_t> versions_;
 };
 
+// The row of project 0 alone, as after a recovery of a cluster without public addresses, affects no traffic.
+bool HasProjectInRestoreQuarantine(const api::RowStore& rows) {
+  return api::IsInRestoreQuarantine(rows, 0) &&
+         std::ranges::any_of(api::ListQuarantines(rows), [](const api::Quarantine& quarantine) {
+           return quarantine.address.low != 0 && quarantine.address == api::MakeRestoreKey(quarantine.address.low);
+         });
+}
+
 }  // namespace
 
 void DescribeStatus(Inspection& inspection) {
@@ -82,6 +92,12 @@ void DescribeStatus(Inspection& inspection) {
     }
     for (const auto& [host_id, answer] : answers.by_host) report.AddHost(host_id, answer);
     report.AddMissingUplinks(answers);
+    if (HasProjectInRestoreQuarantine(inspection.catalog().GetRows())) {
+      report.AddProblem("cluster", "quarantine",
+                        fmt::format("for {} s after the restore, no public address is allocated, and those that may "
+                                    "have changed since the backup carry no traffic",
+                                    ToSeconds(api::kQuarantineDuration)));
+    }
     ListPathProblems(inspection, answers, [&](auto... problem) { report.AddProblem(problem...); });
     inspection.Respond(std::move(report).Render(answers), answers);
   });

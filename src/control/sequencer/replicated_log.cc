@@ -20,11 +20,10 @@ constexpr size_t kMaxBatchBytes = size_t{256} << 10;
 constexpr Duration kStalledWriteTimeout = 100ms;
 constexpr uint64_t kMaxHealthyLagEntryCount = 500;
 constexpr Duration kStoreSilenceTimeout = 2s;
-constexpr std::pair<TakeoverCause, const char*> kTakeoverCauseNames[] = {{TakeoverCause::kVacancy, "vacancy"},
-                                                                         {TakeoverCause::kRequest, "request"},
-                                                                         {TakeoverCause::kExit, "exit"},
-                                                                         {TakeoverCause::kSilence, "silence"},
-                                                                         {TakeoverCause::kStall, "stall"}};
+constexpr std::pair<TakeoverCause, const char*> kTakeoverCauseNames[] = {
+    {TakeoverCause::kVacancy, "vacancy"}, {TakeoverCause::kRequest, "request"},
+    {TakeoverCause::kExit, "exit"},       {TakeoverCause::kSilence, "silence"},
+    {TakeoverCause::kStall, "stall"},     {TakeoverCause::kIsolation, "isolation"}};
 
 uint64_t DeriveWriteIdBase(const std::string& random_seed) {
   uint64_t base = 0;
@@ -70,8 +69,8 @@ ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replica
                    DeriveWriteIdBase(options.catalog.random_seed)},
                   transport, *this),
       checkpointer_(options.checkpoint),
-      standby_(options.controller_name, options.is_controller_silent, store, store_health_, replica_, replicator_,
-               options.worker),
+      standby_(options.controller_name, options.is_controller_silent, options.is_active_controller_isolated, store,
+               store_health_, replica_, replicator_, options.worker),
       pipeline_(store, *this, options.max_outstanding_writes),
       write_id_base_(DeriveWriteIdBase(options.catalog.random_seed)),
       read_cpu_time_(options.read_cpu_time),

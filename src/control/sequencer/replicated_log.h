@@ -31,6 +31,8 @@ struct LogOptions {
   std::function<Duration()> read_cpu_time;     // Optional. Of the calling thread.
   // Optional. Whether another controller may be unable to read kStoreFormatVersion.
   std::function<bool()> has_outdated_controller;
+  // Optional. Whether this controller should replace an active one that writes, but does not answer it.
+  std::function<bool()> is_active_controller_isolated;
   // A request that needs more runs in the background. The default is about 0.3 ms, or 40 rules read or 15 written.
   uint64_t max_foreground_work = 12 << 10;
   std::function<WallTime()> read_wall_clock = WallClock::now;  // For the requests that the sequencer itself makes.
@@ -59,6 +61,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
 
   bool HasResigned() const { return standby_.is_resigning() && !is_active_ && pipeline_.empty(); }
   bool IsActive() const { return is_active_; }
+  uint64_t GetHeadSequence() const { return replica_.head().fields.sequence(); }
   bool IsOutOfSpace() const { return store_health_.is_out_of_space; }
   // Empty while none is known. It may have failed.
   const std::string& GetActiveController() const;

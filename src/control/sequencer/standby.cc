@@ -18,11 +18,12 @@ constexpr Duration kDamagedStoreRetryInterval = 500ms;
 
 }  // namespace
 
-Standby::Standby(std::string controller_name, SilenceCheck is_controller_silent, LogStore& store,
-                 StoreHealth& store_health, CatalogReplica& replica, replication::Replicator& replicator,
-                 replication::Worker* worker)
+Standby::Standby(std::string controller_name, SilenceCheck is_controller_silent,
+                 std::function<bool()> is_active_controller_isolated, LogStore& store, StoreHealth& store_health,
+                 CatalogReplica& replica, replication::Replicator& replicator, replication::Worker* worker)
     : controller_name_(std::move(controller_name)),
       is_controller_silent_(std::move(is_controller_silent)),
+      is_active_controller_isolated_(std::move(is_active_controller_isolated)),
       store_(store),
       store_health_(store_health),
       replica_(replica),
@@ -57,6 +58,8 @@ std::optional<TakeoverCause> Standby::FindTakeoverCause(Instant now) const {
   // Without a read after the exit, the write would probably expect an outdated head.
   const Instant min_read_time = exit_time_ + (replica_.catalog().IsHistoryLoaded() ? 0ms : kIncompleteStandbyDelay);
   if (HasActiveControllerExited(now) && read_start_time_ >= min_read_time) return TakeoverCause::kExit;
+  if (is_active_controller_isolated_ && IsActiveControllerUnreachable() && is_active_controller_isolated_())
+    return TakeoverCause::kIsolation;
   const bool is_silent = IsActiveControllerSilent();
   if (!failure_detector_.HasFailed(now, is_silent)) return std::nullopt;
   return is_silent ? TakeoverCause::kSilence : TakeoverCause::kStall;

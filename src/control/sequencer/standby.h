@@ -15,11 +15,12 @@ struct StoreHealth {
 };
 
 enum class TakeoverCause {
-  kVacancy,  // The head names this controller or none.
-  kRequest,  // The active controller cannot reach the relays.
-  kExit,     // It has resigned, or its process has ended.
-  kSilence,  // It neither writes the head nor answers on its link.
-  kStall,    // It has not written the head for the whole grace period.
+  kVacancy,    // The head names this controller or none.
+  kRequest,    // The active controller cannot reach the relays.
+  kExit,       // It has resigned, or its process has ended.
+  kSilence,    // It neither writes the head nor answers on its link.
+  kStall,      // It has not written the head for the whole grace period.
+  kIsolation,  // It writes the head, but a majority of the controllers cannot reach it.
 };
 
 class Standby {
@@ -27,9 +28,10 @@ class Standby {
   // Whether the named controller has stopped answering this one directly.
   using SilenceCheck = std::function<bool(const std::string& controller_name)>;
 
-  // Passes the records that it reads to `replica` and `replicator`. `is_controller_silent` may be empty, and
+  // Passes the records that it reads to `replica` and `replicator`. The two functions may be empty, and
   // `worker` null.
-  Standby(std::string controller_name, SilenceCheck is_controller_silent, LogStore& store, StoreHealth& store_health,
+  Standby(std::string controller_name, SilenceCheck is_controller_silent,
+          std::function<bool()> is_active_controller_isolated, LogStore& store, StoreHealth& store_health,
           CatalogReplica& replica, replication::Replicator& replicator, replication::Worker* worker);
 
   // If there is a cause, the owner should write the head now, in place of calling Poll.
@@ -65,6 +67,7 @@ class Standby {
 
   std::string controller_name_;
   SilenceCheck is_controller_silent_;
+  std::function<bool()> is_active_controller_isolated_;
   LogStore& store_;
   StoreHealth& store_health_;
   CatalogReplica& replica_;

@@ -3,6 +3,7 @@
 import itertools
 import signal
 import ssl
+import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import closing
@@ -89,6 +90,46 @@ def test_edits_survive_a_controller_cut_off(private_network: PrivateNetwork, sta
 def count_takeovers(cluster: Cluster, cause: str, *names: str) -> float:
     return sum(cluster.fetch_metrics(name)[f'epochwall_controller_takeovers_total{{cause="{cause}"}}']
                for name in names)
+
+
+def cut_off_active_controller(private_network: PrivateNetwork, cluster: Cluster, standby_count: int) -> list[str]:
+    """Return the standbys. The first `standby_count` of them cannot reach the active controller."""
+    active = find_active_controller(cluster)
+    standbys = sorted(set(cluster.get_node_names("controller")) - {active})
+    private_network.cut_links(cluster, [active], standbys[:standby_count])
+    return standbys
+
+
+def test_a_controller_that_no_standby_reaches_is_replaced_once(private_network: PrivateNetwork,
+                                                               start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    names = cluster.get_node_names("controller")
+    standbys = cut_off_active_controller(private_network, cluster, 2)
+    for name in standbys:
+        url = cluster.admin.urls[names.index(name)]
+        wait_until(lambda: cluster.admin.send("POST", "/v2.0/networks", {"network": {}}, url=url).status == 201,
+                   f"{name} commits an edit")
+    (former_active,) = set(names) - set(standbys)
+    wait_until(lambda: "cannot reach the active" in fetch_health(cluster, former_active)["problem"], "it is a standby")
+    time.sleep(1)
+    assert count_takeovers(cluster, "isolation", former_active) == 0
+
+
+@pytest.mark.parametrize("reason", ["one_standby_reaches_it", "no_standby_reaches_the_relays"])
+def test_an_unreachable_controller_stays_unless_a_standby_would_do_better(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], reason: str) -> None:
+    cluster = start_cluster(1)
+    names = cluster.get_node_names("controller")
+    if reason == "one_standby_reaches_it":
+        standbys = cut_off_active_controller(private_network, cluster, 1)
+    else:
+        standbys = sorted(set(names) - {find_active_controller(cluster)})
+        private_network.cut_links(cluster, standbys, cluster.get_node_names("relay"))
+        cut_off_active_controller(private_network, cluster, 2)
+    wait_until(lambda: any("cannot reach the active" in fetch_health(cluster, name)["problem"] for name in names),
+               "a standby has noticed")
+    time.sleep(1)
+    assert count_takeovers(cluster, "isolation", *standbys) == 0
 
 
 def test_a_killed_controller_is_replaced_without_a_timeout(start_cluster: Callable[..., Cluster]) -> None:

@@ -4,8 +4,6 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-import pytest
-
 from support.api import ApiClient
 from support.cluster import Cluster
 from support.connection import Connection
@@ -15,6 +13,8 @@ from support.known_issues import check_promise, intermittent_known_issue
 from support.slow_disk import delay_syncs
 from support.vm import Tenant
 from support.waiting import wait_until
+
+MAX_ROUND_COUNT = 8
 
 
 def wait_for_connection_count(tenant: Tenant, host_id: str, expected_count: int) -> None:
@@ -29,20 +29,26 @@ def test_a_retried_deletion_keeps_its_counts_after_a_switch_restart(start_cluste
     cluster = start_cluster(2)
     tenant = Tenant(cluster)
     group_id = tenant.create_open_security_group()
-    Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])).open()
-    wait_for_connection_count(tenant, "host-0", 1)
-    deletion = ("DELETE", "/v1/connections?all=true", None, {"Idempotency-Key": "key"})
-    active = find_active_controller(cluster)
-    # The paused switch keeps the deletion waiting.
-    with ThreadPoolExecutor(1) as pool, cluster.keep_paused("switch-1"):
-        pool.submit(tenant.api.send, *deletion, url=f"https://{cluster.get_node(active)['service_address']}")
+    client, server = tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])
+    # On a stalled machine the deletion may store its response before the failover. That needs another round.
+    for round_index in range(MAX_ROUND_COUNT):
+        Connection(client, server).open()
+        wait_for_connection_count(tenant, "host-0", 1)
+        deletion = ("DELETE", "/v1/connections?all=true", None, {"Idempotency-Key": f"key-{round_index}"})
+        active = find_active_controller(cluster)
+        # The paused switch keeps the deletion waiting.
+        with ThreadPoolExecutor(1) as pool, cluster.keep_paused("switch-1"):
+            pool.submit(tenant.api.send, *deletion, url=f"https://{cluster.get_node(active)['service_address']}")
+            wait_for_connection_count(tenant, "host-0", 0)
+            cluster.kill_nodes(active)
+        cluster.restart_nodes("switch-0")
         wait_for_connection_count(tenant, "host-0", 0)
-        cluster.kill_nodes(active)
-    cluster.restart_nodes("switch-0")
-    wait_for_connection_count(tenant, "host-0", 0)
-    retry = tenant.api.request(*deletion)
-    if "Idempotent-Replayed" in retry.headers:
-        pytest.skip("the first attempt stored its response before the failover")
+        retry = tenant.api.request(*deletion)
+        if "Idempotent-Replayed" not in retry.headers:
+            break
+        cluster.start_nodes(active)
+        cluster.wait_until_switches_recovered()
+    assert "Idempotent-Replayed" not in retry.headers, "no failover interrupted a deletion"
     assert retry.status == 200, retry.body
     assert retry.body["initiator_count"] == 1, f"the retry omits the first attempt's deletion: {retry.body}"
 

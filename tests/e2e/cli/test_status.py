@@ -25,6 +25,21 @@ def test_status_finds_the_active_controller_through_any_one_endpoint(cluster: Cl
         assert report["active_controller"] and report["switches"]["host_count"] == len(cluster.get_nodes("switch"))
 
 
+def test_status_through_any_one_endpoint_reports_a_dead_relay(start_cluster: Callable[..., Cluster]) -> None:
+    def fetch_relays(url: str) -> Any:
+        result = run_epochwall("status", "--json", check=False, environment={
+            "OS_ENDPOINT": url, "OS_CACERT": cluster.admin.ca_file, "OS_TOKEN": cluster.admin.token})
+        return json.loads(result.stdout)["relays"]
+
+    cluster = start_cluster(0)
+    cluster.kill_nodes("relay-2")
+    project = cluster.admin.create_project()
+    for url in cluster.admin.urls:
+        wait_until(lambda: fetch_relays(url) == {"relay-0": True, "relay-1": True, "relay-2": False},
+                   f"status through {url} names the dead relay")
+        assert project.send("GET", "/v1/health/active", url=url).status == 401
+
+
 def test_status_through_one_endpoint_reports_the_other_controllers(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(1)
     cluster.kill_nodes("controller-2")

@@ -23,6 +23,7 @@ from support.vm import Tenant, Vm, assert_delivered
 from support.waiting import wait_until
 
 BURST_PACKET_COUNT = 4096
+MAX_ROUND_COUNT = 4
 # Each datagram passes 600,000 rules, which takes milliseconds.
 SLOW_RULESET = f"""table ip vm {{
     counter received {{}}
@@ -208,17 +209,24 @@ def test_backlog_survives_the_deletion_of_many_other_connections(tenant: Tenant,
     slow_vm.run("nft", SLOW_RULESET)
     slow_vm.run("nft", "insert rule ip vm input udp dport 10 drop")  # These datagrams are fast, and not counted.
     connection_count = 3600
-    for first_port in range(2000, 2000 + connection_count, 50):
-        sender.send_burst([build_udp(sender.address, slow_vm.address, first_port + index, 10) for index in range(50)])
-        assert_delivered(sender, peer, build_udp(sender.address, peer.address, 1000, 9))
-    wait_until(lambda: tenant.api.call("GET", "/v1/connections?l4_port=10")["count"] == connection_count,
-               f"{connection_count} connections are open")
-    enqueue_burst(sender, peer, slow_vm)
-    tenant.api.call("DELETE", "/v1/connections?l4_port=10")
-    if read_received_count(slow_vm) > BURST_PACKET_COUNT - 128:
-        pytest.skip("the VM received its backlog before the deletion ended")
-    slow_vm.run("nft", "flush chain ip vm services")
-    wait_until_counted(tenant, slow_vm)
+    # If the VM has received its backlog before the deletion ends, the next round has a slower VM.
+    for round_index in range(MAX_ROUND_COUNT):
+        for first_port in range(2000, 2000 + connection_count, 50):
+            sender.send_burst([build_udp(sender.address, slow_vm.address, first_port + index, 10)
+                               for index in range(50)])
+            assert_delivered(sender, peer, build_udp(sender.address, peer.address, 1000, 9))
+        wait_until(lambda: tenant.api.call("GET", "/v1/connections?l4_port=10")["count"] == connection_count,
+                   f"{connection_count} connections are open")
+        enqueue_burst(sender, peer, slow_vm)
+        packet_count = (round_index + 1) * BURST_PACKET_COUNT
+        tenant.api.call("DELETE", "/v1/connections?l4_port=10")
+        has_backlog = read_received_count(slow_vm) <= packet_count - 128
+        slow_vm.run("nft", "flush chain ip vm services")
+        wait_until_counted(tenant, slow_vm, packet_count)
+        if has_backlog:
+            break
+        slow_vm.run("nft", f"table ip vm {{ chain services {{ {'jump blocklist; ' * (200 << round_index)} }}; }}")
+    assert has_backlog, "no backlog outlasted a deletion"
     drop_count = fetch_drop_count(tenant)
     assert drop_count == 0, f"the switch dropped {drop_count} packets of a connection that was not deleted"
 

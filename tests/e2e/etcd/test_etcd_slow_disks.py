@@ -1,10 +1,9 @@
 """etcd loses its leader while the other members' syncs take longer than its election timeout."""
 
+import signal
 from collections.abc import Callable
 from contextlib import ExitStack
 from pathlib import Path
-
-import pytest
 
 from support.cluster import Cluster
 from support.control_plane import fetch_health, find_etcd_leader
@@ -54,8 +53,11 @@ def test_members_with_slow_disks_elect_a_leader(start_cluster: Callable[..., Clu
     # A member's child becomes its next process, whose disk must be as slow.
     with delay_syncs(cluster, first, includes_children=True), delay_syncs(cluster, second, includes_children=True):
         cluster.kill_nodes(leader)
-        if has_leader(cluster, first, second):
-            pytest.skip("the leader changed before the syncs were delayed, so no election is needed")
+        for name, follower in ((first, second), (second, first)):
+            if has_leader(cluster, name):  # The leader changed before the syncs were delayed.
+                cluster.signal_nodes(signal.SIGSTOP, follower)
+                wait_until(lambda: not has_leader(cluster, name), f"{name} steps down without a quorum")
+                cluster.resume_nodes(follower)
         wait_until(lambda: has_leader(cluster, first, second), "a member leads", timeout=90)
         cluster.admin.create_resource("network")
 

@@ -223,6 +223,8 @@ def test_restore_keeps_the_connections_of_unchanged_assignments(outside: Outside
     cluster.run_command("backup", tmp_path / "backup")
     tenant.api.delete_resource("floatingip", floating_ip["id"])
     assert "no public address is allocated" in cluster.run_command("restore", tmp_path / "backup").stdout
+    wait_until(lambda: "no public address is allocated" in cluster.run_command("status", check=False).stdout,
+               "status reports the quarantine")
     download.wait_for_more(5 << 20)
     download.finish_and_verify()
     assert tenant.api.get_resource("floatingip", floating_ip["id"])["status"] == "DOWN"

@@ -7,8 +7,9 @@ from pathlib import Path
 from support.cluster import Cluster
 from support.connection import Connection
 from support.etcd import replace_every_etcd_disk
+from support.known_issues import check_promise, known_issue
 from support.programs import BUILD_DIRECTORY
-from support.upgrade import wait_until_upgraded
+from support.upgrade import CLUSTER_VERSION, wait_until_upgraded
 from support.vm import Tenant
 
 
@@ -36,6 +37,23 @@ def test_a_cluster_with_a_zone_and_a_gateway_returns_to_0_3_0(start_cluster: Cal
     tenant = Tenant(cluster)
     group_id = tenant.create_open_security_group()
     Connection(tenant.create_vm(0, [group_id]), tenant.create_vm(1, [group_id])).open()
+
+
+@known_issue
+def test_a_recovery_keeps_the_cluster_version_while_every_switch_is_down(
+        start_cluster: Callable[..., Cluster], previous_build_directory: Path, tmp_path: Path) -> None:
+    cluster = start_cluster(1, build_directory=previous_build_directory)
+    cluster.run_command("backup", tmp_path / "backup")
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.run_command("node", "restart")
+    wait_until_upgraded(cluster)
+    cluster.kill_nodes("switch-0")
+    replace_every_etcd_disk(cluster)
+    cluster.restart_nodes(*cluster.get_node_names("relay"))
+    cluster.run_command("restore", tmp_path / "backup")
+    cluster.start_nodes(*cluster.get_node_names("controller"))
+    version = cluster.admin.call("GET", "/v1/upgrade")["cluster_version"]
+    check_promise(version == CLUSTER_VERSION, f"the cluster version is {version}")
 
 
 def test_a_recovery_keeps_the_cluster_version_while_a_host_is_down(

@@ -6,13 +6,15 @@ from pathlib import Path
 
 from support.cluster import Cluster
 from support.connection import Connection, open_replicated_connection
+from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.packets import SYN, build_fragments, build_icmp
 from support.programs import BUILD_DIRECTORY
 from support.traffic import Traffic
-from support.tunnel import capture_tunnel
+from support.tunnel import CapturedDatagram, capture_tunnel
 from support.upgrade import wait_until_upgraded
 from support.vm import Tenant, Vm, assert_delivered
+from support.waiting import wait_until
 
 DESTINATION_UNREACHABLE = 3
 EXTENDED_ECHO_REQUEST = 42
@@ -90,3 +92,24 @@ def test_a_cut_off_switch_keeps_its_connections_and_starts_to_encrypt(
             connection.wait_until_flowing()
         datagrams = capture.read_datagrams()
     assert datagrams and not any(datagram.has_previous_format for datagram in datagrams)
+
+
+@known_issue
+def test_a_switch_that_hears_nobody_sends_no_cleartext_after_the_upgrade(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster], previous_build_directory: Path) -> None:
+    cluster = start_cluster(2, build_directory=previous_build_directory)
+    connection = open_replicated_connection(Tenant(cluster), 1)
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.run_command("node", "restart", *cluster.get_node_names("etcd", "relay", "controller"), "switch-0")
+    connection.assert_flowing()
+    private_network.cut_links(cluster, cluster.get_node_names("relay") + ["switch-1"], ["switch-0"], one_way=True)
+    cluster.run_command("node", "restart", "switch-1")
+    cluster.run_command("upgrade", "finish")
+    wait_until_upgraded(cluster)
+    with capture_tunnel() as capture:
+        def capture_packets() -> list[CapturedDatagram]:
+            connection.client.send(connection.build_packet(True))
+            return [datagram for datagram in capture.read_datagrams() if datagram.has_packet]
+
+        datagrams = wait_until(capture_packets, "switch-0 sends a packet")
+    check_promise(not any(datagram.has_previous_format for datagram in datagrams), "the packet is not encrypted")

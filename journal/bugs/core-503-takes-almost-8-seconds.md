@@ -1,15 +1,13 @@
-# A 503 takes 7.7 s if etcd's majority fails while a write waits for the relays (open)
+# A 503 took almost 8 s
 
-**Found by** an independent tester (a model). Promise codes and line numbers are the tester's. No fix has been tried. The test is `core-503-takes-almost-8-seconds` in tests/open_bugs.
+**Found by** an independent tester (a model).
 
-**Class** B (only a delay). **Needs** two lost majorities.
+**Symptom.** A write waited for the relays, and etcd lost its majority 3.5 s later. The 503 came after 7.7 s instead of 5.
 
-**Promise** CP19: "With no commit in about 5 s a request gets 503".
+**Cause.** The router repeats a request for 4 s, and the sequencer gives each attempt its full 5 s.
 
-**Trigger** Kill two relays, send a write to each controller, and kill two etcd members 3.5 s later.
+**Fix.** From 5 s on, the router ends a repeated attempt with "may or may not take effect" once `head` has stood still for 1 s, or this controller has a problem.
 
-**Expected** 503 after about 5 s; `--control` (relays only) takes 4.7 s. **Got** 7.6 to 7.8 s.
+**Rejected.** A fixed limit of 5 s: a large write or a deletion of connections may take longer in a working cluster.
 
-**Cause** (from the code, not traced) src/control/controller/request_router.cc:127 uses the request's deadline only to stop further attempts. An attempt that begins just before it gets a new `kCommitTimeout` (src/control/sequencer/commit_waiters.cc:13).
-
-**Fix to try** Count the commit timeout from the request's arrival, or let the router answer "may take effect" at 5 s.
+**Test.** `ARepeatedAttemptEndsSoonAfterTheDeadlineOnlyIfTheLogHasStopped`.

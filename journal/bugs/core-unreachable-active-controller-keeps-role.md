@@ -1,17 +1,15 @@
-# An active controller that the standbys cannot reach keeps its role, and they commit no edit (open)
+# An active controller that no standby could reach kept its role
 
-**Found by** an independent tester (a model). Promise codes and line numbers are the tester's. No fix has been tried. The test is `core-unreachable-active-controller-keeps-role` in tests/open_bugs.
+**Found by** an independent tester (a model).
 
-**Class** B (no edits). **Needs** one partial partition: the active controller reaches etcd, but not the other controllers.
+**Symptom.** It still reached etcd. The standbys answered 503 for as long as the partition lasted.
 
-**Promise** CP7 (one controller is unreachable: "edits resume within 1 s"), API1 ("Any controller answers").
+**Cause.** A standby took over only if `head` stood still.
 
-**Trigger** Cut the active controller off from both standbys, and send writes to the standbys, as clients must if they cannot reach it either, or have one address.
+**Fix.** Heartbeats between controllers name those that the sender does not hear. A standby takes over if `head` has advanced for 500 ms while the link was silent, a majority of the controllers say the same, and it has just reached a majority of the relays.
 
-**Expected** 201 within 1 s, as with `--control`, which cuts it off from etcd too.
+**Rejected.** By argument: taking over on hearing a majority. With only one link cut, both of its ends hear a majority, and would replace each other twice a second. Without the relays' probe, a standby that cannot reach them would hand the role back, and leases could lapse meanwhile.
 
-**Got** Only 503, each after 4 s, for all 20 s. Clients that reach the active controller are not affected. CP33 and the fix of control-isolated-standby-healthy only report this state.
+**Limit.** A takeover must name the current head, so by the code it can lose repeatedly to a dense stream of writes from clients that do reach the active controller. A single cut-off standby still only reports that it is not ready.
 
-**Cause** src/control/sequencer/standby.cc, `FindTakeoverCause`: a standby takes over only if `head` stops advancing. `IsActiveControllerUnreachable` is no cause, so src/control/controller/request_router.cc:101 retries until its deadline.
-
-**Fix to try** Let a standby take over if the active controller is unreachable for 0.5 s and it hears a majority of the controllers (itself included). One isolated standby then cannot, so the role does not flap.
+**Tests.** `test_a_controller_that_no_standby_reaches_is_replaced_once` and `test_an_unreachable_controller_stays_unless_a_standby_would_do_better`.

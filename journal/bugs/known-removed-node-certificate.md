@@ -16,7 +16,7 @@ A field in `cluster.json`, which 0.4.0 could no longer read during an upgrade.
 **Two faults of the first fix,** found by testers (fix3-stale-removal-refuses-live-switch, also as fix4-return-revokes-running-host, and fix3-recovery-forgets-removed-nodes). The file outlived a return to 0.4.0, so the next `up` refused a live switch; a listed node's own certificate now decides its number, and is never refused.
 A disaster recovery dropped the list; a restore now stores the live one together with that of the same cluster's backup.
 
-**What remains.** etcd checks only the authority, so a stolen controller's or member's key still needs `rotate ca`; an unmodified one stops by itself. The list is stored only once the cluster version is 5,
+**What remains.** etcd [has its own list](etcd-accepts-removed-certificates.md). The list is stored only once the cluster version is 5,
 because an earlier leaf does not pass on the number. A name that 0.4.0 both removed and reused cannot be told apart. A relay that has just started knows no removal until it has the policy, and has none to give away until then.
 
 **Cost.** About 12 bytes of the cluster scope for each removal, and one search for each new link.

@@ -20,3 +20,7 @@ floor for the rest: a missing token from before the floor counts as revoked. The
 **Not changed.** A failback keeps the bindings of the ports that this cluster still has, and lists those that differ: a restore moves no VM.
 
 **Tests.** `test_an_import_keeps_a_token_that_nobody_revoked`, and the `Failback` and `Import` cases of `RestoredCatalogTest`.
+
+**Why the inference stays.** 0.3.0 stored only the epoch and time of a project's last revocation. "This token was revoked, by a clock that was behind" and "another one was revoked before this one was created" therefore leave rows that differ only in those times.
+Ignoring the clocks would delete every token that a 0.3.0 source creates after its standby's first revocation, because the standby's epochs are always higher. `ImportKeepsATokenOfAnEarlierReleaseThatIsNewerThanItsLastRevocation` shows that case, and
+`KnownIssueImportRevivesNoTokenThatAnEarlierReleaseRevokedByASlowClock` the other, which is expected to fail.

@@ -16,3 +16,6 @@ A switch never lowers its own version, and now reports it. The controller raises
 **Limit.** The restore runs before the controllers, so the version is lower for about a second. If every switch has lost its policy cache too, nothing records the raise.
 
 **Test.** `AConfiguredGatewayKeepsTheClusterVersionInARecovery` and `test_a_recovery_keeps_the_cluster_version_while_a_host_is_down`.
+
+**Why that stays open.** Once etcd and the relays are lost, only switches know of the raise. While none has reported, the restore and the controllers have the same inputs as in a cluster whose switches still run the backup's release, and there a raise would refuse every switch.
+A copy of the version in a controller's `state_dir` would cover the cases in which that disk survives; it was not tried. `test_a_recovery_keeps_the_cluster_version_while_every_switch_is_down` is expected to fail.

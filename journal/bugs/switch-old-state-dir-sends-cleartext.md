@@ -12,3 +12,7 @@ A wiped switch needs no record: before it has applied a relay's epoch it sends o
 **Cost.** None on the packet path. A switch that was down or cut off throughout a forced `upgrade finish` cannot know of it, and sends cleartext until a relay or a peer answers.
 
 **Test.** `OldPolicyTest.ACacheFromBeforeTheUpgradeDoesNotSelectCleartext`.
+
+**Why that stays open.** Take a switch that receives nothing, with an established one-way flow. In one run its peer runs 0.3.0 and the relays are down, so the flow must go on, which it can only in cleartext.
+In another the peer was upgraded and the version raised. The switch's state and inputs are the same, so it sends the same. Nor can `upgrade finish` wait for it: that command exists to skip silent hosts, and without it the raise does wait.
+`test_a_switch_that_hears_nobody_sends_no_cleartext_after_the_upgrade` is expected to fail.

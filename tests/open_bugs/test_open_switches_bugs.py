@@ -8,7 +8,5 @@ test_open_bug = make_test(
     ],
     timing_dependent_names=[
         "limits-many-ports-hold-forwarding-thread",
-        "core-503-takes-almost-8-seconds",
-        "core-unreachable-active-controller-keeps-role",
     ],
 )

@@ -727,7 +727,7 @@ TEST(RestoredCatalogTest, KnownIssueImportRevivesNoTokenThatAnEarlierReleaseRevo
   EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(cluster.IsValidToken(other.token)), "IsValidToken");
 }
 
-// The rows are those of the previous test, but the revoked token was another one.
+// Only the times tell this from the previous test.
 TEST(RestoredCatalogTest, ImportKeepsATokenOfAnEarlierReleaseThatIsNewerThanItsLastRevocation) {
   TestCluster cluster("own");
   TestCluster other("other");
@@ -846,7 +846,11 @@ TEST(RestoredCatalogTest, KeepsWhatNovaIsOwedAndWhatRemovedHostsHadCounted) {
   proto::Resource returning_port = cluster.GetPort();
   proto::Resource other_port;
   other_port.set_id(api::MakeTestId(77));
+  proto::Resource unbinding;
+  unbinding.set_id(returning_port.id());
+  unbinding.mutable_port()->add_previous_hosts(returning_port.port().host().number());
   const Rows rows = {{api::MakeKey(kDeletedInstancePort, uint64_t{77}), other_port.SerializeAsString()},
+                     {api::MakeKey(kDeletedInstancePort, uint64_t{78}), unbinding.SerializeAsString()},
                      {api::MakeKey(kEventDigest) + "host-0", "12345678"},
                      {api::MakeKey(kRemovedHostShare, returning_port.project().number(), uint64_t{0}), "share"}};
   for (const auto& [key, value] : rows) cluster.catalog.LoadRow(key, value);
@@ -913,6 +917,7 @@ TEST(RestoredCatalogTest, APortWhoseVifTypeChangesHasANewRevision) {
   TestCluster cluster("own");
   proto::Resource port = cluster.GetPort();
   port.mutable_port()->clear_has_link_in_policy();  // As release 0.3.0 wrote it.
+  port.set_updated_at(1);
   proto::LogRecord record;
   record.set_epoch(cluster.catalog.GetHeadEpoch() + 1);
   record.add_rows()->set_key(api::MakeKey(api::RowType::kResource, port.number()));
@@ -940,6 +945,37 @@ TEST_F(RestoredAssignmentsTest, KeepsTheSnatBlocksThatAPortHasGainedSinceTheBack
     cluster.Restore(backup);
     EXPECT_EQ(get_blocks(), blocks);
     EXPECT_EQ(CountAssignments(), assignment_count);
+  }
+}
+
+TEST_F(RestoredAssignmentsTest, ALiveSnatBlockOutlastsTheBackupsReleasedOnes) {
+  const auto set_port_count = [&](int count) {
+    cluster.Call(fmt::format(R"(PUT /v2.0/ports/$21 {{"port": {{"snat_port_count": {}}}}})", count));
+  };
+  const auto list_assignment_numbers = [&] {
+    std::set<uint64_t> numbers;
+    for (const auto& [number, assignment] : FleetState::FromCatalog(cluster.catalog).assignments)
+      numbers.insert(number);
+    return numbers;
+  };
+  // Without a quarantine, the new block has the range of a released one.
+  for (const auto& [saved_count, reuses_range] : {std::pair(2048, true), {2048, false}, {4096, false}}) {
+    SCOPED_TRACE(fmt::format("{} {}", saved_count, reuses_range));
+    set_port_count(saved_count);
+    const proto::Backup backup = cluster.CreateBackup();
+    set_port_count(1024);
+    if (reuses_range) cluster.catalog.EndQuarantines(api::ListQuarantines(cluster.catalog.GetRows()));
+    set_port_count(2048);
+    const std::set<uint64_t> live_numbers = list_assignment_numbers();
+    cluster.Restore(backup);
+    cluster.Call(R"(PUT /v2.0/ports/$21 {"port": {"name": "renamed"}})");
+    EXPECT_EQ(list_assignment_numbers(), live_numbers);
+    EXPECT_EQ(
+        boost::json::parse(cluster.Call("GET /v2.0/ports/$21").body).at("port").at("snat_blocks").as_array().size(),
+        saved_count / 1024);
+    cluster.catalog.EndQuarantines(api::ListQuarantines(cluster.catalog.GetRows()));
+    cluster.Call(R"(PUT /v2.0/ports/$21 {"port": {"name": ""}})");
+    EXPECT_THAT(list_assignment_numbers(), ::testing::IsSupersetOf(live_numbers));
   }
 }
 

@@ -2,6 +2,7 @@
 
 #include "cli/backup/catalog_rows.h"
 #include "control/api/store/former_hosts.h"
+#include "control/api/store/instance_ports.h"
 
 namespace epochwall::backup {
 namespace {
@@ -98,13 +99,14 @@ RestoredRecords::Rows RestoredRecords::MergeHostShares(const api::Catalog& catal
   return rows;
 }
 
-// Nova must not detach a port that returns.
+// Nova must not detach a port that returns. A port that was unbound stays so.
 RestoredRecords::Rows RestoredRecords::MergeDeletedPorts(bool has_complete_catalog, const api::Catalog& catalog) const {
   Rows rows = ListLiveRows(RowType::kDeletedInstancePort);
   if (!has_complete_catalog || backup_.cluster_id() != live_.cluster_id)
     rows.merge(ListSavedRows(RowType::kDeletedInstancePort));
   std::erase_if(rows, [&](const auto& row) {
-    return catalog.FindResource(MakeOperator(), Resource::kPort, api::ParseRow<Resource>(row.second).id()).has_value();
+    const auto record = api::ParseRow<Resource>(row.second);
+    return !api::IsUnbindingRecord(record) && catalog.FindResource(MakeOperator(), Resource::kPort, record.id());
   });
   return rows;
 }

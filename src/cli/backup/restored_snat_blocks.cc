@@ -34,11 +34,11 @@ class BlockMerger {
       for (const Block& block : port.snat_blocks()) {
         if (IsLive(block.assignment(), resource)) continued_blocks[block.assignment().private_address()] = block;
       }
-      const int saved_count = port.snat_blocks_size();
+      const std::string saved_port = port.SerializeAsString();
       bool keeps_all_blocks = true;
       for (const auto& [address, block] : continued_blocks) keeps_all_blocks &= TryAddLiveBlocks(block, port);
       if (!keeps_all_blocks) reduced_ids.push_back(resource.id());
-      if (port.snat_blocks_size() == saved_count) continue;
+      if (port.SerializeAsString() == saved_port) continue;
       resource.set_revision_number(api::GetFirstRevision(GetGeneration(epoch)));
       catalog.LoadRow(api::MakeKey(api::RowType::kResource, resource.number()), resource.SerializeAsString());
     }
@@ -66,26 +66,48 @@ class BlockMerger {
         live_blocks_.at({continued.assignment().network(), continued.assignment().private_address()});
     proto::PortResource merged = port;
     uint32_t active_count = 0;
+    bool has_added_block = false;
     for (const Assignment& live : live_blocks) {
       active_count += live.is_draining() ? 0 : 1;
       auto& blocks = *merged.mutable_snat_blocks();
       const auto saved =
           std::ranges::find(blocks, GetRange(live), [](const Block& block) { return GetRange(block.assignment()); });
-      if (saved != blocks.end()) {
+      if (saved != blocks.end() && saved->assignment().number() == live.number()) {
         saved->mutable_assignment()->set_is_draining(live.is_draining());
         continue;
       }
       const auto router = routers_.find(live.public_address());
-      if (router == routers_.end() || router->second != continued.router() || saved_ranges_.contains(GetRange(live)))
+      const bool reuses_own_range =
+          saved != blocks.end() && saved->assignment().private_address() == live.private_address();
+      if (router == routers_.end() || router->second != continued.router() ||
+          (!reuses_own_range && saved_ranges_.contains(GetRange(live)))) {
         return false;
-      Block& block = *merged.add_snat_blocks() = continued;
+      }
+      Block& block = reuses_own_range ? *saved : *merged.add_snat_blocks();
+      block = continued;
       *block.mutable_assignment() = live;
       block.mutable_assignment()->set_is_suspended(continued.assignment().is_suspended());
+      has_added_block = true;
     }
-    if (merged.snat_blocks_size() == port.snat_blocks_size()) return true;
+    if (!has_added_block) return true;
     merged.set_extra_snat_block_count(std::max(port.extra_snat_block_count() + 1, active_count) - 1);
+    RemoveReleasedBlocks(continued, merged.extra_snat_block_count() + 1 - active_count, merged);
     port = std::move(merged);
     return true;
+  }
+
+  // Keeps `kept_count` of those for the private address of `continued`. The port's next update would otherwise
+  // release its last blocks, which are the live ones.
+  void RemoveReleasedBlocks(const Block& continued, uint32_t kept_count, proto::PortResource& port) const {
+    auto& blocks = *port.mutable_snat_blocks();
+    uint32_t released_count = 0;
+    const auto is_excess = [&](const Block& block) {
+      const Assignment& assignment = block.assignment();
+      return assignment.private_address() == continued.assignment().private_address() &&
+             !fleet_.assignments.contains(assignment.number()) &&
+             (assignment.is_draining() || ++released_count > kept_count);
+    };
+    blocks.erase(std::remove_if(blocks.begin(), blocks.end(), is_excess), blocks.end());
   }
 
   const FleetState& fleet_;

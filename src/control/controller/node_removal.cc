@@ -93,7 +93,7 @@ void NodeRemoval::Serve(const HttpRequest& request, HttpServer::Responder respon
 
 template <typename Request, typename Response, typename Callback>
 void NodeRemoval::CallMember(const SharedRemoval& removal, etcd::Method<Request, Response> method,
-                             const Request& request, Callback next) {
+                             const Request& request, const Callback& next) {
   store_.client().Call(removal->member_index, method, request, kCallTimeout,
                        [removal, next](const etcd::CallStatus& status, const Response& response) {
                          status.IsOk() ? next(response) : removal->respond(MakeUnavailableResponse(status.error));

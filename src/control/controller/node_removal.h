@@ -36,7 +36,7 @@ class NodeRemoval {
   // Calls the removal's member and then `next` with the response, or answers 503.
   template <typename Request, typename Response, typename Callback>
   void CallMember(const SharedRemoval& removal, etcd::Method<Request, Response> method, const Request& request,
-                  Callback next);
+                  const Callback& next);
   void FetchState(const SharedRemoval& removal);
   // Returns why the cluster cannot do without the node, or an empty string.
   std::string DescribeObstacle(const Removal& removal) const;

@@ -1,11 +1,15 @@
-# One project's large write delays every project's floating IPs (open)
+# One project's large write delayed every project's floating IPs
 
-**Found by** an independent tester (a model). The test is `api-large-write-locks-external-network` in tests/open_bugs.
+**Found by** an independent tester (a model).
 
-**How it shows.** A project repeats a dry run of one floating IP and 4,900 ports. Another project's floating IPs, and the operator's edits of a shared address group, take 85 to 128 ms instead of 6.
+**Symptom.** A project repeated a dry run of one floating IP and 4,900 ports. Another project's floating IPs, and the operator's edits of a shared address group, took 85 to 128 ms instead of 6.
 
-**Cause.** A write that reads an external network takes the exclusive lock of that network's project, usually `operator`, until it ends (`RowStore::LockForRead`).
+**Cause.** A write that read an external network or a subnet pool took the exclusive lock of its project, usually `operator`.
 
-**Design, not built.** A lock for each external network would free the shared groups, if every write of its subnets and quarantines took that lock too.
-It would not free other projects' floating IPs. Background writes, dry runs too, change rows in place and hide them from others, so two of them would choose the same free address.
-That needs a lock for each address, and an allocation that skips the locked ones.
+**Fix.** Such reads share `kAddressPoolLock`, which only a change of an external network, its subnets or a pool takes exclusively. Each address, block and prefix has a lock of its own, which its allocation and its release take.
+The index of allocations shows uncommitted changes, so an allocation skips the allocated and the locked addresses, and checks its choice again under the lock. It takes the exclusive lock before it reports that none is left,
+because a dry run may hold the last one. The script's medians are now 4 ms for all three writes.
+
+**Changed check.** `BackgroundAllocationExcludesAnotherProjects` required the wait itself. It now requires that the two projects get different addresses.
+
+**Test.** `PublicAddressJobTest`. Two of its five tests guard what the former lock ensured, and passed before.

@@ -13,6 +13,7 @@
 #include "control/api/request/call.h"
 #include "control/api/store/caller.h"
 #include "control/api/store/resource_ids.h"
+#include "control/openstack/session.h"
 
 namespace epochwall::client {
 namespace {
@@ -67,6 +68,7 @@ std::string GenerateUuid() { return to_string(boost::uuids::random_generator()()
 
 ApiClient::ApiClient(ConnectionOptions options, Credentials credentials) : options_(std::move(options)) {
   token_ = std::move(credentials.token);
+  session_ = std::move(credentials.session);
   endpoints_ = std::move(credentials.endpoints);
   proto::TlsFiles files;
   files.set_ca_file(credentials.ca_file);
@@ -84,6 +86,17 @@ HttpRequest ApiClient::MakeRequest(const std::string& method, const std::string&
   return {method, target, {{"X-Auth-Token", token_}}};
 }
 
+bool ApiClient::RenewToken(bool is_refused) {
+  if (session_ == nullptr) return false;
+  try {
+    if (const auto login = session_->GetLogin(); is_refused && login->token == token_) session_->DiscardLogin(login);
+    const std::string token = session_->GetLogin()->token;
+    return std::exchange(token_, token) != token;
+  } catch (const openstack::ServiceError&) {
+    return false;  // token_ may outlast Keystone's outage.
+  }
+}
+
 WriteResult ApiClient::Send(const std::string& method, const std::string& target, const json::value& body,
                             HttpHeaders headers) {
   HttpRequest request = MakeRequest(method, target);
@@ -93,7 +106,7 @@ WriteResult ApiClient::Send(const std::string& method, const std::string& target
     request.headers["Content-Type"] = "application/json";
     request.body = json::serialize(body);
   }
-  const HttpResponse response = SendWithFailover(request);
+  const HttpResponse response = SendWithFailover(std::move(request));
   if (response.status >= 300) throw RefusedRequest(response.status, DescribeFailure(response));
   WriteResult result{.body = response.body.empty() ? json::value() : json::parse(response.body)};
   const auto header = response.headers.find("x-epochwall-epoch");
@@ -107,14 +120,18 @@ json::value ApiClient::GetOnce(size_t endpoint_index, const std::string& target)
   return json::parse(response.body);
 }
 
-HttpResponse ApiClient::SendWithFailover(const HttpRequest& request) {
+HttpResponse ApiClient::SendWithFailover(HttpRequest request) {
   const Instant deadline = BootClock::now() + FromSeconds(options_.timeout_seconds);
   std::string failure;
   size_t unknown_outcome_count = 0;
+  bool has_replaced_token = false;
   for (size_t attempt = 1;; ++attempt) {
+    RenewToken(/*is_refused=*/false);
+    request.headers["X-Auth-Token"] = token_;
     const Duration timeout = std::max<Duration>(deadline - BootClock::now(), kProbeTimeout);
     HttpResponse response = SendHedged(request, timeout, unknown_outcome_count);
     if (api::NeedsNewRequest(response)) throw InterruptedRequest(DescribeFailure(response));
+    if (response.status == 401 && !std::exchange(has_replaced_token, true) && RenewToken(/*is_refused=*/true)) continue;
     if (!IsRetryable(response.status)) {
       // A 403 is not stored under the key, and the user's roles may have changed since the earlier attempt.
       if (request.method != "GET" && unknown_outcome_count > 0 && response.status >= 300 &&

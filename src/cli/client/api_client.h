@@ -71,7 +71,10 @@ class ApiClient {
   json::value GetOnce(size_t endpoint_index, const std::string& target);
   // Asks every controller at once, without retries. The responses are in the order of endpoints().
   std::vector<HttpResponse> GetFromEach(const std::string& target, Duration timeout);
-  void UseToken(std::string token) { token_ = std::move(token); }
+  void UseToken(std::string token) {
+    token_ = std::move(token);
+    session_.reset();
+  }
   void UseProject(const std::string& id) { options_.project = project_id_ = id; }
   const std::vector<Endpoint>& endpoints() const { return endpoints_; }
 
@@ -91,7 +94,9 @@ class ApiClient {
 
  private:
   HttpRequest MakeRequest(const std::string& method, const std::string& target) const;
-  HttpResponse SendWithFailover(const HttpRequest& request);
+  // Logs in again if token_ is old, or `is_refused`. Returns whether that has changed it.
+  bool RenewToken(bool is_refused);
+  HttpResponse SendWithFailover(HttpRequest request);
   HttpResponse SendHedged(const HttpRequest& request, Duration timeout, size_t& unknown_outcome_count);
   // Sends to the controller with `index`, and updates min_response_time_.
   HttpClient::ProgressReader SendTimed(size_t index, const HttpRequest& request, Duration timeout,
@@ -100,6 +105,7 @@ class ApiClient {
 
   ConnectionOptions options_;
   std::string token_;
+  std::shared_ptr<openstack::Session> session_;  // Null without a login at Keystone.
   std::string project_id_;
   std::vector<Endpoint> endpoints_;
   EventLoop loop_;

@@ -12,15 +12,29 @@ namespace {
 constexpr size_t kMaxPrintedAddressCount = 10;
 constexpr std::string_view kMetadataFields[] = {"epoch", "revision_number", "updated_at"};
 
+// Of a floating IP, a subnet or a port, such as a router's interface. Empty for other resources.
+std::string DescribeAddresses(const json::value& resource) {
+  if (!resource.is_object()) return {};
+  std::vector<std::string> addresses;
+  for (const char* const field : {"floating_ip_address", "cidr"}) {
+    if (std::string address = GetText(resource, field); !address.empty()) addresses.push_back(std::move(address));
+  }
+  if (const json::value* const fixed_ips = resource.get_object().if_contains("fixed_ips")) {
+    for (const json::value& fixed_ip : fixed_ips->as_array()) addresses.push_back(GetText(fixed_ip, "ip_address"));
+  }
+  return addresses.empty() ? "" : fmt::format(" ({})", fmt::join(addresses, ", "));
+}
+
 std::string DescribeSubject(const json::value& change, const GroupNames& names) {
   const std::string type = GetText(change, "type");
+  const json::value& resource = change.at(change.at("after").is_null() ? "before" : "after");
   if (type == kRules.singular) {
-    const json::value& rule = change.at(change.at("after").is_null() ? "before" : "after");
-    return fmt::format("rule in {}: {}", GetGroupName(names, GetText(rule, "security_group_id")),
-                       DescribeRule(ParseNeutronRule(rule), names));
+    return fmt::format("rule in {}: {}", GetGroupName(names, GetText(resource, "security_group_id")),
+                       DescribeRule(ParseNeutronRule(resource), names));
   }
-  const std::string name = GetText(change, "name");
-  return fmt::format("{} {}", absl::StrReplaceAll(type, {{"_", " "}}), name.empty() ? GetText(change, "id") : name);
+  std::string name = GetText(change, "name");
+  if (name.empty()) name = GetText(change, "id") + DescribeAddresses(resource);
+  return fmt::format("{} {}", absl::StrReplaceAll(type, {{"_", " "}}), name);
 }
 
 std::string FormatValue(const json::value& value, std::string_view field, const GroupNames& names) {

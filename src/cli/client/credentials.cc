@@ -83,7 +83,8 @@ Credentials LogInToKeystone(const proto::KeystoneCredentials& keystone) {
   if (credentials.ca_file.empty())
     throw CommandError(ExitCode::kUsage, "cacert or OS_CACERT must name a file that includes the cluster's ca.pem");
   try {
-    const auto login = openstack::Session(keystone).GetLogin();
+    credentials.session = std::make_shared<openstack::Session>(keystone);
+    const auto login = credentials.session->GetLogin();
     credentials.token = login->token;
     const std::string urls = getenv("OS_ENDPOINT") ? GetEnvironment("OS_ENDPOINT") : login->GetEndpoint("network");
     for (const absl::string_view url : absl::StrSplit(urls, ','))

@@ -1,6 +1,7 @@
 // Selects the cluster and the token, from the options, the environment and the cluster directory.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -10,6 +11,10 @@
 
 namespace CLI {  // NOLINT(readability-identifier-naming)
 class App;
+}
+
+namespace epochwall::openstack {
+class Session;
 }
 
 namespace epochwall::client {
@@ -27,7 +32,8 @@ struct Credentials {
   std::vector<Endpoint> endpoints;
   std::string ca_file;
   std::string token;
-  std::string identity_file;  // A client certificate and its key, in place of `token`.
+  std::string identity_file;                    // A client certificate and its key, in place of `token`.
+  std::shared_ptr<openstack::Session> session;  // Renews `token`, if that is from a login at Keystone.
 };
 
 // These throw CommandError with ExitCode::kUsage.

@@ -45,7 +45,7 @@ std::string DescribeRules(const json::value& verdict, std::string_view label) {
   std::string text;
   for (const char* const direction : {"egress", "ingress"}) {
     if (const std::string id = GetText(verdict, fmt::format("{}_rule_id", direction)); !id.empty())
-      text += fmt::format("  {}{} rule {}", label, direction, id.substr(0, kShortIdLength));
+      text += fmt::format("  {}{} rule {}", label, direction, id);
   }
   return text;
 }
@@ -64,7 +64,7 @@ void PrintFlow(const json::value& flow) {
     details += DescribeRules(flow.at("verdict"), "");
   } else if (reason.ends_with("_deny_rule")) {
     const char* const field = reason.starts_with("egress") ? "egress_rule_id" : "ingress_rule_id";
-    details += " " + GetText(flow.at("verdict"), field).substr(0, kShortIdLength);
+    details += " " + GetText(flow.at("verdict"), field);
   } else if (event == "cut") {
     details += DescribeRules(flow.at("admission"), "had ");
   }

@@ -8,6 +8,8 @@
 namespace epochwall::client {
 namespace {
 
+constexpr size_t kShortIdLength = 8;
+
 std::string DescribeEnd(const json::value& end) {
   std::string text = GetText(end, "address");
   if (const std::string l4_port = GetText(end, "l4_port"); !l4_port.empty() && l4_port != "0") {
@@ -39,8 +41,8 @@ std::string DescribeProtocol(const json::value& flow) {
 
 std::string DescribeFlow(const json::value& flow) {
   const std::string protocol = DescribeProtocol(flow);
-  return fmt::format("{} {} -> {}", protocol.empty() ? "?" : protocol, DescribeEnd(flow.at("source")),
-                     DescribeEnd(flow.at("destination")));
+  return fmt::format("{} {} -> {}", protocol.empty() ? "?" : protocol, DescribeTranslatedEnd(flow, flow.at("source")),
+                     DescribeTranslatedEnd(flow, flow.at("destination")));
 }
 
 void PrintConnections(const json::array& connections) {
@@ -52,8 +54,8 @@ void PrintConnections(const json::array& connections) {
     table.AddRow({DescribeProtocol(connection), DescribeTranslatedEnd(connection, connection.at("source")),
                   DescribeTranslatedEnd(connection, connection.at("destination")),
                   is_blocked ? "blocked" : GetText(connection, "state"), GetText(connection, "idle_seconds") + "s",
-                  GetText(admission, "epoch"), GetText(admission, "egress_rule_id").substr(0, kShortIdLength),
-                  GetText(admission, "ingress_rule_id").substr(0, kShortIdLength), GetText(connection, "host_id")});
+                  GetText(admission, "epoch"), GetText(admission, "egress_rule_id"),
+                  GetText(admission, "ingress_rule_id"), GetText(connection, "host_id")});
   }
   table.Print();
 }

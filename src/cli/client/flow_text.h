@@ -6,9 +6,6 @@
 
 namespace epochwall::client {
 
-// Enough to find an ID in the output of `rule list`. JSON has whole IDs.
-inline constexpr size_t kShortIdLength = 8;
-
 // Such as "tcp 10.0.0.5:40112 (web-1) -> 10.0.0.9:5432 (db-1)".
 std::string DescribeFlow(const boost::json::value& flow);
 void PrintConnections(const boost::json::array& connections);

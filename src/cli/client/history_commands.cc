@@ -6,6 +6,7 @@
 #include "cli/client/commands.h"
 #include "cli/client/execution.h"
 #include "cli/client/output.h"
+#include "control/api/store/resource_ids.h"
 
 namespace epochwall::client {
 namespace {
@@ -25,8 +26,34 @@ void PrintNamedChanges(ApiClient& client, const json::array& changes) {
   PrintChanges(changes, names);
 }
 
+// A host's or a project's ID is no UUID, and that of a deleted one is only in the history.
+std::string ResolveResource(ApiClient& client, const std::string& name_or_id) {
+  const auto is_in_history = [&] {
+    const Parameters parameters = client.AddProject({{"resource_id", name_or_id}, {"limit", "1"}});
+    return !client.Get(MakeTarget("/v1/history", parameters)).at("history").as_array().empty();
+  };
+  if (api::IsUuid(name_or_id) || is_in_history()) return name_or_id;
+  std::vector<std::string> ids;
+  for (const Collection& collection :
+       {kPorts, kSecurityGroups, kAddressGroups, kRouters, Collection{"/v2.0/networks", "network", "networks"},
+        Collection{"/v2.0/subnets", "subnet", "subnets"}}) {
+    const Parameters filters = {{"name", name_or_id}, {"project_id", client.GetProjectId()}, {"fields", "id"}};
+    for (const json::value& match : client.ListUnfiltered(collection, filters)) ids.push_back(GetText(match, "id"));
+  }
+  if (ids.size() == 1) return ids.front();
+  throw CommandError(ExitCode::kFailure,
+                     ids.empty()
+                         ? fmt::format("no resource of the project is named '{}', and its history has no such ID",
+                                       EscapeText(name_or_id))
+                         : fmt::format("{} resources are named '{}'; use an ID", ids.size(), EscapeText(name_or_id)));
+}
+
 void ShowHistory(ApiClient& client, const QueryOptions& options) {
-  const json::value body = client.Get(MakeTarget("/v1/history", client.AddProject(options.parameters)));
+  Parameters parameters = options.parameters;
+  for (auto& [name, value] : parameters) {
+    if (name == "resource_id") value = ResolveResource(client, value);
+  }
+  const json::value body = client.Get(MakeTarget("/v1/history", client.AddProject(parameters)));
   if (options.prints_json) return PrintJson(body);
   const json::array& entries = body.at("history").as_array();
   GroupNames names = ProjectPolicy::FetchNames(client);
@@ -75,7 +102,7 @@ void RegisterHistoryCommands(CLI::App& app) {
   Command history(app, "history", "Show who changed what at which epoch, newest first", ShowHistory);
   history.AddParameter("--since", kParameters, "since", "Only epochs after this one")->type_name("EPOCH");
   history.AddParameter("--before", kParameters, "before", "Only epochs before this one")->type_name("EPOCH");
-  history.AddParameter("--resource", kParameters, "resource_id", "Only changes of this resource")->type_name("ID");
+  history.AddParameter("--resource", kParameters, "resource_id", "Only changes of this resource")->type_name("NAME|ID");
   history.AddParameter("--limit", kParameters, "limit", "Epochs to show")
       ->type_name("COUNT")
       ->default_val("20")

@@ -24,6 +24,15 @@ struct InspectionOptions : CommandOptions {
   bool deletes_all = false;
 };
 
+// Two reasons each have several causes, which a switch cannot tell apart.
+std::string DescribeVerdictReason(const std::string& reason) {
+  if (reason == "port_missing")
+    return reason + " (no bound port has the destination, and the source has no active public address for it)";
+  if (reason == "no_router")
+    return reason + " (no enabled router joins the two addresses, or the port has no floating IP or routed address)";
+  return reason;
+}
+
 void PrintHostTrace(const json::value& host, const json::object& rules, const GroupNames& names) {
   const bool is_source = host.at("is_source").as_bool();
   const char* const role = !is_source                            ? "destination"
@@ -35,7 +44,7 @@ void PrintHostTrace(const json::value& host, const json::object& rules, const Gr
   fmt::print("{} ({}), epoch {}: {}\n", EscapeText(GetText(host, "host_id")), role, GetText(host, "applied_epoch"),
              drop_reason.empty() ? outcome : "dropped, " + drop_reason);
   const json::value& verdict = host.at("verdict");
-  fmt::print("  as a new connection: {}\n", GetText(verdict, "reason"));
+  fmt::print("  as a new connection: {}\n", DescribeVerdictReason(GetText(verdict, "reason")));
   for (const char* const direction : {"egress", "ingress"}) {
     const std::string id = GetText(verdict, fmt::format("{}_rule_id", direction));
     if (id.empty()) continue;

@@ -6,6 +6,7 @@
 #include "absl/strings/str_replace.h"
 #include "cli/client/neutron_comparison.h"
 #include "cli/client/neutron_quotas.h"
+#include "cli/client/neutron_snat_addresses.h"
 
 namespace epochwall::client {
 namespace {
@@ -23,7 +24,7 @@ struct Kind {
 struct QosBinding {
   std::string kind;  // "network" or "port".
   std::string id;
-  std::string policy_id;
+  std::string policy_id;  // Empty if it has none.
   bool is_interface = false;
 };
 
@@ -63,12 +64,6 @@ bool IsSet(const json::value& resource, std::string_view field) {
   return value != nullptr && !value->is_null() && *value != false && *value != "" && *value != json::array();
 }
 
-// Of a centralized, a distributed or a highly available router.
-bool IsRouterInterface(const json::value& resource) {
-  const std::string owner = GetText(resource, "device_owner");
-  return owner.starts_with("network:router_interface") || owner == "network:ha_router_replicated_interface";
-}
-
 // Returns why a copy of `resource` would not behave like it, or an empty string.
 std::string FindObstacle(const json::value& resource) {
   if (GetText(resource, "project_id").empty()) return "it has no project";
@@ -96,8 +91,8 @@ json::object MakeUpdate(const std::string& path, const std::string& singular, js
 
 class Converter {
  public:
-  Converter(const CollectionReader& read_source, const NeutronDestination& destination)
-      : read_source_(read_source), destination_(destination) {}
+  Converter(const NeutronSource& source, const NeutronDestination& destination)
+      : read_source_(source.read), destination_(destination), snat_address_chooser_(source, destination) {}
 
   NeutronConversion Convert() && {
     FindEditedDefaultGroups();
@@ -155,9 +150,8 @@ class Converter {
       const std::string subject = fmt::format("{} {}", kind.singular, id);
       const bool is_interface = IsRouterInterface(resource);
       unmatched_copies.erase(id);
-      if (IsSet(resource, "qos_policy_id") && (kind.singular == "network" || kind.singular == "port")) {
+      if (kind.singular == "network" || kind.singular == "port")
         qos_bindings_.push_back({kind.singular, id, GetText(resource, "qos_policy_id"), is_interface});
-      }
       // The operator creates external networks. The ports of Neutron's gateways and DHCP servers have no counterpart.
       if (external_networks_.contains(kind.singular == "subnet" ? GetText(resource, "network_id") : id) ||
           (!is_interface && GetText(resource, "device_owner").starts_with("network:")))
@@ -181,6 +175,9 @@ class Converter {
       usage_.AddResource(kind.singular, *copy);
       if (const std::string group_id = GetText(*copy, "security_group_id"); source_groups_.contains(group_id))
         result_.omissions.push_back(fmt::format("security_group {} keeps rule {}: Neutron lacks it", group_id, id));
+      if (const std::string router_id = GetText(*copy, "device_id");
+          IsRouterInterface(*copy) && routes_.contains(router_id))
+        result_.omissions.push_back(fmt::format("router {} keeps interface {}: Neutron lacks it", router_id, id));
     }
   }
 
@@ -215,12 +212,23 @@ class Converter {
                            {"path", fmt::format("/v2.0/{}?fields=id", path)},
                            {"body", json::object{{kind.singular, ConvertFields(kind, resource, subject)}}}},
                           takes_address ? ImportPhase::kPublicAddresses : ImportPhase::kResources});
+    // As in Neutron, a create cannot decline the project's default policy.
+    if (kind.singular == "network" && !IsSet(resource, "qos_policy_id") && HasDefaultQosPolicy(project)) {
+      operations.push_back({"the empty qos_policy_id of " + subject,
+                            MakeUpdate("networks/" + id, "network", {{"qos_policy_id", nullptr}})});
+    }
     // A create takes an empty list for the default pool.
     if (GetField(resource, "allocation_pools") == json::array()) {
       operations.push_back({"the empty allocation_pools of " + subject,
                             MakeUpdate("subnets/" + id, "subnet", {{"allocation_pools", json::array()}})});
     }
     return true;
+  }
+
+  bool HasDefaultQosPolicy(const std::string& project) const {
+    return std::ranges::any_of(destination_.read("qos/policies", "policies"), [&](const json::value& policy) {
+      return IsSet(policy, "is_default") && GetText(policy, "project_id") == project;
+    });
   }
 
   // Null if the destination lacks the resource.
@@ -245,6 +253,9 @@ class Converter {
       const json::value& copy = GetCopiedField(GetText(resource, "id"), field);
       if (is_compared && !IsEquivalent(value, copy)) NoteDifference(subject, field, value, copy);
     }
+    if (const json::value& host_id = GetCopiedField(GetText(resource, "id"), "binding:host_id");
+        !IsSet(resource, "binding:host_id") && !IsEquivalent(nullptr, host_id))
+      NoteDifference(subject, "binding:host_id", json::string(), host_id);
   }
 
   // The import deletes nothing, so an item that only the copy has is an omission.
@@ -312,8 +323,8 @@ class Converter {
     if (copy.is_object() && (GetText(copy, "network_id") != GetText(gateway, "network_id") || has_copied_snat)) {
       if (GetText(copy, "network_id") != GetText(gateway, "network_id") || !has_snat ||
           !CompareLists(addresses, copy.at("external_fixed_ips")).missing_items.empty())
-        NoteDifference("router " + id, "external_gateway_info", gateway, copy);
-      return;
+        return NoteDifference("router " + id, "external_gateway_info", gateway, copy);
+      return AddFurtherSnatAddresses(router);
     }
     if (!gateway.is_object()) return;
     json::object fields{{"network_id", gateway.at("network_id")}, {"enable_snat", false}};
@@ -326,9 +337,32 @@ class Converter {
     if (!has_snat) return;
     // A router that exists may have ports, for which it would take further addresses.
     const bool takes_only_own_addresses = !addresses.empty() && !copies_.contains(id);
+    if (!addresses.empty()) CompleteSnatAddresses(router, addresses);
     fields["enable_snat"] = true;
     fields["external_fixed_ips"] = std::move(addresses);
     add_operation("SNAT", takes_only_own_addresses ? ImportPhase::kPublicAddresses : ImportPhase::kResources);
+  }
+
+  void CompleteSnatAddresses(const json::value& router, json::array& addresses) {
+    if (snat_address_chooser_.TryComplete(router, addresses)) return;
+    result_.omissions.push_back(
+        fmt::format("router {} may take other projects' addresses: it needs over {}; import it without --project",
+                    GetText(router, "id"), addresses.size()));
+  }
+
+  // For a router whose copy has SNAT already.
+  void AddFurtherSnatAddresses(const json::value& router) {
+    const std::string id = GetText(router, "id");
+    json::object gateway = GetCopiedField(id, "external_gateway_info").as_object();
+    json::array& addresses = gateway.at("external_fixed_ips").as_array();
+    if (const json::value& added = GetCopiedField(id, "additional_snat_addresses"); added.is_array())
+      addresses.insert(addresses.end(), added.get_array().begin(), added.get_array().end());
+    const size_t old_count = addresses.size();
+    CompleteSnatAddresses(router, addresses);
+    if (addresses.size() == old_count) return;
+    result_.operations[projects_.at(id)].push_back(
+        {"the further SNAT addresses of router " + id,
+         MakeUpdate("routers/" + id, "router", {{"external_gateway_info", gateway}}), ImportPhase::kPublicAddresses});
   }
 
   void AddRouterAction(const std::string& router_id, std::string_view action, json::object body, std::string subject) {
@@ -379,6 +413,12 @@ class Converter {
                    fmt::format("{}/{}/{}s", path, id, singular),
                    {singular, {"direction", "max_kbps", "max_burst_kbps", "max_kpps", "max_burst_kpps"}}, rule);
       }
+      if (!copies_.contains(id)) continue;
+      for (const json::value& rule : GetCopiedField(id, "rules").as_array()) {
+        const auto is_original = [&](const json::value& each) { return each.at("id") == rule.at("id"); };
+        if (std::ranges::none_of(policy.at("rules").as_array(), is_original))
+          result_.omissions.push_back(fmt::format("{} keeps rule {}: Neutron lacks it", subject, GetText(rule, "id")));
+      }
     }
   }
 
@@ -390,6 +430,7 @@ class Converter {
           NoteDifference(fmt::format("{} {}", kind, id), "qos_policy_id", json::string(policy_id), copy);
         continue;
       }
+      if (policy_id.empty()) continue;
       const auto policy = projects_.find(policy_id);
       if (policy == projects_.end() || is_interface || external_networks_.contains(id)) {
         result_.omissions.push_back(
@@ -483,19 +524,20 @@ class Converter {
   const NeutronDestination& destination_;
   absl::flat_hash_map<std::string, std::string> projects_;  // Of each resource that the destination has or gets, by ID.
   absl::flat_hash_map<std::string, const json::value*> copies_;  // The destination's resources, by ID.
-  std::map<std::string, json::array> routes_;                    // The missing ones, by router ID.
+  std::map<std::string, json::array> routes_;                    // The missing ones, for each imported router's ID.
   std::set<std::string> external_networks_;                      // The destination's.
   std::set<std::string> source_groups_;
   std::map<std::string, std::string> group_edits_;  // The first rule or log that a project has added, by group ID.
   std::vector<QosBinding> qos_bindings_;            // The source's.
+  SnatAddressChooser snat_address_chooser_;
   ImportedUsage usage_;
   NeutronConversion result_;
 };
 
 }  // namespace
 
-NeutronConversion ConvertNeutronResources(const CollectionReader& read_source, const NeutronDestination& destination) {
-  return Converter(read_source, destination).Convert();
+NeutronConversion ConvertNeutronResources(const NeutronSource& source, const NeutronDestination& destination) {
+  return Converter(source, destination).Convert();
 }
 
 }  // namespace epochwall::client

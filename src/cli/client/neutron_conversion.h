@@ -34,6 +34,12 @@ struct NeutronConversion {
 // the same, during a conversion.
 using CollectionReader = std::function<const json::array&(const std::string& path, const std::string& plural)>;
 
+struct NeutronSource {
+  CollectionReader read;
+  // Those of every project. Only set if `read` is limited to one.
+  std::function<json::array(const std::string& network_id)> list_network_ports;
+};
+
 struct NeutronDestination {
   CollectionReader read;
   std::set<std::string> host_ids;
@@ -42,6 +48,6 @@ struct NeutronDestination {
 
 // Compares the two clouds. The result has an operation for what the destination lacks, and an omission for each other
 // difference.
-NeutronConversion ConvertNeutronResources(const CollectionReader& read_source, const NeutronDestination& destination);
+NeutronConversion ConvertNeutronResources(const NeutronSource& source, const NeutronDestination& destination);
 
 }  // namespace epochwall::client

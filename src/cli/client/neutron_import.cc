@@ -24,10 +24,10 @@ struct ImportOptions : CommandOptions {
 
 // Uses only the marker of a `next` link, whose host may be one behind a proxy.
 json::array ReadSourceCollection(openstack::Session& session, const std::string& project_id, const std::string& path,
-                                 const std::string& plural) {
+                                 const std::string& plural, const Parameters& filters = {}) {
   json::array resources;
   for (bool has_next_page = true; has_next_page;) {
-    Parameters parameters;
+    Parameters parameters = filters;
     if (plural != "quotas") parameters.emplace_back("limit", "500");
     if (plural != "quotas" && !project_id.empty()) parameters.emplace_back("project_id", project_id);
     if (!resources.empty()) parameters.emplace_back("marker", GetText(resources.back(), "id"));
@@ -66,18 +66,23 @@ CollectionReader CacheCollections(std::function<json::array(const std::string&, 
       };
 }
 
-CollectionReader OpenSource(ApiClient& client, const ImportOptions& options) {
+NeutronSource OpenSource(ApiClient& client, const ImportOptions& options) {
   // A project that has made no request here has no name here yet.
   const std::string& project = options.connection.project;
   const std::string project_id = project.empty() || api::IsProjectId(project) ? project : client.GetProjectId();
   const auto session =
       std::make_shared<openstack::Session>(cluster::ReadCloudsFile(options.clouds_file, options.cloud_name));
-  return CacheCollections([=](const std::string& path, const std::string& plural) {
+  NeutronSource source{CacheCollections([=](const std::string& path, const std::string& plural) {
     return ReadSourceCollection(*session, project_id, path, plural);
-  });
+  })};
+  if (project_id.empty()) return source;
+  source.list_network_ports = [session](const std::string& network_id) {
+    return ReadSourceCollection(*session, "", "ports", "ports", {{"network_id", network_id}});
+  };
+  return source;
 }
 
-NeutronConversion CompareClouds(const CollectionReader& read_source, ApiClient& client) {
+NeutronConversion CompareClouds(const NeutronSource& source, ApiClient& client) {
   NeutronDestination destination;
   destination.read = CacheCollections([&](const std::string& path, const std::string& plural) {
     return client.ListUnfiltered({"/v2.0/" + path, "", plural}, {});
@@ -85,7 +90,7 @@ NeutronConversion CompareClouds(const CollectionReader& read_source, ApiClient& 
   const json::value hosts = client.Get("/v1/hosts");
   for (const json::value& host : hosts.at("hosts").as_array()) destination.host_ids.insert(GetText(host, "host_id"));
   destination.default_quota = client.Get("/v2.0/quotas/operator/default").at("quota");
-  return ConvertNeutronResources(read_source, destination);
+  return ConvertNeutronResources(source, destination);
 }
 
 // Adds the differences that remain after an import, unless `omissions` has them already.
@@ -187,8 +192,8 @@ void PrintResult(const ImportOptions& options, bool is_committed, size_t resourc
 }
 
 void ImportNeutron(ApiClient& client, const ImportOptions& options) try {
-  const CollectionReader read_source = OpenSource(client, options);
-  NeutronConversion conversion = CompareClouds(read_source, client);
+  const NeutronSource source = OpenSource(client, options);
+  NeutronConversion conversion = CompareClouds(source, client);
   Importer importer(client, conversion.omissions);
   size_t resource_count = 0;
   for (auto& [project, operations] : conversion.operations) {
@@ -217,7 +222,7 @@ void ImportNeutron(ApiClient& client, const ImportOptions& options) try {
         importer.Commit(std::move(selected));
       }
     }
-    AddRemainingDifferences(CompareClouds(read_source, client), conversion.omissions);
+    AddRemainingDifferences(CompareClouds(source, client), conversion.omissions);
   } catch (const CommandError& error) {
     throw CommandError(ExitCode::kUnavailable,
                        fmt::format("{}; a part may be imported, and a repeat continues", error.what()));

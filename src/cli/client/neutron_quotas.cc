@@ -1,11 +1,10 @@
 #include "cli/client/neutron_quotas.h"
 
 #include "cli/client/neutron_comparison.h"
+#include "control/api/resources/snat_addresses.h"
 
 namespace epochwall::client {
 namespace {
-
-constexpr int64_t kPortsPerSnatAddress = 63;
 
 int64_t CountItems(const json::value& list) { return list.is_array() ? std::ssize(list.get_array()) : 0; }
 
@@ -30,7 +29,8 @@ json::object ImportedUsage::RaiseLimits(const std::string& project, const json::
   if (!usage_.contains(project)) return raised_limits;
   std::map<std::string, int64_t> usage = usage_.at(project);
   // A router adds addresses for its ports, which in Neutron share one.
-  if (usage["public_address"] > usage["floatingip"]) usage["public_address"] += usage["port"] / kPortsPerSnatAddress;
+  if (usage["public_address"] > usage["floatingip"])
+    usage["public_address"] += usage["port"] / api::kSnatBlocksPerAddress;
   for (const auto& [name, count] : usage) {
     const json::value& limit = GetField(limits, name);
     if (limit.is_int64() && limit.get_int64() >= 0 && limit.get_int64() < count) raised_limits[name] = count;

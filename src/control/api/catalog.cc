@@ -10,7 +10,6 @@
 #include "control/api/placement/placement_upgrade.h"
 #include "control/api/request/api_error.h"
 #include "control/api/resources/networks.h"
-#include "control/api/resources/public_addresses.h"
 #include "control/api/resources/quarantine.h"
 #include "control/api/store/cluster_version_row.h"
 #include "control/api/store/former_hosts.h"
@@ -22,19 +21,6 @@ namespace {
 // Whether the encoded LogRecord `record` adds the history row of `project` for `epoch`.
 bool HasHistoryRow(std::string_view record, uint64_t project, Epoch epoch) {
   return std::ranges::count(ListProjectsOfRecord(record, epoch), TenantId{project}) > 0;
-}
-
-// Release 0.4.0 has sent them to switches without those. Any beyond the limit are sent with their next change.
-void AddRoutersWithDisabledInterfaces(const RowStore& store, DeltaBuilder& builder) {
-  constexpr uint64_t kMaxReadBytes = 4 << 20;
-  const uint64_t max_accessed_bytes = store.GetAccessedBytes() + kMaxReadBytes;
-  for (const uint64_t number : store.GetIndex().List(Index::kProject, Resource::kRouter, std::nullopt)) {
-    if (store.GetAccessedBytes() > max_accessed_bytes) return;
-    proto::ResourceChange creation;
-    const Resource& router = *creation.mutable_after() = store.GetResource(number);
-    if (!std::ranges::all_of(router.router().interfaces(), std::bind_front(IsInterfaceUp, std::cref(router))))
-      builder.Add(creation);
-  }
 }
 
 }  // namespace
@@ -74,10 +60,14 @@ proto::LogRecord Catalog::RaiseClusterVersion(uint32_t version) {
   const PriorityMutex::Guard guard(state_->database.mutex(), false);
   const Caller caller{kOperatorTenant};
   Edit edit(state_->store, caller, state_->random, {.epoch = state_->head_epoch + 1});
-  WriteClusterVersion(edit, version);
   DeltaBuilder builder;
-  builder.AddClusterVersion(version);
-  if (version > policy::kClusterVersion4) AddRoutersWithDisabledInterfaces(state_->store, builder);
+  RouterUpgrade& routers = state_->router_upgrade;
+  if (version <= policy::kClusterVersion4 || routers.ReadNextRouters(state_->store, builder)) {
+    if (routers.HasOutdatedProjects()) CancelWrites();  // They may hold those projects' locks.
+    std::exchange(routers, {}).ScheduleAssignments(edit);
+    WriteClusterVersion(edit, version);
+    builder.AddClusterVersion(version);
+  }
   proto::LogRecord record;
   for (proto::ScopeDelta& delta : builder.Finish()) *record.add_deltas() = std::move(delta);
   CompleteRecord(edit, 0, record);
@@ -121,6 +111,7 @@ void Catalog::Apply(const proto::LogRecord& record) {
   const PriorityMutex::Guard guard(state_->database.mutex(), false);
   CancelWrites();
   state_->unconfirmed.clear();
+  state_->router_upgrade = {};
   state_->log_clock.Reset();
   auto& deferred = state_->database.tables().deferred_history();
   for (const proto::RowChange& row : record.rows()) {
@@ -142,6 +133,7 @@ void Catalog::RollBack(Epoch epoch) {
        unconfirmed.pop_back()) {
     state_->store.Undo(std::move(unconfirmed.back().undo_log));
     state_->head_epoch = unconfirmed.back().previous_epoch;
+    state_->router_upgrade = {};
   }
 }
 

@@ -120,7 +120,8 @@ class Catalog {
   // Also continues pending delistings and the upgrade from format version 1. Returns the record, already applied as
   // Execution::record is, or nothing if nothing changed.
   std::optional<proto::LogRecord> ExecutePlacementBatch(const PlacementBatch& batch, Instant now);
-  // Executes an epoch that sets the cluster version to this release's.
+  // Executes an epoch that sets the cluster version to this release's. With thousands of routers, earlier calls only
+  // send those again, so repeat it until GetClusterVersion() has changed.
   proto::LogRecord RaiseClusterVersion(uint32_t version = policy::kClusterVersion);
   // Executes an epoch without deltas. See store/instance_ports.h.
   proto::LogRecord RecordDeliveredEvents(const DeliveredEvents& events);

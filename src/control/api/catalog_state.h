@@ -8,6 +8,7 @@
 #include "control/api/rate_limiter.h"
 #include "control/api/resources/keystone_projects.h"
 #include "control/api/router.h"
+#include "control/api/router_upgrade.h"
 
 namespace epochwall::api {
 
@@ -53,6 +54,7 @@ struct CatalogState {
   RowStore store{database, {}};  // The rows at `head_epoch`.
   LogClock log_clock;
   Epoch head_epoch = 0;
+  RouterUpgrade router_upgrade;
   std::deque<UnconfirmedEpoch> unconfirmed;
   RateLimiter read_limiter;
   RateLimiter write_limiter;

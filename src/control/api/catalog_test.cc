@@ -1,6 +1,7 @@
 // Transactions, idempotency, limits, and what the controller relies on.
 #include <random>
 
+#include "protocol/policy/assignment_number.h"
 #include "tests/fixtures/api/catalog_fixture.h"
 
 namespace epochwall::api {
@@ -277,6 +278,23 @@ TEST_P(RandomCatalogTest, ReplicasAgreeAndRollbackRestoresAnyEpoch) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seeds, RandomCatalogTest, testing::Range(0, 10));
+
+TEST_F(CatalogTest, NoResourceGetsANumberThatSwitchesTakeForAnAssignment) {
+  proto::CatalogCounter counter = ReadCounter(catalog_.GetCatalog().GetRows());
+  counter.set_next_number(policy::kAssignmentBit - 1);
+  Catalog catalog(MakeTestOptions());
+  for (const auto& [key, value] : CopyRows(catalog_.GetCatalog()))
+    catalog.LoadRow(key, key == MakeKey(RowType::kCounter) ? counter.SerializeAsString() : value);
+  catalog.FinishLoading(GetHead());
+  const auto send = [&](std::string_view text) {
+    return catalog.Execute(MakeTestRequest(tenant_.token, text), MakeTestTime({})).response;
+  };
+  const std::string create = FormatCreate("port", R"("network_id": "$1", "security_groups": ["$3"])");
+  EXPECT_EQ(send(create).status, 201);
+  EXPECT_THAT(send(create), IsError(409, "NumbersExhausted"));
+  catalog.RaiseGeneration(1);
+  EXPECT_EQ(send(create).status, 201);
+}
 
 }  // namespace
 }  // namespace epochwall::api

@@ -2,8 +2,10 @@
 
 #include <list>
 #include <random>
+#include <set>
 #include <thread>
 
+#include "absl/strings/str_split.h"
 #include "tests/fixtures/api/catalog_fixture.h"
 
 namespace epochwall::api {
@@ -106,6 +108,107 @@ TEST_F(JobTest, AQosPolicyStaysSharedWhileABackgroundWriteBindsIt) {
   EXPECT_EQ(GetOutcome(admin_, rollback), Outcome::kLocked);
   EXPECT_EQ(FinishJob(write).status, 201);
   EXPECT_EQ(Send(admin_, update).status, 409);
+}
+
+// External network $11 has the addresses 203.0.113.2 to 203.0.113.6, and pool $13 has two prefixes.
+class PublicAddressJobTest : public JobTest {
+ protected:
+  PublicAddressJobTest() {
+    Call(admin_, FormatCreate("network", R"("id": "$11", "router:external": true)"));
+    Call(admin_, FormatCreate("subnet", R"("id": "$12", "network_id": "$11", "cidr": "203.0.113.0/29")"));
+    Call(admin_, FormatCreate("subnetpool", R"("id": "$13", "shared": true, "prefixes": ["2001:db8::/63"])"));
+    Call(neighbour_, FormatCreate("network", R"("id": "$4")"));
+  }
+
+  static std::string FormatFloatingIp(std::string_view fields = "") {
+    return FormatCreate("floatingip", fmt::format(R"("floating_network_id": "$11"{})", fields));
+  }
+  static std::string FormatRoutedSubnet(std::string_view network_id) {
+    return FormatCreate("subnet", fmt::format(R"("network_id": "{}", "subnetpool_id": "$13")", network_id));
+  }
+  json::value AllocateNeighbourAddress() {
+    return Call(neighbour_, FormatFloatingIp()).at_pointer("/floatingip/floating_ip_address");
+  }
+};
+
+TEST_F(PublicAddressJobTest, OtherProjectsAllocateAndTheOperatorEditsBesideABackgroundAllocation) {
+  Call(admin_, FormatCreate("address_group", R"("id": "$10", "shared": true)"));
+  BackgroundRequest write = StartJob(tenant_, FormatFloatingIp());
+  write.job.Run();
+  ASSERT_EQ(GetOutcome(admin_, "DELETE /v2.0/subnets/$12"), Outcome::kLocked);
+  EXPECT_EQ(AllocateNeighbourAddress(), "203.0.113.3");
+  EXPECT_EQ(Call(neighbour_, FormatRoutedSubnet("$4")).at_pointer("/subnet/cidr"), "2001:db8::/64");
+  Call(admin_, R"(PUT /v2.0/address-groups/$10/add_addresses {"addresses": ["10.0.0.1"]})");
+  EXPECT_EQ(ReadResponseText(FinishJob(write), "/floatingip/floating_ip_address"), "203.0.113.2");
+}
+
+TEST_F(PublicAddressJobTest, AnAddressThatABackgroundWriteReleasesGoesToNoOtherProject) {
+  Call(FormatFloatingIp(R"(, "id": "$20")"));
+  BackgroundRequest write = StartJob(tenant_, "DELETE /v2.0/floatingips/$20");
+  write.job.Run();
+  EXPECT_EQ(AllocateNeighbourAddress(), "203.0.113.3");
+  const std::string fields = R"(, "floating_ip_address": "203.0.113.2", "project_id": ")" + neighbour_.id + '"';
+  EXPECT_EQ(GetOutcome(admin_, FormatFloatingIp(fields)), Outcome::kLocked);
+  EXPECT_EQ(FinishJob(write).status, 204);
+  EXPECT_THAT(Send(admin_, FormatFloatingIp(fields)), IsError(409, "IpAddressQuarantined"));
+}
+
+// The background write may yet be undone.
+TEST_F(PublicAddressJobTest, AnAllocationWaitsForABackgroundWriteThatHasTheLastAddress) {
+  for (int count = 0; count < 4; ++count) AllocateNeighbourAddress();
+  Call(neighbour_, FormatRoutedSubnet("$4"));
+  for (const auto& [first, second] :
+       {std::pair(FormatFloatingIp(), FormatFloatingIp()), {FormatRoutedSubnet("$1"), FormatRoutedSubnet("$4")}}) {
+    BackgroundRequest write = StartJob(tenant_, first);
+    write.job.Run();
+    EXPECT_EQ(GetOutcome(neighbour_, second), Outcome::kLocked);
+    EXPECT_EQ(FinishJob(write).status, 201);
+    EXPECT_EQ(Send(neighbour_, second).status, 409);
+  }
+}
+
+TEST_F(PublicAddressJobTest, NoProjectAllocatesInASubnetThatABackgroundWriteDeletes) {
+  BackgroundRequest write = StartJob(admin_, "DELETE /v2.0/subnets/$12");
+  write.job.Run();
+  EXPECT_EQ(GetOutcome(tenant_, FormatFloatingIp()), Outcome::kLocked);
+  EXPECT_EQ(FinishJob(write).status, 204);
+}
+
+TEST_F(PublicAddressJobTest, ConcurrentAllocationsNeverGiveAnAddressToTwoProjects) {
+  Call(admin_, FormatCreate("subnet", R"("network_id": "$11", "cidr": "198.51.100.0/24")"));
+  const std::array projects = {tenant_, neighbour_, CreateProject("third"), CreateProject("fourth")};
+  std::map<std::string, size_t> project_indexes;  // By address. No quarantine ends.
+  std::vector<std::vector<std::string>> ids(projects.size());
+  std::mt19937 random(1);
+  for (int round = 0; round < 100; ++round) {
+    std::list<BackgroundRequest> writes;
+    for (size_t index = 0; index < projects.size(); ++index) {
+      const bool deletes = ids[index].size() > random() % 8;
+      writes.emplace_back(
+          catalog_.GetCatalog(),
+          MakeTestRequest(projects[index].token,
+                          deletes ? "DELETE /v2.0/floatingips/" + ids[index].back() : FormatFloatingIp()));
+      if (deletes) ids[index].pop_back();
+    }
+    {
+      std::vector<std::jthread> threads;
+      for (BackgroundRequest& write : writes) threads.emplace_back([&write] { write.job.Run(); });
+    }
+    for (size_t index = 0; index < projects.size(); ++index, writes.pop_front()) {
+      Execution execution = writes.front().job.Finish({});
+      ASSERT_EQ(execution.outcome, Outcome::kDone);
+      const HttpResponse response = catalog_.CheckExecution(std::move(execution), writes.front().job.TakeRecordParts());
+      if (response.status == 204) continue;
+      ids[index].push_back(ReadResponseText(response, "/floatingip/id"));
+      const std::string address = ReadResponseText(response, "/floatingip/floating_ip_address");
+      EXPECT_EQ(project_indexes.try_emplace(address, index).first->second, index) << address;
+    }
+  }
+  for (size_t index = 0; index < projects.size(); ++index) {
+    const std::set<std::string> addresses =
+        absl::StrSplit(ListField(projects[index], "/v2.0/floatingips", "floating_ip_address"), ' ', absl::SkipEmpty());
+    EXPECT_EQ(addresses.size(), ids[index].size());
+  }
 }
 
 TEST_F(JobTest, RollingBackCancelsWritesBeforeAndAfterTheyRun) {

@@ -37,7 +37,8 @@ void FinishUpgrade(Instant now, sequencer::ReplicatedLog& log) {
                         fmt::format("{} is not known to run this release; upgrade, start or remove it first.",
                                     NameOutdatedNode(pending)));
   }
-  if (!TryRaiseClusterVersion(now, log)) throw api::ApiError(503, "ServiceUnavailable", "No edit can commit now.");
+  if (!TryRaiseClusterVersion(now, log))
+    throw api::ApiError(503, "ServiceUnavailable", "The raise cannot commit yet; repeat the request.");
 }
 
 }  // namespace

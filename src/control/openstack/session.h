@@ -23,6 +23,8 @@ class Session {
 
   // Logs in unless the last login is recent.
   std::shared_ptr<const Login> GetLogin();
+  // For a login whose token was refused.
+  void DiscardLogin(const std::shared_ptr<const Login>& login);
   // Returns nothing if Keystone rejects `token`.
   std::optional<TokenInfo> ValidateToken(const std::string& token, bool allows_expired = false);
   // `request.target` is relative to the endpoint that the service catalog has for `service_type`.
@@ -31,7 +33,6 @@ class Session {
 
  private:
   Login LogIn() const;
-  void DiscardLogin(const std::shared_ptr<const Login>& login);
 
   const proto::KeystoneCredentials credentials_;
   const std::string tokens_url_;

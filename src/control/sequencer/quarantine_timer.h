@@ -19,14 +19,18 @@ class QuarantineTimer {
 
  private:
   struct Timer {
+    std::optional<api::Quarantine> quarantine;
     Epoch epoch = 0;                    // It had the quarantine.
     Instant end_time = Instant::max();  // Until that epoch is committed.
   };
 
+  void CheckSlice(Instant now);
+
   ReplicatedLog& log_;
   uint64_t undo_count_ = 0;
-  Instant next_check_time_ = Instant::min();
-  std::map<api::Quarantine, Timer> timers_;
+  Instant next_slice_time_ = Instant::min();
+  std::optional<IpAddress> cursor_;      // The previous slice's last address, unless that slice ended a check.
+  std::map<std::string, Timer> timers_;  // By encoded address, so in the order of the rows.
 };
 
 }  // namespace epochwall::sequencer

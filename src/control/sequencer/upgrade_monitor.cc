@@ -33,7 +33,7 @@ bool TryRaiseClusterVersion(Instant now, ReplicatedLog& log, uint32_t version) {
   if (!log.CanExecute(now) || log.IsOutOfSpace() || !log.replicator().CanCommit(now)) return false;
   spdlog::info("raising the cluster version to {}", version);
   log.Append(now, log.replica().catalog().RaiseClusterVersion(version));
-  return true;
+  return log.replica().catalog().GetClusterVersion() == version;
 }
 
 Instant UpgradeMonitor::Poll(Instant now) {

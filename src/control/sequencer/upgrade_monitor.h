@@ -27,7 +27,7 @@ struct PendingUpgrade {
 
 // Only for the active controller.
 PendingUpgrade FindPendingUpgrade(Instant now, ReplicatedLog& log);
-// Appends the raise, unless the log cannot take a record now.
+// Appends the raise. Returns false if the log cannot take a record now, or the raise needs another.
 bool TryRaiseClusterVersion(Instant now, ReplicatedLog& log, uint32_t version = policy::kClusterVersion);
 
 class UpgradeMonitor {

@@ -60,6 +60,37 @@ def test_trace_names_why_a_packet_is_dropped(service: Service) -> None:
     assert "requires dst_port" in service.cli.run_failing(1, "trace", "client", "server").stderr
 
 
+def test_trace_explains_a_missing_port_or_router(service: Service) -> None:
+    assert "port_missing (no bound port" in service.cli.run("trace", "client", "10.0.99.99", "--dst-port", 80)
+    assert "no floating IP" in service.cli.run("trace", "192.0.2.1", "server", "--dst-port", 80)
+
+
+def test_connections_prints_a_rule_id_that_other_commands_accept(service: Service) -> None:
+    Connection(service.client, service.server).open()
+    rule_id = service.cli.run("connections").splitlines()[1].split()[-2]
+    assert service.cli.run("connections", "--count", "--rule", rule_id) == "1\n"
+
+
+def test_history_takes_a_name_and_refuses_an_unknown_one(service: Service) -> None:
+    for name, resource_id in (("server", service.server.id), ("web", service.group_id)):
+        history = service.cli.run_json("history", "--resource", name)["history"]
+        assert history and history == service.cli.run_json("history", "--resource", resource_id)["history"]
+    assert "'missing'" in service.cli.run_failing(1, "history", "--resource", "missing").stderr
+    service.tenant.create_security_group("server")
+    assert "use an ID" in service.cli.run_failing(1, "history", "--resource", "server").stderr
+    operator = Cli(service.tenant.cluster)
+    assert operator.run_json("history", "--resource", "host-0")["history"]
+    assert not operator.run_json("history", "--resource", "host-0", "--before", 1)["history"]
+
+
+def test_history_names_an_interface_by_its_address(tenant: Tenant, cli: Cli) -> None:
+    router_id = tenant.api.call("POST", "/v2.0/routers", {"router": {}})["router"]["id"]
+    subnet = tenant.api.call("GET", "/v2.0/subnets?ip_version=4")["subnets"][0]
+    for action in ("add", "remove"):
+        tenant.api.call("PUT", f"/v2.0/routers/{router_id}/{action}_router_interface", {"subnet_id": subnet["id"]})
+    assert f"({subnet['gateway_ip']})" in cli.run("history", "--limit", 1)
+
+
 def test_trace_finds_the_connection_of_a_reply(service: Service) -> None:
     connection = Connection(service.client, service.server).open()
     text = service.cli.run("trace", "server", "client", "--src-port", 80, "--dst-port", connection.src_port)

@@ -455,6 +455,49 @@ def test_import_leaves_each_router_its_snat_address(cloud: Cloud, cluster: Clust
     assert [fixed_ip["ip_address"] for fixed_ip in gateway["external_fixed_ips"]] == ["198.51.100.2"]
 
 
+def test_import_of_one_project_takes_no_address_of_another(cloud: Cloud, cluster: Cluster, neutron: Neutron,
+                                                           tmp_path: Path) -> None:
+    public_id = neutron.create_resource("network", **{"router:external": True})["id"]
+    cluster.admin.create_resource("network", id=public_id, **{"router:external": True})
+    for create_resource in (neutron.create_resource, cluster.admin.create_resource):
+        create_resource("subnet", network_id=public_id, cidr="100.64.7.0/24", ip_version=4)
+    large, small = (NeutronImport(neutron, cluster, cloud.create_project(), tmp_path / "clouds.yaml") for _ in range(2))
+    network_id, _ = large.create_routed_network(public_id, "100.64.7.3")
+    small.create_routed_network(public_id, "100.64.7.2")
+    for address in ("100.64.7.4", "100.64.7.6"):
+        small.create_resource("floatingip", floating_network_id=public_id, floating_ip_address=address)
+    for _ in range(2):  # The repeat adds an address to a router that exists.
+        neutron.call("POST", "/v2.0/ports", {"ports": [
+            {"project_id": large.project_id, "network_id": network_id, "security_groups": []}] * 64})
+        assert large.run_import() == []
+    assert small.run_import() == []
+
+
+def test_repeated_import_lists_what_neutron_has_removed(project_import: NeutronImport, public_network_id: str) -> None:
+    neutron = project_import.neutron
+    network_id, router_id = project_import.create_routed_network(public_network_id, "198.51.100.243")
+    policy_id = neutron.call("POST", "/v2.0/qos/policies", {
+        "policy": {"project_id": project_import.project_id, "is_default": True}})["policy"]["id"]
+    rules_path = f"/v2.0/qos/policies/{policy_id}/bandwidth_limit_rules"
+    rule_id = neutron.call("POST", rules_path, {"bandwidth_limit_rule": {"max_kbps": 5}})["bandwidth_limit_rule"]["id"]
+    port_id = project_import.create_resource("port", network_id=network_id, qos_policy_id=policy_id,
+                                             **{"binding:host_id": HOST_IDS[0]})
+    assert project_import.run_import() == []
+
+    new_network_id = project_import.create_resource("network", mtu=1400)
+    neutron.call("PUT", get_path("network", new_network_id), {"network": {"qos_policy_id": None}})
+    assert project_import.run_import() == []
+    assert project_import.cluster.admin.get_resource("network", new_network_id)["qos_policy_id"] is None
+
+    [interface] = neutron.call("GET", f"/v2.0/ports?device_id={router_id}&network_id={network_id}")["ports"]
+    neutron.call("PUT", get_path("router", router_id) + "/remove_router_interface", {"port_id": interface["id"]})
+    neutron.call("PUT", get_path("port", port_id), {"port": {"qos_policy_id": None, "binding:host_id": ""}})
+    neutron.call("DELETE", f"{rules_path}/{rule_id}")
+    assert {omission.split(" (")[0].split(": ")[0] for omission in project_import.run_import(exit_code=1)} == {
+        f"router {router_id} keeps interface {interface['id']}", f"QoS policy {policy_id} keeps rule {rule_id}",
+        f"port {port_id} loses qos_policy_id", f"port {port_id} loses binding:host_id"}
+
+
 def test_import_copies_logs_and_empty_pools(project_import: NeutronImport, public_network_id: str) -> None:
     neutron, admin = project_import.neutron, project_import.cluster.admin
     policy_id = neutron.call("POST", "/v2.0/qos/policies", {

@@ -134,10 +134,14 @@ proto::OperationResult ExecuteRollback(Edit& edit, const Call& call) {
   }
   std::vector<const proto::ResourceChange*> reverted;
   for (const auto& [key, net] : changes) {
-    if (RevertChange(edit, net)) reverted.push_back(&net.change);
+    if (!net.change.before().has_log() && RevertChange(edit, net)) reverted.push_back(&net.change);
   }
   for (const proto::ResourceChange* change : RevertRouterChanges(edit, changes)) {
     if (std::ranges::find(reverted, change) == reverted.end()) reverted.push_back(change);
+  }
+  // After the routers, because only a port that is no interface can have a log.
+  for (const auto& [key, net] : changes) {
+    if (net.change.before().has_log() && RevertChange(edit, net)) reverted.push_back(&net.change);
   }
   json::array summaries;
   for (const proto::ResourceChange* change : reverted) {

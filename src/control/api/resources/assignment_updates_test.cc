@@ -369,5 +369,46 @@ TEST_F(AssignmentUpdatesTest, DisabledRouterWithdrawsItsAssignmentsWhileRelease0
   EXPECT_EQ(CountCarriedAssignments(), 2);
 }
 
+TEST_F(AssignmentUpdatesTest, TheRaiseMovesBlocksFromARouterThatWasDisabledBefore) {
+  AttachOlderRouter();
+  RowMap rows = CopyRows(catalog_.GetCatalog());
+  rows[MakeKey(RowType::kClusterVersion)] = EncodeClusterVersion(policy::kClusterVersion4);
+  catalog_.ReplaceRows(rows, GetHead());
+  Call(FormatAdminState("router", "$9", false));
+  ASSERT_EQ(CountCarriedAssignments(), 0);
+  catalog_.GetCatalog().RaiseClusterVersion();
+  catalog_.ReplaceRows(CopyRows(catalog_.GetCatalog()), GetHead());
+  catalog_.RunAssignmentSteps();
+  EXPECT_EQ(CountCarriedAssignments(), 1);
+}
+
+TEST_F(AssignmentUpdatesTest, EveryRouterWithADisabledInterfaceIsSentBeforeTheRaise) {
+  constexpr int kRouterCount = 50;
+  Call(FormatAdminState("router", "$9", false));
+  const json::value id = GetResource("router", "$9").at("id");
+  Resource router = catalog_.GetCatalog().GetRows().FindResource(Resource::kRouter, id.as_string()).value();
+  router.set_description(std::string(100'000, 'x'));  // As large as 200 usual routers.
+  RowMap rows = CopyRows(catalog_.GetCatalog());
+  rows[MakeKey(RowType::kClusterVersion)] = EncodeClusterVersion(policy::kClusterVersion4);
+  for (int index = 1; index < kRouterCount; ++index) {
+    router.set_number(1'000 + index);
+    router.set_id(std::to_string(index));
+    rows[MakeKey(RowType::kResource, router.number())] = router.SerializeAsString();
+  }
+  Catalog catalog(MakeTestOptions());
+  for (const auto& [key, value] : rows) catalog.LoadRow(key, value);
+  const Epoch epoch = GetHead();
+  catalog.FinishLoading(epoch);
+  catalog.RaiseClusterVersion();
+  catalog.RollBack(epoch);
+  int sent_count = 0;
+  while (catalog.GetClusterVersion() != policy::kClusterVersion) {
+    const proto::LogRecord record = catalog.RaiseClusterVersion();
+    for (const proto::ScopeDelta& delta : record.deltas())
+      sent_count += static_cast<int>(std::ranges::count_if(delta.changes(), &proto::Change::has_put_router));
+  }
+  EXPECT_EQ(sent_count, kRouterCount);
+}
+
 }  // namespace
 }  // namespace epochwall::api

@@ -189,18 +189,17 @@ TEST_F(FloatingIpsTest, ReleasedAddressStaysWithItsProject) {
   EXPECT_EQ(AllocateAddress(tenant_), "203.0.113.2");
 }
 
-TEST_F(FloatingIpsTest, BackgroundAllocationExcludesAnotherProjects) {
+TEST_F(FloatingIpsTest, BackgroundAllocationExcludesOtherProjectsFromItsAddress) {
   Catalog& catalog = catalog_.GetCatalog();
   ParsedRequest request(MakeTestRequest(tenant_.token, FormatAllocation()));
   Job job(catalog, request, MakeTestTime(0s), {.is_background = true});
   job.Run();
-  EXPECT_EQ(catalog.Execute(MakeTestRequest(neighbour_.token, FormatAllocation()), MakeTestTime(0s)).outcome,
-            Execution::Outcome::kLocked);
+  EXPECT_EQ(AllocateAddress(neighbour_), "203.0.113.4");
   EXPECT_EQ(catalog.Execute(MakeTestRequest(admin_.token, "DELETE /v2.0/subnets/$12"), MakeTestTime(0s)).outcome,
             Execution::Outcome::kLocked);
   EXPECT_FALSE(catalog.EndQuarantines({}).has_value());
   catalog_.CheckExecution(job.Finish(MakeTestTime(0s).monotonic), job.TakeRecordParts());
-  EXPECT_EQ(AllocateAddress(neighbour_), "203.0.113.4");
+  EXPECT_EQ(AllocateAddress(neighbour_), "203.0.113.5");
 }
 
 }  // namespace

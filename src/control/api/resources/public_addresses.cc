@@ -4,6 +4,7 @@
 
 #include "control/api/request/api_error.h"
 #include "control/api/resources/quarantine.h"
+#include "control/api/resources/quotas.h"
 #include "control/api/resources/router_interfaces.h"
 #include "control/api/resources/subnets.h"
 #include "control/api/store/cluster_version_row.h"
@@ -23,12 +24,23 @@ std::optional<IpAddress> FindAddressInPools(const View& view, const Resource& su
 }
 
 void CheckRequestedAddress(const View& view, const Resource& subnet, const IpAddress& address, uint64_t project) {
+  LockAddress(view.GetStore(), address);
   if (view.GetIndex().FindAddressOwner(subnet.subnet().network().number(), address) != 0 ||
       subnet.subnet().gateway_ip() == address.Encode()) {
     throw ApiError(409, "IpAddressAlreadyAllocated",
                    fmt::format("Address {} is already allocated.", address.ToString()));
   }
   RefuseIfQuarantined(view.GetStore(), address, project, address.ToString());
+}
+
+// A project could otherwise put one subnet after another into quarantine.
+void CheckChoiceOfSubnet(const View& view, const IpAddress& address, uint64_t project) {
+  if (view.GetCaller().IsOperator()) return;
+  const std::shared_ptr<const Resource> settings = view.GetStore().GetProject(project);
+  const int64_t floating_ip_quota = GetQuota(*settings, GetNames(Resource::kFloatingIp).singular);
+  const int64_t address_quota = GetQuota(*settings, kPublicAddressQuota);
+  if (floating_ip_quota != kUnlimited && address_quota != kUnlimited)
+    RefuseIfTooManyQuarantined(view.GetStore(), address, project, floating_ip_quota + address_quota);
 }
 
 bool IsAtGatewayIp(const View& view, const RouterInterface& interface) {
@@ -76,7 +88,7 @@ AddressRequest ReadAddressRequest(const View& view, FieldReader& fields, std::st
 
 std::optional<proto::PortResource::FixedIp> FindFreePublicAddress(const View& view, uint64_t project, uint64_t network,
                                                                   const AddressRequest& request) {
-  const std::string network_id = view.GetStore().GetResource(network).id();  // Locks its addresses.
+  const std::string network_id = view.GetStore().GetResource(network).id();  // Locks its subnets.
   bool has_subnet = false;
   for (const uint64_t number : view.GetIndex().List(Index::kReference, network, Resource::kSubnet)) {
     const Resource subnet = view.GetStore().GetResource(number);
@@ -88,18 +100,20 @@ std::optional<proto::PortResource::FixedIp> FindFreePublicAddress(const View& vi
     if (request.address) CheckRequestedAddress(view, subnet, *request.address, project);
     const auto address = request.address ? request.address : FindAddressInPools(view, subnet, project);
     if (!address) continue;
+    if (request.subnet_id) CheckChoiceOfSubnet(view, *address, project);
     proto::PortResource::FixedIp result;
     *result.mutable_subnet() = MakeReference(subnet);
     result.set_address(address->Encode());
     return result;
   }
   if (!has_subnet) return std::nullopt;
+  view.GetStore().Lock(kAddressPoolLock);
   throw ApiError(409, "IpAddressGenerationFailure",
                  fmt::format("No more IP addresses available on network {}.", network_id));
 }
 
 void ReleasePublicAddress(Edit& edit, uint64_t project, uint64_t network, const std::string& address) {
-  edit.GetStore().GetResource(network);  // Locks its addresses.
+  edit.GetStore().GetResource(network);  // Shares kAddressPoolLock.
   StartQuarantine(edit, IpAddress::Decode(address).value(), project);
 }
 

@@ -45,6 +45,51 @@ class PublicAddressesTest : public CatalogTest {
   }
 };
 
+TEST_F(PublicAddressesTest, AProjectCannotQuarantineOneSubnetAfterAnother) {
+  SetQuota("floatingip", 2);
+  SetQuota("public_address", 1);
+  const auto format_floating_ip = [](int index) {
+    return FormatCreate("floatingip",
+                        fmt::format(R"("id": "$40", "floating_network_id": "$11", "subnet_id": "$3{}")", index));
+  };
+  for (int index = 0; index < 4; ++index) {
+    Call(admin_, FormatCreate("subnet",
+                              fmt::format(R"("id": "$3{0}", "network_id": "$11", "cidr": "198.51.{0}.0/30")", index)));
+  }
+  for (const int index : {0, 1, 2, 0}) {  // The last one takes an address back.
+    Call(format_floating_ip(index));
+    Call("DELETE /v2.0/floatingips/$40");
+  }
+  EXPECT_THAT(Send(format_floating_ip(3)), IsError(409, "IpAddressQuarantined"));
+  Call(neighbour_, FormatCreate("floatingip", R"("floating_network_id": "$11", "subnet_id": "$33")"));
+}
+
+TEST_F(PublicAddressesTest, AnAllocatedAddressCannotBecomeTheGatewayIp) {
+  Call(FormatGateway());
+  const auto format_update = [](std::string_view address) {
+    return fmt::format(R"(PUT /v2.0/subnets/$12 {{"subnet": {{"gateway_ip": "{}",
+                          "allocation_pools": [{{"start": "203.0.113.4", "end": "203.0.113.6"}}]}}}})",
+                       address);
+  };
+  EXPECT_THAT(Send(admin_, format_update("203.0.113.2")), IsError(409, "IpAddressAlreadyAllocated"));
+  Call(admin_, format_update("203.0.113.3"));
+}
+
+TEST_F(PublicAddressesTest, OnlyTheOperatorCreatesASubnetPool) {
+  const std::string fields = R"("shared": true, "prefixes": ["2001:db8::/48"])";
+  EXPECT_THAT(Send(FormatCreate("subnetpool", fields)), IsError(403, "create a subnet pool"));
+  Call(admin_, FormatCreate("subnetpool", fields + R"(, "tenant_id": "operator")"));
+}
+
+TEST_F(PublicAddressesTest, APortWithEveryBlockOfManyAddressesIsWrittenOnceForEach) {
+  Call(admin_, FormatCreate("subnet", R"("network_id": "$11", "cidr": "198.51.100.0/24")"));
+  Call(FormatGateway());
+  const json::array fixed_ips(32, json::object{{"subnet_id", "$2"}});
+  const json::value port =
+      Create("port", R"("network_id": "$1", "snat_port_count": 64512, "fixed_ips": )" + serialize(fixed_ips));
+  EXPECT_EQ(port.at("snat_blocks").as_array().size(), 32 * 63);
+}
+
 using SnatTest = PublicAddressesTest;
 
 TEST_F(SnatTest, GatewayGivesABlockToOldAndNewPorts) {

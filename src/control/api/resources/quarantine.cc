@@ -23,6 +23,15 @@ bool IsQuarantinedFor(const RowStore& store, const IpAddress& address, uint64_t 
   return value && ReadNumber(*value) != project;
 }
 
+bool TryLockAddress(const RowStore& store, const IpAddress& address) {
+  try {
+    LockAddress(store, address);
+  } catch (const LockConflict&) {
+    return false;
+  }
+  return true;
+}
+
 [[noreturn]] void ThrowQuarantined(std::string_view cause) {
   throw ApiError(409, "IpAddressQuarantined",
                  fmt::format("{}; repeat the request in {} s.", cause, ToSeconds(kQuarantineDuration)));
@@ -34,7 +43,12 @@ std::pair<std::string, std::string> MakeQuarantineRow(const Quarantine& quaranti
   return {MakeQuarantineKey(quarantine.address), EncodeValue(quarantine)};
 }
 
+void LockAddress(const RowStore& store, const IpAddress& address) {
+  store.Lock(absl::HashOf(MakeQuarantineKey(address)));
+}
+
 void StartQuarantine(Edit& edit, const IpAddress& address, uint64_t project) {
+  LockAddress(edit.GetStore(), address);
   auto [key, value] = MakeQuarantineRow({address, project, edit.AllocateNumber()});
   edit.SetRow(std::move(key), std::move(value));
 }
@@ -82,9 +96,14 @@ std::vector<PendingAssignments> ListPendingAssignments(const RowStore& store, si
 
 std::optional<IpAddress> FindUnquarantinedAddress(const View& view, uint64_t network, IpAddress first,
                                                   const IpAddress& last, uint64_t project) {
+  const RowStore& store = view.GetStore();
   while (first <= last) {
     const std::optional<IpAddress> address = view.GetIndex().FindFreeAddress(network, first, last);
-    if (!address || !IsQuarantinedFor(view.GetStore(), *address, project)) return address;
+    if (!address) break;
+    // Another write may have allocated or released it before the lock.
+    if (!IsQuarantinedFor(store, *address, project) && TryLockAddress(store, *address) &&
+        view.GetIndex().FindAddressOwner(network, *address) == 0 && !IsQuarantinedFor(store, *address, project))
+      return address;
     first = OffsetAddress(*address, 1);
   }
   return std::nullopt;
@@ -93,6 +112,18 @@ std::optional<IpAddress> FindUnquarantinedAddress(const View& view, uint64_t net
 void RefuseIfQuarantined(const RowStore& store, const IpAddress& address, uint64_t project, std::string_view name) {
   if (IsQuarantinedFor(store, address, project))
     ThrowQuarantined(fmt::format("Another project has just released {}", name));
+}
+
+void RefuseIfTooManyQuarantined(const RowStore& store, const IpAddress& address, uint64_t project, int64_t max_count) {
+  if (store.Contains(MakeQuarantineKey(address))) return;
+  const std::string end_key = MakeKey(RowType::kQuarantine) + '\xff';  // Only IPv4 addresses precede it.
+  int64_t count = 0;
+  store.VisitRowsFrom(MakeKey(RowType::kQuarantine), [&](std::string_view key, std::string_view value) {
+    if (key >= end_key) return false;
+    count += ReadNumber(value) == project ? 1 : 0;
+    return true;
+  });
+  if (count >= max_count) ThrowQuarantined(fmt::format("The project has just released {} other addresses", count));
 }
 
 void RefuseAllocationAfterRestore(const RowStore& store) {
@@ -104,14 +135,16 @@ bool IsInRestoreQuarantine(const RowStore& store, uint64_t project) {
   return store.Contains(MakeQuarantineKey(MakeRestoreKey(project)));
 }
 
-std::vector<Quarantine> ListQuarantines(const RowStore& store) {
+std::vector<Quarantine> ListQuarantines(const RowStore& store, const std::optional<IpAddress>& previous,
+                                        size_t max_count) {
   std::vector<Quarantine> quarantines;
-  store.VisitRowsFrom(MakeKey(RowType::kQuarantine), [&](std::string_view key, std::string_view value) {
+  const std::string first_key = previous ? MakeQuarantineKey(*previous) + '\0' : MakeKey(RowType::kQuarantine);
+  store.VisitRowsFrom(first_key, [&](std::string_view key, std::string_view value) {
     if (GetRowType(key) != RowType::kQuarantine) return false;
     const IpAddress address = IpAddress::Decode(key.substr(1)).value();
     if (address != MakePendingKey(address.low))
       quarantines.push_back({address, ReadNumber(value), ReadNumber(value, sizeof(uint64_t))});
-    return true;
+    return quarantines.size() < max_count;
   });
   return quarantines;
 }

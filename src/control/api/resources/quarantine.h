@@ -25,12 +25,16 @@ struct Quarantine {
 };
 
 std::pair<std::string, std::string> MakeQuarantineRow(const Quarantine& quarantine);
+// A write that allocates or releases an address holds its lock, so that projects need not wait for each other.
+void LockAddress(const RowStore& store, const IpAddress& address);
 void StartQuarantine(Edit& edit, const IpAddress& address, uint64_t project);
 // Does nothing if the address has been released again since. It takes no lock, and so postpones the end while
 // `is_being_written` holds for the key of a row that it needs.
 void EndQuarantine(Edit& edit, const Quarantine& quarantine,
                    absl::FunctionRef<bool(std::string_view)> is_being_written);
-std::vector<Quarantine> ListQuarantines(const RowStore& store);
+// Those after the address `previous`, in the order of the encoded addresses.
+std::vector<Quarantine> ListQuarantines(const RowStore& store, const std::optional<IpAddress>& previous = std::nullopt,
+                                        size_t max_count = SIZE_MAX);
 
 // A project whose resources from `next_number` on may have outdated assignments.
 struct PendingAssignments {
@@ -47,11 +51,14 @@ void RetryAssignmentsLater(Edit& edit, uint64_t project);
 std::optional<PendingAssignments> FindPendingAssignments(const RowStore& store, uint64_t project);
 std::vector<PendingAssignments> ListPendingAssignments(const RowStore& store, size_t max_count);
 
-// As IndexReader::FindFreeAddress, for `project`.
+// As IndexReader::FindFreeAddress, for `project`. It locks the address, and skips those of writes in progress. They may
+// be undone, so take kAddressPoolLock before reporting that none is left.
 std::optional<IpAddress> FindUnquarantinedAddress(const View& view, uint64_t network, IpAddress first,
                                                   const IpAddress& last, uint64_t project);
-// These two throw a 409. `name` is the address as the request has it.
+// These three throw a 409. `name` is the address as the request has it.
 void RefuseIfQuarantined(const RowStore& store, const IpAddress& address, uint64_t project, std::string_view name);
+// Unless `project` takes `address` back, it must have fewer than `max_count` IPv4 addresses in quarantine.
+void RefuseIfTooManyQuarantined(const RowStore& store, const IpAddress& address, uint64_t project, int64_t max_count);
 void RefuseAllocationAfterRestore(const RowStore& store);
 bool IsInRestoreQuarantine(const RowStore& store, uint64_t project);
 

@@ -130,6 +130,7 @@ proto::OperationResult WriteClaims(Edit& edit, const ResourceType& type, const C
 }  // namespace
 
 Resource CreateResource(Edit& edit, const ResourceType& type, FieldReader& fields) {
+  if (type.names.kind == Resource::kSubnetPool) edit.RequireOperator("create a subnet pool");
   const bool names_project = fields.Peek("project_id") != nullptr || fields.Peek("tenant_id") != nullptr;
   const proto::Reference project = type.names.kind == Resource::kSubnetPool && !names_project
                                        ? edit.SelectProject(std::string(kOperatorProjectId))

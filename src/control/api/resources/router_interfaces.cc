@@ -14,6 +14,7 @@
 #include "control/api/resources/resource_writes.h"
 #include "control/api/resources/snat.h"
 #include "control/api/resources/subnets.h"
+#include "control/api/store/resource_ids.h"
 
 namespace epochwall::api {
 namespace {
@@ -122,6 +123,9 @@ struct InterfaceRequest {
     port_id = fields.TakeNonEmptyText("port_id");
     fields.Finish();
     if (!subnet_id && !port_id) ThrowBadRequest("subnet_id or port_id is required");
+    for (const auto& [field, id] : {std::pair("subnet_id", subnet_id), {"port_id", port_id}}) {
+      if (id && !IsUuid(*id)) ThrowInvalidInput(field, *id, "is not a valid UUID");
+    }
   }
   bool MatchesInterface(const RouterInterface& interface) const {
     return (!subnet_id || interface.subnet_id() == subnet_id) && (!port_id || interface.port_id() == port_id);

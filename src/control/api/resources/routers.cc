@@ -63,6 +63,8 @@ void SetRoutes(const RouteSet& routes, proto::RouterResource& router) {
 
 void UpdateRouter(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::RouterResource& router = *resource.mutable_router();
+  // Neutron's defaults, which clients send. They select among its agents, so they mean nothing here.
+  for (const auto* field : {"ha", "distributed"}) fields.TakeConstant(field, false);
   if (const auto is_up = fields.TakeBoolean("admin_state_up")) router.set_admin_state_down(!*is_up);
   // Terraform's provider 1.x sends null with each update that leaves the routes alone, and [] to remove the last one.
   const bool ignores_null = edit.GetCaller().client == proto::GOPHERCLOUD;

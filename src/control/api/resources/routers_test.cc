@@ -247,5 +247,28 @@ TEST_F(RoutersTest, RouterCountsForItsProject) {
   EXPECT_EQ(Send(admin_, "DELETE /v1/projects/" + neighbour_.id).status, 409);
 }
 
+TEST_F(CatalogTest, ARouterAcceptsNeutronsDefaultsForHaAndDistributed) {
+  Create("router", R"("id": "$9", "ha": false, "distributed": false)");
+  Call(R"(PUT /v2.0/routers/$9 {"router": {"ha": false, "distributed": false}})");
+  EXPECT_THAT(Send(FormatCreate("router", R"("ha": true)")), IsError(400, "ha"));
+}
+
+TEST_F(CatalogTest, AnInterfaceWhoseIdIsNoUuidIsBadInput) {
+  Create("router", R"("id": "$9")");
+  for (const std::string field : {"port_id", "subnet_id"})
+    EXPECT_THAT(Send(R"(PUT /v2.0/routers/$9/add_router_interface {")" + field + R"(": "web"})"), IsError(400, field));
+}
+
+TEST_F(CatalogTest, ARollbackRestoresTheLogOfAPortThatBecameAnInterface) {
+  Create("router", R"("id": "$9")");
+  Create("port", R"("id": "$21", "network_id": "$1")");
+  Call(R"(POST /v2.0/log/logs {"log": {"id": "$30", "resource_type": "security_group", "target_id": "$21"}})");
+  const std::string rollback = fmt::format(R"(POST /v1/rollback {{"epoch": {}}})", GetHead());
+  Call(R"(PUT /v2.0/routers/$9/add_router_interface {"port_id": "$21"})");
+  ASSERT_EQ(Send("GET /v2.0/log/logs/$30").status, 404);
+  Call(rollback);
+  EXPECT_EQ(Send("GET /v2.0/log/logs/$30").status, 200);
+}
+
 }  // namespace
 }  // namespace epochwall::api

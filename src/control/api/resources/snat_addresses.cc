@@ -13,8 +13,6 @@ namespace {
 using FixedIp = proto::PortResource::FixedIp;
 using ReleasedAddress = proto::RouterResource::ReleasedAddress;
 
-constexpr size_t kMaxRequestedAddressCount = 64;
-
 int GetFirstAddedIndex(const proto::RouterResource& router) {
   const int count = router.snat_addresses_size();
   return std::max(count - static_cast<int>(router.added_snat_address_count()), std::min(count, 1));

@@ -12,6 +12,7 @@ namespace epochwall::api {
 // The first block of an address, with the well-known ports, is never used.
 inline constexpr uint32_t kSnatBlockSize = 1024;
 inline constexpr uint32_t kSnatBlocksPerAddress = (UINT16_MAX + 1) / kSnatBlockSize - 1;
+inline constexpr size_t kMaxRequestedAddressCount = 64;  // In `external_fixed_ips`.
 
 // Takes `enable_snat` and `external_fixed_ips`. `router` has its new external network, and the addresses that it had in
 // `old_network`. Call UpdateAssignmentsOfRouter after this or the next.

@@ -68,7 +68,6 @@ void UpdateSubnetPool(Edit& edit, FieldReader& fields, Resource& resource) {
 }
 
 void CreateSubnetPool(Edit& edit, FieldReader& fields, Resource& resource) {
-  edit.RequireOperator("create a subnet pool");
   RequireFinishedUpgrade(edit, "A subnet pool");
   if (resource.project().number() != ToNumber(kOperatorTenant))
     ThrowInvalidInput("project_id", resource.project().id(), "is not the operator's, which has every subnet pool");
@@ -112,6 +111,7 @@ IpPrefix ReadRequestedPrefix(const View& view, const json::value& value, const R
       std::ranges::none_of(pool.subnet_pool().prefixes(),
                            [&](const auto& prefix) { return DoOverlap(GetPrefix(prefix), cidr); }))
     ThrowInvalidValue("cidr", value, "is no /64 of the subnet pool");
+  LockAddress(view.GetStore(), MakePrefixKey(cidr.address));
   if (view.GetIndex().FindAddressOwner(pool.number(), MakePrefixKey(cidr.address)) != 0)
     throw ApiError(409, "SubnetAllocationError", fmt::format("cidr {} is already allocated.", cidr.ToString()));
   RefuseIfQuarantined(view.GetStore(), MakePrefixKey(cidr.address), project, cidr.ToString());
@@ -125,6 +125,7 @@ IpPrefix FindFreePrefix(const View& view, const Resource& pool, uint64_t project
                                                                   MakePrefixKey(prefix.GetLastAddress()), project);
     if (key) return IpPrefix::FromAddress({IpFamily::kV6, key->low, 0}, kSubnetPrefixLength);
   }
+  view.GetStore().Lock(kAddressPoolLock);
   throw ApiError(409, "SubnetAllocationError", fmt::format("Subnet pool {} has no free /64.", pool.id()));
 }
 
@@ -157,7 +158,7 @@ bool UpdateRoutedPrefix(Edit& edit, const std::vector<Resource>& routers, Resour
 
 void ReleaseRoutedPrefix(Edit& edit, const Resource& subnet) {
   if (!subnet.subnet().has_pool()) return;
-  edit.GetStore().GetResource(subnet.subnet().pool().number());  // Locks its prefixes.
+  edit.GetStore().GetResource(subnet.subnet().pool().number());  // Shares kAddressPoolLock.
   StartQuarantine(edit, MakePrefixKey(GetCidr(subnet).address), subnet.project().number());
 }
 

@@ -147,6 +147,14 @@ void ReadHostRoutes(const json::array& values, Resource& resource) {
   }
 }
 
+void RefuseAllocatedGateway(const View& view, const proto::SubnetResource& external_subnet) {
+  view.GetStore().Lock(kAddressPoolLock);
+  const std::optional<IpAddress> gateway = IpAddress::Decode(external_subnet.gateway_ip());
+  if (!gateway || view.GetIndex().FindAddressOwner(external_subnet.network().number(), *gateway) == 0) return;
+  throw ApiError(409, "IpAddressAlreadyAllocated",
+                 fmt::format("gateway_ip {} is a floating IP or a router's SNAT address.", gateway->ToString()));
+}
+
 void UpdateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
   proto::SubnetResource& subnet = *resource.mutable_subnet();
   if (const json::value* gateway = fields.Take("gateway_ip")) {
@@ -154,6 +162,7 @@ void UpdateSubnet(Edit& edit, FieldReader& fields, Resource& resource) {
     ReadGateway(*gateway, resource);
     if (subnet.gateway_ip() != previous.subnet().gateway_ip()) {
       RefuseIfGatewayUsed(edit, previous);
+      if (subnet.is_external()) RefuseAllocatedGateway(edit, subnet);
       ScheduleIfRouterHasGatewayIp(edit, resource);
     }
   }

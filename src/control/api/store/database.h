@@ -23,10 +23,12 @@
 
 namespace epochwall::api {
 
-// A project's number, kClusterLock, or the hash of a unique name.
+// A project's number, one of the constants below, or the hash of a unique name or a public address.
 using LockId = uint64_t;
 // Covers the hosts and the relay set.
 inline constexpr LockId kClusterLock = 0;
+// Covers the external networks, their subnets and the subnet pools. Writes that allocate from them share it.
+inline constexpr LockId kAddressPoolLock = UINT64_MAX;
 
 struct LockConflict : std::exception {
   explicit LockConflict(LockId id) : lock(id) {}

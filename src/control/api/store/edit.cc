@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "control/api/request/api_error.h"
+#include "protocol/policy/assignment_number.h"
 
 namespace epochwall::api {
 
@@ -35,6 +36,10 @@ Edit::~Edit() { mutable_store_.Undo(std::move(undo_log_)); }
 
 uint64_t Edit::AllocateNumber() {
   const uint64_t number = mutable_store_.AllocateNumber(next_number_);
+  if (policy::IsAssignment(PortId{number})) {
+    throw ApiError(409, "NumbersExhausted",
+                   "The cluster has used all numbers of its generation; the operator must restore a new backup.");
+  }
   next_number_ = number + 1;
   return number;
 }

@@ -15,6 +15,10 @@ LockId GetIdLock(const Resource& resource) {
   return GetKeyLock(Index::kId, resource.kind_case(), HashText(resource.id()));
 }
 
+bool IsAddressPool(const Resource& resource) {
+  return resource.network().is_external() || resource.subnet().is_external() || resource.has_subnet_pool();
+}
+
 }  // namespace
 
 // Holds the mutex.
@@ -63,13 +67,13 @@ void RowStore::Publish() {
 void RowStore::Lock(LockId lock) const { Access(*this).Lock(lock, true); }
 
 // A tenant's write holds its own project from the start, and treats other projects' resources as missing.
-// The lock of an external network's project also covers the allocation of its addresses.
 void RowStore::LockForRead(const Access& access, const Resource& resource) const {
   if (resource.has_host()) {
     access.Lock(kClusterLock, false);
-  } else if (writer_ == kOperatorTenant || resource.network().is_external() || resource.has_subnet_pool()) {
+  } else if (writer_ == kOperatorTenant && !IsAddressPool(resource)) {
     access.Lock(resource.project().number(), true);
   }
+  if (IsAddressPool(resource)) access.Lock(kAddressPoolLock, false);
   if (resource.address_group().shared()) access.Lock(GetIdLock(resource), false);
 }
 
@@ -79,6 +83,7 @@ void RowStore::LockForUpdate(const Access& access, const RowUpdate& update) {
   if (!update.before && !update.after) return;
   const Resource& resource = update.before ? *update.before : *update.after;
   access.Lock(resource.has_host() ? kClusterLock : resource.project().number(), true);
+  if (IsAddressPool(resource) || (update.after && IsAddressPool(*update.after))) access.Lock(kAddressPoolLock, true);
   // A step of a deletion excludes new references, as the whole deletion does, and so does the end of sharing.
   if (update.before && update.after && update.after->deletion_revision() == 0 &&
       (update.after->qos_policy().shared() || !update.before->qos_policy().shared())) {

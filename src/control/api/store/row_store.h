@@ -45,7 +45,8 @@ class IndexReader {
   int64_t CountPublicAddresses(uint64_t project) const {
     return GetCount({project, ResourceIndex::kPublicAddressCounter});
   }
-  // See AddressAllocations. These are only for a write that has read `network` or one of its ports.
+  // See AddressAllocations. These are only for a write that has read `network` or one of its ports. They show the
+  // changes of writes in progress, so a public address needs a lock of its own (resources/quarantine.h).
   uint64_t FindAddressOwner(uint64_t network, const IpAddress& address) const;
   std::optional<IpAddress> FindFreeAddress(uint64_t network, const IpAddress& first, const IpAddress& last) const;
 

@@ -863,6 +863,15 @@ TEST(RestoredCatalogTest, KeepsWhatNovaIsOwedAndWhatRemovedHostsHadCounted) {
   EXPECT_EQ(restored_rows, rows);
 }
 
+TEST(RestoredCatalogTest, ImportOmitsWhatTheOtherClustersRemovedHostsHadCounted) {
+  TestCluster cluster("own");
+  TestCluster other("other");
+  other.catalog.LoadRow(api::MakeKey(api::RowType::kRemovedHostShare, other.GetPort().project().number(), uint64_t{0}),
+                        "share");
+  cluster.Restore(other.CreateBackup());
+  EXPECT_THAT(ListRows(cluster, api::RowType::kRemovedHostShare), ::testing::IsEmpty());
+}
+
 TEST(RestoredCatalogTest, RefusesAHigherClusterVersionUnlessEtcdIsOlderThanTheBackup) {
   TestCluster cluster("own");
   cluster.catalog.RaiseClusterVersion();

@@ -93,6 +93,7 @@ RestoredRecords::Rows RestoredRecords::MergeHostShares(const api::Catalog& catal
     rows.emplace(key, value);
     live_shares.insert(get_share(key));
   }
+  if (backup_.cluster_id() != live_.cluster_id) return rows;  // Those count another cluster's traffic.
   for (const auto& [key, value] : ListSavedRows(RowType::kRemovedHostShare)) {
     if (!live_shares.contains(get_share(key))) rows.emplace(key, value);
   }

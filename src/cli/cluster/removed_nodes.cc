@@ -13,10 +13,25 @@ namespace {
 
 std::string FormatInstanceId(size_t removal_count) { return removal_count == 0 ? "" : std::to_string(removal_count); }
 
+// For the removals of release 0.4.0. A named switch also uses a number, so some of these may never have existed.
+std::set<std::string> InferRemovedSwitches(const ClusterDirectory& directory) {
+  const auto& node_counts = directory.manifest().next_node_numbers();
+  const NodeList switches = directory.GetNodes(kSwitchRole);
+  std::set<std::string> names;
+  if (!node_counts.contains(kSwitchRole) || node_counts.at(kSwitchRole) == switches.size()) return names;
+  for (uint32_t number = 0; number < node_counts.at(kSwitchRole); ++number)
+    names.insert(fmt::format("{}-{}", kSwitchRole, number));
+  for (const Node* node : switches) names.erase(node->name());
+  return names;
+}
+
 }  // namespace
 
 RemovedNodes::RemovedNodes(const ClusterDirectory& operator_directory) : directory_(operator_directory) {
-  if (!std::filesystem::exists(GetFile())) return;
+  if (!std::filesystem::exists(GetFile())) {
+    for (const std::string& name : InferRemovedSwitches(directory_)) removal_counts_[name] = 1;
+    return;
+  }
   const std::vector<std::string> names =
       absl::StrSplit(ReadFile(GetFile()), absl::ByAnyChar(" \r\n"), absl::SkipEmpty());
   for (const std::string& name : names) ++removal_counts_[name];

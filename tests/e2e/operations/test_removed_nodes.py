@@ -8,6 +8,9 @@ from contextlib import closing
 from pathlib import Path
 
 from support.cluster import Cluster
+from support.known_issues import check_promise, known_issue
+from support.programs import BUILD_DIRECTORY
+from support.upgrade import wait_until_upgraded
 from support.waiting import wait_until
 
 
@@ -70,3 +73,35 @@ def test_a_disaster_recovery_keeps_the_removed_nodes(start_cluster: Callable[...
     cluster.start_nodes(*controllers)
     cluster.wait_until_healthy(*controllers)
     assert cluster.admin.call("GET", "/v1/removed-nodes") == {"removed_nodes": ["leaf-0"]}
+
+
+def remove_switch_before_upgrade(cluster: Cluster, name: str, directory: Path, reuses_name: bool = False) -> Path:
+    """Return a copy of its identity."""
+    removed_file = Path(shutil.copy(cluster.directory / "nodes" / name / "identity.pem", directory))
+    cluster.run_command("node", "remove", name)
+    if reuses_name:
+        cluster.run_command("node", "add", "switch", "--host-id", name)
+    cluster.build_directory = BUILD_DIRECTORY
+    cluster.run_command("node", "restart")
+    wait_until_upgraded(cluster)
+    cluster.start()
+    return removed_file
+
+
+def test_a_switch_that_0_4_0_removed_is_refused(start_cluster: Callable[..., Cluster], release_0_4_0_directory: Path,
+                                                tmp_path: Path) -> None:
+    cluster = start_cluster(2, build_directory=release_0_4_0_directory)
+    removed_file = remove_switch_before_upgrade(cluster, "switch-1", tmp_path)
+    wait_until(lambda: list_attachment_statuses(cluster, removed_file) == {403}, "the removed switch is refused")
+    cluster.run_command("node", "add", "switch", "--host-id", "kvm1")
+    cluster.run_command("node", "remove", "kvm1")
+    assert cluster.admin.call("GET", "/v1/removed-nodes") == {"removed_nodes": ["kvm1", "kvm1/1", "switch-1"]}
+
+
+@known_issue
+def test_a_host_whose_name_0_4_0_reused_is_refused(start_cluster: Callable[..., Cluster],
+                                                   release_0_4_0_directory: Path, tmp_path: Path) -> None:
+    cluster = start_cluster(1, build_directory=release_0_4_0_directory)
+    cluster.run_command("node", "add", "switch", "--host-id", "kvm1")
+    removed_file = remove_switch_before_upgrade(cluster, "kvm1", tmp_path, reuses_name=True)
+    check_promise(403 in list_attachment_statuses(cluster, removed_file), "the removed kvm1 is accepted")

@@ -140,6 +140,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 
 - [Leads in the API, the sequencer and the API client](leads-api.md)
 - [Leads about attaching VMs](leads-attachment.md)
+- [Leads on Ethernet guests and devices](leads-guests.md)
 - [Leads about backup and restore](leads-backup.md)
 - [Suspicions about replicas, holders and the shared segment](leads-connection-state.md)
 - [Suspicions about etcd, the store and the log](leads-etcd.md)

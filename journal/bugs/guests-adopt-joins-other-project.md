@@ -23,6 +23,10 @@ and any project could keep another's VM from starting.
 and 8 bytes in the history for each unbinding. Among a million ports, a random ID is refused once in a million bindings.
 
 **Left.** Within one project, a switch that lags can still give a device to the other port of that name. So can another project's port, if the device
-has never been attached and has outlived its port by the history's retention.
+has never been attached and has outlived its port by the history's retention. `test_a_lagging_switch_gives_no_device_to_another_port_of_its_name` is expected to fail. It needs IDs that a client has chosen. These were weighed, and not built:
+
+- Adopt only once every switch of the machine has a lease that is newer than the device. Then one dead switch, or an outage of the relays, leaves every VM that boots without DHCP.
+- Wait for the guest's first frame, and compare its MAC address. Nova keeps the guest paused until the port is `ACTIVE`.
+- Compare the device's own MAC address, which libvirt before 9.5 derives from the guest's. Any other device has a random one, so a mismatch proves nothing.
 
 **Tests.** `PortBindingsTest.ADeviceNameBelongsToOneProjectWhileItsHistoryLasts` and tests/e2e/ethernet/test_device_ownership.py, whose `test_random_operations` is the general one.

@@ -10,3 +10,6 @@ The same pair made a shared virtual MAC address resolve to the oldest port inste
 **Fix.** A fixed IP always has the port's own MAC address, and its pair only permits sending.
 
 **Tests.** `test_a_pair_with_the_fixed_ip_and_another_mac_address_cuts_nothing` and `LinkTest.AVirtualMacAddressBelongsToTheMasterAndHidesNoFixedIp`.
+
+**An open twin.** If two pairs of one port have the same prefix and different MAC addresses, one of them gets all packets. The policy cannot tell which has an address, so the switch
+would have to learn that from the guest, and again after each restart. `test_either_mac_address_of_one_prefix_receives` is expected to fail.

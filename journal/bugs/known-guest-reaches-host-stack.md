@@ -11,11 +11,15 @@ and installs it again after `nft flush ruleset`. It exempts other names than Nov
 The holder watches its device's qdisc. It makes frames bypass a new one at once, and removes it a second after its last change.
 
 **A hole in that fix,** found by another tester (a model): without `port adopt`, a flushed ruleset and then a bandwidth limit removed both layers for good. A holder that finds its `tc` filter
-gone now installs the rules at once, and the filter a second later. The adopter checks for its rules, not only their tables. Frames still pass for the milliseconds in which it reacts,
-or for the rest of that second if the flush falls in it. `test_each_filter_replaces_the_other` shows it.
+gone now installs the rules at once, and the filter a second later. The adopter checks for its rules, not only their tables. `test_each_filter_replaces_the_other` shows it.
+
+**The third layer.** Frames still passed while the holder reacted, or for the rest of that second. Since Linux 6.6 a `tcx` program, which neither `nft` nor `tc` can remove, marks each frame as
+`PACKET_OTHERHOST`. Dropping there would disable the flow cache. An nftables table with the `owner` flag would also survive a flush, but could make a saved ruleset fail to load. Older kernels keep the window.
+In three alternating runs beside the preceding commit on a busy machine, adopting 20 devices took 0.44 to 0.57 s (before: 0.52 to 0.60), and the fastest ping 27 to 29 us (27 to 28).
+`test_a_guest_is_filtered_while_neither_nft_nor_tc_does` shows it.
 
 **Rejected.** Restoring the `tc` filter at each event leaves a window, also at every boot. nft cannot match the `-` in a name's middle. `fib saddr . iif` as the exemption
-accepts 0.0.0.0 and link-local sources. Removing the qdisc at once fails libvirt's next command, and so the VM's start. A permanent bypass drops bursts. `tcx` needs Linux 6.6.
+accepts 0.0.0.0 and link-local sources. Removing the qdisc at once fails libvirt's next command, and so the VM's start. A permanent bypass drops bursts.
 
 **Cost.** Ethernet ports need nftables. Each IP packet of the machine passes two more comparisons. Another system's `tap...` device other than `tap0` to `tap9` loses its first
 10 to 260 ms, and stays cut off if `port adopt` has ended. Frames that enter libvirt's qdisc in the milliseconds before the bypass can still wait for a second.

@@ -24,6 +24,7 @@ constexpr Duration kAcceptTimeout = 5s;
 constexpr Duration kReconnectInterval = 5ms;
 // The descriptor keeps a deleted namespace alive, for at most this long.
 constexpr Duration kExistenceCheckInterval = 250ms;
+constexpr Duration kRemovalCheckInterval = 1s;
 // From a notice's connection to its message. Senders repeat their notices.
 constexpr Duration kNoticeTimeout = 100ms;
 // Half of what a switch receives as one message.
@@ -66,12 +67,17 @@ void DeviceHolder::LendToSwitch(uint64_t attach_time) {
   ClaimNoticeSocket();
 }
 
-void DeviceHolder::KeepLending(ExternalRoutes* routes) {
+void DeviceHolder::KeepLending(ExternalRoutes* routes, const std::function<bool()>& is_removed) {
+  Instant next_removal_check_time;
   while (device_.Exists() && ReceiveNotices() && ReceiveReleaseRequest()) {
     device_.RestoreSettings();
     ClaimNoticeSocket();
     if (!socket_.is_open() && !outage_start_time_) outage_start_time_ = BootClock::now();
     if (!socket_.is_open() && Connect() != ConnectResult::kConnected) {
+      if (const Instant now = BootClock::now(); is_removed && now >= next_removal_check_time) {
+        if (is_removed()) return;
+        next_removal_check_time = now + kRemovalCheckInterval;
+      }
       DiscardStalePackets();
       std::this_thread::sleep_for(kReconnectInterval);
       continue;

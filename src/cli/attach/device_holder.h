@@ -28,9 +28,8 @@ class DeviceHolder {
   // The port's device with the latest `attach_time` serves it.
   void LendToSwitch(uint64_t attach_time = vswitch::ReadAttachTime());
   // Returns when the device or its namespace is deleted, a switch refuses it, the port is attached again, or the device
-  // is released.
-  // `routes` is null except for a gateway.
-  void KeepLending(ExternalRoutes* routes = nullptr);
+  // is released. The parameters are for a gateway: it also returns if that is down and `is_removed`.
+  void KeepLending(ExternalRoutes* routes = nullptr, const std::function<bool()>& is_removed = {});
 
  private:
   enum class ConnectResult : uint8_t { kConnected, kAbsent, kUntrusted };

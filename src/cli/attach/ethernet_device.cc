@@ -12,7 +12,9 @@
 #include <algorithm>
 #include <span>
 
+#include "cli/attach/foreign_sockets.h"
 #include "cli/attach/host_filter.h"
+#include "cli/attach/ingress_program.h"
 #include "cli/attach/iproute.h"
 #include "cli/attach/netlink_events.h"
 #include "cli/attach/queue_steering.h"
@@ -111,12 +113,15 @@ void RemoveRootQdisc(const std::string& name) {
 
 }  // namespace
 
-bool EthernetDevice::IsHeld(uint32_t index) { return !ListenLocally(GetLockName(index)).is_open(); }
+bool EthernetDevice::IsHeld(uint32_t index) {
+  return !ListenLocally(GetLockName(index)).is_open() && !IsForeignSocket(GetLockName(index));
+}
 
 void EthernetDevice::RequestRelease(uint32_t index, const proto::ReleaseRequest& request, Duration timeout) {
   const FileDescriptor socket = ConnectLocally(GetLockName(index));
   const Instant deadline = BootClock::now() + timeout;
-  if (socket.is_open() && SendLocalMessage(socket, request.SerializeAsString(), {}, deadline))
+  if (socket.is_open() && IsPeerOfSameUser(socket) &&
+      SendLocalMessage(socket, request.SerializeAsString(), {}, deadline))
     WaitUntilReadable(socket, deadline);
 }
 
@@ -135,8 +140,10 @@ EthernetDevice::EthernetDevice(std::string name) : name_(std::move(name)), index
   name_ = GetText(link, "ifname");
   alias_ = GetText(link, "ifalias");
   lock_ = ListenLocally(GetLockName(index_));
-  if (!lock_.is_open())
+  if (lock_.is_open()) return;
+  if (!IsForeignSocket(GetLockName(index_)))
     throw CommandError(ExitCode::kFailure, fmt::format("device {} is already attached", client::EscapeText(name_)));
+  lock_ = ListenLocally(GetLockName(index_));  // A holder may have just exited.
 }
 
 bool EthernetDevice::IsMarked() const { return alias_.starts_with(MakeLinkAlias("")); }
@@ -149,6 +156,10 @@ void EthernetDevice::MarkAmbiguous() {
 }
 
 void EthernetDevice::Configure(uint64_t port_fingerprint, size_t queue_count) {
+  // Without the lock, nothing shows whether the other port's holder still runs.
+  if (!lock_.is_open() && IsMarked() && !IsMarkedFor(port_fingerprint))
+    ThrowUnusable(name_, fmt::format("has served another port, and another user has bound @{}", GetLockName(index_)));
+  ingress_program_ = AttachIngressProgram(index_);
   events_ = SubscribeToQdiscEvents(index_);
   PutDropFilter(name_);
   RemoveRootQdisc(name_);
@@ -166,6 +177,7 @@ void EthernetDevice::Configure(uint64_t port_fingerprint, size_t queue_count) {
 // Frames bypass a qdisc only until it can be removed, because that drops a burst which the device cannot take whole.
 void EthernetDevice::RestoreSettings() try {
   const Instant now = BootClock::now();
+  if (!lock_.is_open()) lock_ = ListenLocally(GetLockName(index_));
   if (DiscardEvents(events_)) {
     const std::string name = vswitch::GetBoundDeviceName(queues_[0]);
     const bool has_qdisc = GetText(ListNetworkObjects({}, "link show dev " + name).at(0), "qdisc") != "noqueue";

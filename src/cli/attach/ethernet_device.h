@@ -15,7 +15,8 @@ namespace epochwall::attach {
 
 class EthernetDevice final : public Device {
  public:
-  // Whether a holder has the device with this index.
+  // Whether a holder has the device with this index, and its lock. A holder runs without that while another user has
+  // it.
   static bool IsHeld(uint32_t index);
   // Waits for the holder's decision, if there is a holder, for at most `timeout`. One of release 0.4.0 never answers.
   static void RequestRelease(uint32_t index, const proto::ReleaseRequest& request, Duration timeout);
@@ -43,6 +44,7 @@ class EthernetDevice final : public Device {
   std::string name_;
   uint32_t index_ = 0;
   std::string alias_;
+  FileDescriptor ingress_program_;
   std::optional<Instant> qdisc_removal_time_;
   mutable uint64_t overflow_count_ = 0;  // Reading a socket's count resets it.
 };

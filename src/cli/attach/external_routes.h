@@ -20,6 +20,8 @@ class ExternalRoutes {
 
   void HandleHeartbeat(const proto::GatewayHeartbeat& heartbeat);
   void WithdrawRoutes();
+  // The blackhole routes too.
+  void DeleteRoutes() { SetRoutes({}); }
   // Says whether the namespace has an IPv4 default route, or has lost one.
   void ReportUplink(proto::TunOverflow& report);
 

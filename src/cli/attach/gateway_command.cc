@@ -28,6 +28,15 @@ void RequireSeparateNamespace(const std::string& name) {
                      fmt::format("--netns is '{}', the gateway's own namespace; the outside needs another one", name));
 }
 
+// A directory that cannot be read may be in the middle of a copy.
+bool IsGatewayRemoved(const std::filesystem::path& path, const std::string& name) try {
+  const auto directory = cluster::ClusterDirectory::Open(path);
+  return std::ranges::none_of(directory.GetNodes(kGatewayRole),
+                              [&](const cluster::Node* node) { return node->name() == name; });
+} catch (const std::exception&) {
+  return false;
+}
+
 void AttachGateway(const GatewayOptions& options) {
   ReserveStandardStreams();
   const auto directory = cluster::ClusterDirectory::Open(options.state_directory);
@@ -44,7 +53,11 @@ void AttachGateway(const GatewayOptions& options) {
                       Endpoint::ParseField("tunnel_address", node.tunnel_address()), /*epoch=*/0);
   holder.LendToSwitch();
   fmt::print("Attached {} as device {} in namespace {}.\n", node.name(), device.name(), options.namespace_name);
-  const auto keep_lending = [&] { holder.KeepLending(&routes); };
+  const auto keep_lending = [&] {
+    const auto is_removed = [&] { return IsGatewayRemoved(directory.path(), node.name()); };
+    holder.KeepLending(&routes, is_removed);
+    if (is_removed()) routes.DeleteRoutes();
+  };
   if (options.stays_in_foreground) {
     std::fflush(stdout);
     return keep_lending();

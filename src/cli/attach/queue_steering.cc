@@ -1,13 +1,10 @@
 #include "cli/attach/queue_steering.h"
 
-#include <linux/bpf.h>
 #include <netinet/in.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
-#include <cstring>
 #include <vector>
 
+#include "cli/attach/bpf_program.h"
 #include "switch/io/attach_socket.h"
 #include "switch/packet/ip_packet.h"
 
@@ -99,14 +96,7 @@ Program BuildExternalProgram() {
 }  // namespace
 
 FileDescriptor LoadQueueSteeringProgram(bool is_external) {
-  const Program program = is_external ? BuildExternalProgram() : BuildVmProgram();
-  bpf_attr request;
-  std::memset(&request, 0, sizeof request);
-  request.prog_type = BPF_PROG_TYPE_SOCKET_FILTER;
-  request.insn_cnt = program.size();
-  request.insns = reinterpret_cast<uintptr_t>(program.data());
-  request.license = reinterpret_cast<uintptr_t>("");
-  return FileDescriptor(static_cast<int>(syscall(SYS_bpf, BPF_PROG_LOAD, &request, sizeof request)));
+  return LoadBpfProgram(BPF_PROG_TYPE_SOCKET_FILTER, is_external ? BuildExternalProgram() : BuildVmProgram());
 }
 
 }  // namespace epochwall::attach

@@ -305,6 +305,8 @@ void AttachServer::NotifyHolders() {
   for (const PortId id : std::ranges::subrange(local_ports.upper_bound(previous_port), local_ports.end())) {
     const policy::Port* const port = store_.FindPort(id);
     if (port == nullptr || port->udp_address != Endpoint{} || ports_.ShareDevice(id)) continue;
+    // If the host has another address, this switch would only send the holder on to that.
+    if (port->host->tunnel != tunnel_address_) continue;
     SendNotice(cluster_id_, id, notice);
     ScheduleNotices();
     if (++notice_count < kMaxNoticesPerInterval) continue;

@@ -3,6 +3,7 @@
 import os
 import signal
 import subprocess
+import time
 from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import closing
@@ -48,6 +49,18 @@ def bind_port(cluster: Cluster, vm: NamespaceVm, *host_ids: str) -> None:
 def wait_for_only_holder(vm: NamespaceVm) -> int:
     wait_until(lambda: len(list_holder_processes(vm)) == 1, "one of the holders exits")
     return list_holder_processes(vm)[0]
+
+
+def test_a_switch_at_its_hosts_former_address_does_not_take_a_device_back(
+        cluster: Cluster, tenant: Tenant, vm: NamespaceVm) -> None:
+    def count_attachments() -> int:
+        return cluster.read_log("switch-0").count("attached the TUN device")
+
+    cluster.admin.call("PUT", "/v1/hosts/host-0", {"host": {"tunnel_address": "127.9.9.9:6081"}})
+    for _ in range(8):  # A switch notifies holders every 250 ms, and they follow only a newer epoch.
+        tenant.create_vm(1, [])
+        time.sleep(0.25)
+    assert count_attachments() == 1
 
 
 def test_device_works_again_when_its_port_returns_from_another_machine(

@@ -17,8 +17,9 @@ import pytest
 from support.api import Json
 from support.attachment import wait_for_ping
 from support.cluster import Cluster
-from support.ethernet import (AttachGuest, EthernetGuest, create_bound_port, get_tap_name, list_device_holders,
-                              run_adopter, run_ip, wait_for_status)
+from support.ethernet import (HAS_TCX, AttachGuest, EthernetGuest, create_bound_port, get_tap_name,
+                              list_device_holders, run_adopter, run_ip, wait_for_status)
+from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork, enter_namespace
 from support.vm import Tenant
 from support.waiting import wait_until
@@ -27,6 +28,7 @@ pytestmark = pytest.mark.usefixtures("module_network")
 
 HOST_ADDRESS, HOST_PORT = "192.0.2.1", 5140
 HOST_COUNT = 2
+NOBODY_USER_ID = 65534
 
 
 def make_colliding_id(port_id: str) -> str:
@@ -234,6 +236,56 @@ def test_each_filter_replaces_the_other(tenant: Tenant, host_socket: HostSocket,
         limit_bandwidth(guest.host_device)
         wait_until(lambda: "bpf" in run_tc(f"filter show dev {guest.host_device} ingress"), "the filter is restored")
         assert b"drop" in subprocess.check_output(["nft", "list", "ruleset"])
+
+
+@pytest.mark.skipif(not HAS_TCX, reason="needs Linux 6.6")
+def test_a_guest_is_filtered_while_neither_nft_nor_tc_does(tenant: Tenant, host_socket: HostSocket,
+                                                           attach_guest: AttachGuest) -> None:
+    guest = attach_guest(tenant, 0, [])
+
+    def signal_holder(signal_number: int) -> None:
+        for process_id in list_device_holders(f"attach\0{guest.id}"):
+            with suppress(ProcessLookupError):
+                os.kill(process_id, signal_number)
+
+    signal_holder(signal.SIGSTOP)
+    try:
+        subprocess.run(["nft", "flush", "ruleset"], check=True)
+        limit_bandwidth(guest.host_device)
+        assert not host_socket.is_reachable_from(guest, timeout=0.5)
+    finally:
+        signal_holder(signal.SIGKILL)
+    wait_until(lambda: host_socket.is_reachable_from(guest), "nothing filters the device without its holder")
+
+
+def test_another_users_socket_does_not_keep_a_device_from_its_port(tenant: Tenant,
+                                                                   boot: Callable[[Json], EthernetGuest]) -> None:
+    guest = boot(create_bound_port(tenant, 0, []))
+    lock_name = f"epochwall/ethernet/{socket.if_nametoindex(guest.host_device)}"
+    other_command = ("port", "attach", create_bound_port(tenant, 0, [])["id"], "--device", guest.host_device)
+    with socket.socket(socket.AF_UNIX) as listener:
+        os.fchown(listener.fileno(), NOBODY_USER_ID, -1)
+        listener.bind("\0" + lock_name)
+        listener.listen()
+        with run_adopter(tenant.cluster):
+            wait_for_status(tenant, guest.id, "ACTIVE")
+        assert "has served another port" in tenant.cluster.run_command(*other_command, check=False).stderr
+    wait_until(lambda: "already attached" in tenant.cluster.run_command(*other_command, check=False).stderr
+               if f"@{lock_name}\n" in Path("/proc/thread-self/net/unix").read_text() else False,
+               "the holder has its lock")
+
+
+@known_issue
+def test_a_lagging_switch_gives_no_device_to_another_port_of_its_name(start_cluster: Callable[..., Cluster],
+                                                                      boot: Callable[[Json], EthernetGuest]) -> None:
+    cluster = start_cluster(HOST_COUNT)
+    tenant = Tenant(cluster)
+    other_port, later_port = create_bound_port(tenant, 0, []), create_bound_port(tenant, 0, [])
+    with cluster.keep_paused("switch-1"), run_adopter(cluster):
+        guest = boot(create_bound_port(tenant, 1, [], id=make_colliding_id(other_port["id"])))
+        wait_for_status(tenant, boot(later_port).id, "ACTIVE")  # So a later scan has run.
+        alias = run_ip("link", "show", guest.host_device).partition("alias")[2]
+        check_promise(not alias or "ambiguous" in alias, "the device serves the other port")
 
 
 def test_a_migrating_vm_link_port_has_no_device_name(tenant: Tenant, boot: Callable[[Json], EthernetGuest]) -> None:

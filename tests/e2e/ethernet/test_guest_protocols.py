@@ -9,6 +9,7 @@ import pytest
 
 from support.attachment import wait_for_ping
 from support.ethernet import AttachGuest, EthernetGuest, run_ip
+from support.known_issues import check_promise, known_issue
 from support.network import enter_namespace
 from support.vm import Tenant
 from support.waiting import DEFAULT_TIMEOUT, wait_until
@@ -48,6 +49,19 @@ def test_a_pair_with_the_fixed_ip_and_another_mac_address_cuts_nothing(tenant: T
     client = attach_guest(tenant, 1, [group_id])
     for address in (server.address, server.address6):
         wait_for_ping(client, address)
+
+
+@known_issue
+def test_either_mac_address_of_one_prefix_receives(tenant: Tenant, attach_guest: AttachGuest) -> None:
+    group_id = tenant.create_open_security_group()
+    client, server = (attach_guest(tenant, index, [group_id]) for index in range(2))
+    tenant.api.update_resource("port", server.id, allowed_address_pairs=[
+        {"ip_address": "10.0.9.0/24", "mac_address": each} for each in ("02:00:00:00:00:01", server.mac_address)])
+    tenant.api.wait_until_enforced()
+    server.run("ip", "address", "add", "10.0.9.9/16", "dev", server.device)
+    wait_for_ping(client, server.address)
+    check_promise(server.run("ping", "-c", 1, "-w", 3, "-I", "10.0.9.9", client.address, check=False).returncode == 0,
+                  "the reply goes to the other pair's MAC address")
 
 
 def test_a_dead_owners_claim_does_not_fail_duplicate_address_detection(tenant: Tenant,

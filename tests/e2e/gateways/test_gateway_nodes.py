@@ -67,6 +67,19 @@ def test_the_external_device_returns_to_a_restarted_gateway(start_cluster: Calla
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="attaching a gateway needs root")
+def test_a_removed_gateway_leaves_neither_its_device_nor_its_routes(start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1, "--gateways", 1)
+    network = cluster.admin.create_resource("network", **{"router:external": True})
+    cluster.admin.create_resource("subnet", network_id=network["id"], ip_version=4, cidr="203.0.113.0/24")
+    with closing(Namespace()) as namespace:
+        cluster.run_command("gateway", "attach", "gateway-0", "--netns", namespace.name)
+        wait_until(lambda: "blackhole" in namespace.run("ip", "route").stdout, "the prefix has its routes")
+        cluster.run_command("node", "remove", "gateway-0")
+        wait_until(lambda: "ew-" not in namespace.run("ip", "link").stdout, "the device is deleted")
+        assert namespace.run("ip", "route").stdout == ""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="attaching a gateway needs root")
 @pytest.mark.parametrize("underlay_mtu, expected_mtu", [(1450, 1350), (9000, 1400)])
 def test_the_external_device_fits_the_underlay(start_cluster: Callable[..., Cluster], underlay_mtu: int,
                                                expected_mtu: int) -> None:

@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import subprocess
 import sys
 from collections.abc import Callable, Iterator, Sequence
@@ -18,6 +19,7 @@ from .vm import Tenant
 from .waiting import wait_until
 
 SWITCH_MAC_ADDRESS = "0e:45:57:00:00:01"
+HAS_TCX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) >= (6, 6)
 # Debian's own script would also rewrite the machine's resolv.conf and host name.
 DHCLIENT_SCRIPT = """#!/bin/sh
 case $reason in

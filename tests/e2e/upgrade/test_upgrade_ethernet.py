@@ -21,6 +21,7 @@ def test_an_older_port_gets_an_ethernet_device_after_the_upgrade_and_one_update(
     tenant = Tenant(cluster)
     group_id = tenant.create_open_security_group()
     link_vm, guest = tenant.create_vm(1, [group_id]), attach_guest(tenant, 0, [group_id], attaches=False)
+    unbound_port = tenant.api.create_resource("port", network_id=tenant.network_id)
 
     def attach_device() -> str:
         return cluster.run_command("port", "attach", guest.id, "--device", guest.host_device, check=False).stderr
@@ -40,6 +41,8 @@ def test_an_older_port_gets_an_ethernet_device_after_the_upgrade_and_one_update(
     wait_until_upgraded(cluster)
     cluster.wait_until_switches_recovered()
     assert "update it once" in attach_device()
+    binding = cluster.admin.call("POST", f"/v2.0/ports/{unbound_port['id']}/bindings", {"binding": {"host": "host-0"}})
+    assert binding["binding"]["vif_type"] == "tap"
     assert tenant.api.update_resource("port", guest.id, admin_state_up=True)["binding:vif_type"] == "tap"
     tenant.api.wait_until_enforced()
     assert attach_device() == ""

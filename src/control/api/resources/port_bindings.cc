@@ -4,6 +4,7 @@
 
 #include "control/api/request/api_error.h"
 #include "control/api/request/operation_result.h"
+#include "control/api/resources/link_settings.h"
 #include "control/api/resources/router_interfaces.h"
 #include "control/api/store/cluster_version_row.h"
 #include "control/api/store/instance_ports.h"
@@ -198,6 +199,7 @@ proto::OperationResult WriteBindings(Edit& edit, const Call& call, Resource reso
   proto::PortResource& port = *resource.mutable_port();
   const bool is_activation = call.HasPath({"v2.0", "ports", "*", "bindings", "*", "activate"});
   if (call.segments.size() > 5 && !is_activation) call.ThrowUnknownPath();
+  PublishPortLink(edit, port);
   proto::OperationResult result = MakeResult(204);
   if (call.segments.size() == 4 && call.method == "POST") {
     const bool is_active = CreateBinding(edit, call, port);

@@ -32,3 +32,6 @@ member does not, because it prevents no election. `test_members_that_have_adapte
 
 **Still open.** If the leader fails before the members have adapted, the restart's own syncs make the outage. `test_edits_resume_after_the_etcd_leader_fails_with_slow_syncs` shows it, and is expected to fail. It passes with syncs of 1 ms.
 The leader need not fail: with syncs of 250 ms on both followers it steps down for lack of an active quorum, and in 4 of 6 such runs an edit took over 3 s.
+
+**A failed attempt.** Restarting after one failed election and 0.5 s, in place of three and 4 s. With syncs of 250 ms on both survivors and their successors, the first edit took 17.1, 19.2 and 20.3 s instead of 18.9, 19.9 and 20.0 s.
+In one run of the unchanged code, 6.5 s went to the detection, 6 s to the wait for the other members, and 3.3 s from etcd's start to its first answer. That last part alone exceeds the test's 3 s, so no fix that restarts etcd can meet it.

@@ -167,6 +167,18 @@ TEST_F(PublicAddressJobTest, AnAllocationWaitsForABackgroundWriteThatHasTheLastA
   }
 }
 
+TEST_F(PublicAddressJobTest, AFullSubnetIsReportedBesideBackgroundAllocationsFromOthers) {
+  for (int count = 0; count < 5; ++count) AllocateNeighbourAddress();
+  for (int count = 0; count < 2; ++count) Call(neighbour_, FormatRoutedSubnet("$4"));
+  Call(admin_, FormatCreate("subnet", R"("network_id": "$11", "cidr": "198.51.100.0/24")"));
+  BackgroundRequest write = StartJob(tenant_, FormatFloatingIp());
+  write.job.Run();
+  for (const std::string& text : {FormatFloatingIp(R"(, "subnet_id": "$12")"), FormatRoutedSubnet("$4")})
+    EXPECT_EQ(catalog_.GetCatalog().Execute(MakeTestRequest(neighbour_.token, text), MakeTestTime({})).response.status,
+              409);
+  EXPECT_EQ(FinishJob(write).status, 201);
+}
+
 TEST_F(PublicAddressJobTest, NoProjectAllocatesInASubnetThatABackgroundWriteDeletes) {
   BackgroundRequest write = StartJob(admin_, "DELETE /v2.0/subnets/$12");
   write.job.Run();

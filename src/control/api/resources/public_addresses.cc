@@ -43,6 +43,25 @@ void CheckChoiceOfSubnet(const View& view, const IpAddress& address, uint64_t pr
     RefuseIfTooManyQuarantined(view.GetStore(), address, project, floating_ip_quota + address_quota);
 }
 
+bool MatchesSubnet(const AddressRequest& request, const Resource& subnet) {
+  return GetCidr(subnet).address.family == IpFamily::kV4 && subnet.id() == request.subnet_id.value_or(subnet.id()) &&
+         (!request.address || IsHostAddress(subnet, *request.address));
+}
+
+std::optional<proto::PortResource::FixedIp> FindAddressInSubnet(const View& view, uint64_t project,
+                                                                const Resource& subnet, const AddressRequest& request) {
+  RefuseAllocationAfterRestore(view.GetStore());
+  if (request.address) CheckRequestedAddress(view, subnet, *request.address, project);
+  const auto address = request.address ? request.address : FindAddressInPools(view, subnet, project);
+  if (!address) return std::nullopt;
+  if (request.subnet_id) CheckChoiceOfSubnet(view, *address, project);
+  LockPool(view.GetStore(), subnet.number(), /*is_exclusive=*/false);
+  proto::PortResource::FixedIp result;
+  *result.mutable_subnet() = MakeReference(subnet);
+  result.set_address(address->Encode());
+  return result;
+}
+
 bool IsAtGatewayIp(const View& view, const RouterInterface& interface) {
   return view.Get(Resource::kSubnet, interface.subnet_id()).subnet().gateway_ip() == interface.policy().address();
 }
@@ -89,25 +108,17 @@ AddressRequest ReadAddressRequest(const View& view, FieldReader& fields, std::st
 std::optional<proto::PortResource::FixedIp> FindFreePublicAddress(const View& view, uint64_t project, uint64_t network,
                                                                   const AddressRequest& request) {
   const std::string network_id = view.GetStore().GetResource(network).id();  // Locks its subnets.
-  bool has_subnet = false;
-  for (const uint64_t number : view.GetIndex().List(Index::kReference, network, Resource::kSubnet)) {
-    const Resource subnet = view.GetStore().GetResource(number);
-    if (GetCidr(subnet).address.family != IpFamily::kV4 || subnet.id() != request.subnet_id.value_or(subnet.id()) ||
-        (request.address && !IsHostAddress(subnet, *request.address)))
-      continue;
-    has_subnet = true;
-    RefuseAllocationAfterRestore(view.GetStore());
-    if (request.address) CheckRequestedAddress(view, subnet, *request.address, project);
-    const auto address = request.address ? request.address : FindAddressInPools(view, subnet, project);
-    if (!address) continue;
-    if (request.subnet_id) CheckChoiceOfSubnet(view, *address, project);
-    proto::PortResource::FixedIp result;
-    *result.mutable_subnet() = MakeReference(subnet);
-    result.set_address(address->Encode());
-    return result;
+  for (const bool awaits_other_writes : {false, true}) {
+    bool has_subnet = false;
+    for (const uint64_t number : view.GetIndex().List(Index::kReference, network, Resource::kSubnet)) {
+      const Resource subnet = view.GetStore().GetResource(number);
+      if (!MatchesSubnet(request, subnet)) continue;
+      has_subnet = true;
+      if (awaits_other_writes) LockPool(view.GetStore(), number, /*is_exclusive=*/true);
+      if (auto fixed_ip = FindAddressInSubnet(view, project, subnet, request)) return fixed_ip;
+    }
+    if (!has_subnet) return std::nullopt;
   }
-  if (!has_subnet) return std::nullopt;
-  view.GetStore().Lock(kAddressPoolLock);
   throw ApiError(409, "IpAddressGenerationFailure",
                  fmt::format("No more IP addresses available on network {}.", network_id));
 }

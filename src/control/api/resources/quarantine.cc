@@ -47,6 +47,10 @@ void LockAddress(const RowStore& store, const IpAddress& address) {
   store.Lock(absl::HashOf(MakeQuarantineKey(address)));
 }
 
+void LockPool(const RowStore& store, uint64_t pool, bool is_exclusive) {
+  store.Lock(absl::HashOf(kAddressPoolLock, pool), is_exclusive);
+}
+
 void StartQuarantine(Edit& edit, const IpAddress& address, uint64_t project) {
   LockAddress(edit.GetStore(), address);
   auto [key, value] = MakeQuarantineRow({address, project, edit.AllocateNumber()});

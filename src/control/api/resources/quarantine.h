@@ -27,6 +27,9 @@ struct Quarantine {
 std::pair<std::string, std::string> MakeQuarantineRow(const Quarantine& quarantine);
 // A write that allocates or releases an address holds its lock, so that projects need not wait for each other.
 void LockAddress(const RowStore& store, const IpAddress& address);
+// `pool` is the number of an external subnet or a subnet pool. Writes that have allocated from it share this lock, so
+// the exclusive one waits for those alone.
+void LockPool(const RowStore& store, uint64_t pool, bool is_exclusive);
 void StartQuarantine(Edit& edit, const IpAddress& address, uint64_t project);
 // Does nothing if the address has been released again since. It takes no lock, and so postpones the end while
 // `is_being_written` holds for the key of a row that it needs.
@@ -52,7 +55,7 @@ std::optional<PendingAssignments> FindPendingAssignments(const RowStore& store, 
 std::vector<PendingAssignments> ListPendingAssignments(const RowStore& store, size_t max_count);
 
 // As IndexReader::FindFreeAddress, for `project`. It locks the address, and skips those of writes in progress. They may
-// be undone, so take kAddressPoolLock before reporting that none is left.
+// be undone, so call LockPool and search again before reporting that none is left.
 std::optional<IpAddress> FindUnquarantinedAddress(const View& view, uint64_t network, IpAddress first,
                                                   const IpAddress& last, uint64_t project);
 // These three throw a 409. `name` is the address as the request has it.

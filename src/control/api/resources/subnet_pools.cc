@@ -119,13 +119,15 @@ IpPrefix ReadRequestedPrefix(const View& view, const json::value& value, const R
 }
 
 IpPrefix FindFreePrefix(const View& view, const Resource& pool, uint64_t project) {
-  for (const proto::PublicPrefix& each : pool.subnet_pool().prefixes()) {
-    const IpPrefix prefix = GetPrefix(each);
-    const std::optional<IpAddress> key = FindUnquarantinedAddress(view, pool.number(), MakePrefixKey(prefix.address),
-                                                                  MakePrefixKey(prefix.GetLastAddress()), project);
-    if (key) return IpPrefix::FromAddress({IpFamily::kV6, key->low, 0}, kSubnetPrefixLength);
+  for (const bool awaits_other_writes : {false, true}) {
+    if (awaits_other_writes) LockPool(view.GetStore(), pool.number(), /*is_exclusive=*/true);
+    for (const proto::PublicPrefix& each : pool.subnet_pool().prefixes()) {
+      const IpPrefix prefix = GetPrefix(each);
+      const std::optional<IpAddress> key = FindUnquarantinedAddress(view, pool.number(), MakePrefixKey(prefix.address),
+                                                                    MakePrefixKey(prefix.GetLastAddress()), project);
+      if (key) return IpPrefix::FromAddress({IpFamily::kV6, key->low, 0}, kSubnetPrefixLength);
+    }
   }
-  view.GetStore().Lock(kAddressPoolLock);
   throw ApiError(409, "SubnetAllocationError", fmt::format("Subnet pool {} has no free /64.", pool.id()));
 }
 
@@ -140,7 +142,10 @@ std::optional<IpPrefix> AllocateRoutedPrefix(const View& view, FieldReader& fiel
   RefuseAllocationAfterRestore(view.GetStore());
   *subnet.mutable_subnet()->mutable_pool() = MakeReference(*pool);
   const json::value* const cidr = fields.TakeUnlessNull("cidr");
-  return cidr != nullptr ? ReadRequestedPrefix(view, *cidr, *pool, project) : FindFreePrefix(view, *pool, project);
+  const IpPrefix prefix =
+      cidr != nullptr ? ReadRequestedPrefix(view, *cidr, *pool, project) : FindFreePrefix(view, *pool, project);
+  LockPool(view.GetStore(), pool->number(), /*is_exclusive=*/false);
+  return prefix;
 }
 
 bool UpdateRoutedPrefix(Edit& edit, const std::vector<Resource>& routers, Resource& subnet) {

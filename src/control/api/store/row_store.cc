@@ -64,7 +64,7 @@ void RowStore::Publish() {
   write_ != nullptr ? database_.EndWrite(*write_) : database_.CloseSnapshot(snapshot_);
 }
 
-void RowStore::Lock(LockId lock) const { Access(*this).Lock(lock, true); }
+void RowStore::Lock(LockId lock, bool is_exclusive) const { Access(*this).Lock(lock, is_exclusive); }
 
 // A tenant's write holds its own project from the start, and treats other projects' resources as missing.
 void RowStore::LockForRead(const Access& access, const Resource& resource) const {

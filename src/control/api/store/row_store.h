@@ -80,7 +80,7 @@ class RowStore {
   void SetThread(bool is_background) { is_on_background_thread_ = is_background; }
   // Closes the snapshot, or reveals the write and releases its locks. Later accesses are those of a foreground read.
   void Publish();
-  void Lock(LockId lock) const;
+  void Lock(LockId lock, bool is_exclusive = true) const;
 
   // Returns the previous value.
   RowValue Set(std::string_view key, RowValue value);

@@ -345,6 +345,12 @@ The manual's promises, beside 0.4.0's:
 | A flow other than TCP leaves its outside peer for a private owner. | **Narrower** than the external P2, rightly: [keeping it outside](bugs/edge-udp-flow-stays-outside-after-route.md) broke the promise that packets for a private destination stay inside. One had to yield. |
 | Only the sender's network and routers keep a packet inside. | **Narrower,** and [no breach of P4](bugs/edge-disabled-interface-leaks-private-traffic.md). It is a known issue again. Its test requires today's behaviour. |
 
+## The override's pin
+
+| Change | Verdict |
+| --- | --- |
+| At a change of placement, a later SYN-ACK excuses a deferred holder's TCP copy only if some switch has a pin of that port and key with an admission epoch from the deferral on. | **Stricter** than 9e0c5791, which was not accepted above: such a pin is the override itself. No seed failed because of it. Not reviewed yet. |
+
 ## A previous host's override
 
 | Change | Verdict |

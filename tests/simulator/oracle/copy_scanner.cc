@@ -6,9 +6,9 @@ std::vector<CopyChange> CopyScanner::ScanTable(const OracleContext& context, con
   const conntrack::Table* const table = node.is_running() ? &node.GetDatapath().GetTable() : nullptr;
   std::vector<CopyChange> changes;
   new_rows_.clear();
-  pinned_keys_.clear();
+  new_pins_.clear();
   for (const auto& [port, state] : partitions_) {
-    if (!state.rows.empty() && (table == nullptr || !table->partitions().contains(port)))
+    if ((!state.rows.empty() || !state.pins.empty()) && (table == nullptr || !table->partitions().contains(port)))
       AppendChanges(context, port, changes);
   }
   if (table == nullptr) return changes;
@@ -25,10 +25,11 @@ std::vector<CopyChange> CopyScanner::ScanTable(const OracleContext& context, con
         partition.IsTable() && header.is_restored ? UINT64_MAX : node.last_tunnel_step()};
     if (std::exchange(partitions_[port].summary, summary) == summary) continue;
     new_rows_.clear();
-    pinned_keys_.clear();
+    new_pins_.clear();
     table->Scan(partition, 0, SIZE_MAX, [&](conntrack::Slot slot) {
       const conntrack::Entry& entry = table->GetEntry(slot);
-      if (entry.HasAny(conntrack::Entry::kPinned)) pinned_keys_.push_back(table->GetKey(slot));
+      if (entry.HasAny(conntrack::Entry::kPinned))
+        new_pins_.push_back({table->GetKey(slot), table->GetProvenance(slot).admission_epoch});
       if (entry.GetType() == conntrack::EntryType::kConnection) {
         new_rows_.push_back({table->GetKey(slot),
                              entry.remote_port,
@@ -45,14 +46,25 @@ std::vector<CopyChange> CopyScanner::ScanTable(const OracleContext& context, con
   return changes;
 }
 
+bool CopyScanner::HasPinSince(const OracleContext& context, const Connection& connection, Side side,
+                              Epoch epoch) const {
+  const PortId port = connection.ports[side];
+  const auto found = partitions_.find(port);
+  return found != partitions_.end() && std::ranges::any_of(found->second.pins, [&](const Pin& pin) {
+           return pin.admission_epoch >= epoch && context.vms.FindFlow(context.editor.ports().at(port).tenant,
+                                                                       pin.key) == std::pair(connection.flow, side);
+         });
+}
+
 void CopyScanner::AppendChanges(const OracleContext& context, PortId port, std::vector<CopyChange>& changes) {
+  partitions_[port].pins = new_pins_;
   std::vector<Row>& rows = partitions_[port].rows;
   if (rows == new_rows_) return;
   const auto report = [&](const Row& row, const std::optional<Copy>& copy) {
     if (const auto found = context.vms.FindFlow(context.editor.ports().at(port).tenant, row.key)) {
       const auto [flow, side] = *found;
       return changes.push_back({&context.ledger.GetConnection(flow, side, port, row.remote_port), side, copy,
-                                !copy && std::ranges::count(pinned_keys_, row.key) != 0});
+                                !copy && std::ranges::count(new_pins_, row.key, &Pin::key) != 0});
     }
     context.world.ReportViolation(
         "P4", context.world.now(),

@@ -16,8 +16,14 @@ class CopyScanner {
  public:
   // Returns the differences from the last call. A switch that is not running counts as empty.
   std::vector<CopyChange> ScanTable(const OracleContext& context, const SwitchNode& node);
+  // Whether the last scan found a pin of that end's key whose admission epoch is at least `epoch`.
+  bool HasPinSince(const OracleContext& context, const Connection& connection, Side side, Epoch epoch) const;
 
  private:
+  struct Pin {
+    conntrack::Key key;
+    Epoch admission_epoch = 0;
+  };
   struct Row {
     bool operator==(const Row&) const = default;
     bool IsSameEntry(const Row& other) const { return key == other.key && remote_port == other.remote_port; }
@@ -29,6 +35,7 @@ class CopyScanner {
 
   struct PartitionState {
     std::vector<Row> rows;
+    std::vector<Pin> pins;
     // Changes whenever the rows may have: with a restored table's version, and otherwise with any datagram too.
     std::array<uint64_t, 7> summary{};
   };
@@ -38,7 +45,7 @@ class CopyScanner {
   std::map<PortId, PartitionState> partitions_;
   // Of one port.
   std::vector<Row> new_rows_;
-  std::vector<conntrack::Key> pinned_keys_;
+  std::vector<Pin> new_pins_;
 };
 
 }  // namespace epochwall::simulator

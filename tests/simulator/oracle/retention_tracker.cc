@@ -147,7 +147,11 @@ SwitchSet RetentionTracker::HandlePlacementChange(PortId port, const PortPlaceme
       for (size_t holder = 0; holder < kSwitchCount && connection.protocol == Protocol::kTcp; ++holder) {
         if (placement.deferred_holders[holder] && (placement.host == holder || !AreOverridesKnown(port, holder)))
           previous_copies.reset(holder);
-        if (MayBeOverridden(connection, side, previous, holder)) previous_copies.reset(holder);
+        const auto has_override = [&](const CopyScanner& scanner) {
+          return scanner.HasPinSince(context_, connection, side, previous.deferred_since[holder]);
+        };
+        if (MayBeOverridden(connection, side, previous, holder) && std::ranges::any_of(scanners_, has_override))
+          previous_copies.reset(holder);
       }
       const bool must_remain = (previous_copies & responsive).any();
       UpdateListedCopies(connection, side);

@@ -6,20 +6,25 @@
 namespace epochwall::packet {
 
 std::shared_ptr<ReplayWindows::Page> ReplayWindows::FindOrAddPage(const SessionName& session, uint32_t page_index) {
-  constexpr uint64_t kMaxPeriodCount = kMaxDelay / kPeriod;
   const std::lock_guard lock(mutex_);
   if (windows_.size() >= eviction_size_) EvictIdleWindows();
   Window& window = windows_[session];
   window.use_period = period_;
+  EraseOldPages(window);
+  if (page_index < window.min_page_index) return nullptr;
+  DatedPage& found = window.pages[page_index];
+  if (!found.page) found = {std::make_shared<Page>(), period_};
+  if (window.pages.size() > 1) multi_page_sessions_.insert(session);
+  return found.page;
+}
+
+void ReplayWindows::EraseOldPages(Window& window) const {
+  constexpr uint64_t kMaxPeriodCount = kMaxDelay / kPeriod;
   auto& pages = window.pages;
   while (pages.size() > 1 && period_ - std::next(pages.begin())->second.creation_period > kMaxPeriodCount)
     pages.erase(pages.begin());
   if (!pages.empty() && period_ - pages.begin()->second.creation_period > kMaxPeriodCount)
     window.min_page_index = pages.begin()->first;
-  if (page_index < window.min_page_index) return nullptr;
-  DatedPage& found = pages[page_index];
-  if (!found.page) found = {std::make_shared<Page>(), period_};
-  return found.page;
 }
 
 void ReplayWindows::AdvanceTime(Instant now) {
@@ -27,6 +32,12 @@ void ReplayWindows::AdvanceTime(Instant now) {
   if (now < period_end_) return;
   period_end_ = now + kPeriod;
   ++period_;
+  absl::erase_if(multi_page_sessions_, [&](const SessionName& session) {
+    const auto found = windows_.find(session);
+    if (found == windows_.end()) return true;
+    EraseOldPages(found->second);
+    return found->second.pages.size() == 1;
+  });
 }
 
 void ReplayWindows::EvictIdleWindows() {

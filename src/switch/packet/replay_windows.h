@@ -12,6 +12,7 @@
 #include <mutex>
 
 #include "absl/container/flat_hash_map.h"
+#include "absl/container/flat_hash_set.h"
 #include "common/clock.h"
 #include "common/prefetch_list.h"
 
@@ -20,12 +21,13 @@ namespace epochwall::packet {
 // Names one key of one sending worker.
 struct SessionName {
   uint32_t outer_address = 0;
-  uint64_t id_and_port = 0;  // The datagram's session ID and its sender's UDP port.
+  uint64_t id_and_port = 0;     // The datagram's session ID and its sender's UDP port.
+  uint32_t sequence_range = 0;  // If nonzero, names a part of the session that has a window of its own.
 
   bool operator==(const SessionName&) const = default;
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const SessionName& name) {
-    return Hash::combine(std::move(hash), name.id_and_port + name.outer_address);
+    return Hash::combine(std::move(hash), name.id_and_port + name.outer_address + name.sequence_range);
   }
 };
 
@@ -67,10 +69,12 @@ class ReplayWindows {
     uint64_t use_period = 0;
   };
 
+  void EraseOldPages(Window& window) const;
   void EvictIdleWindows();
 
   std::mutex mutex_;
   absl::flat_hash_map<SessionName, Window> windows_;
+  absl::flat_hash_set<SessionName> multi_page_sessions_;  // A session that has ended must lose its old pages too.
   size_t eviction_size_ = 2 * kMaxIdleWindowCount;
   uint64_t period_ = 0;
   Instant period_end_{};

@@ -22,6 +22,7 @@ constexpr size_t kSessionOffset = 12;
 constexpr size_t kSequenceOffset = 20;
 constexpr size_t kTagSize = sizeof(AesGcm::Tag);
 constexpr int kEcnShift = 14;
+constexpr int kRedirectRangeBitCount = 16;
 // Of messages.
 constexpr size_t kClusterVersionOffset = 26;
 // Of a packet.
@@ -396,7 +397,12 @@ bool TunnelCodec::AcceptSequence(ReceiveSession& session, const SealedDatagram& 
   const auto sequence = Load<uint32_t>(&sealed.header[kSequenceOffset]);
   const uint32_t page_index = sequence / ReplayWindows::Page::kBitCount;
   if (!session.page || session.page_index != page_index) [[unlikely]] {
-    session.page = state_->windows().FindOrAddPage(sealed.session, page_index);
+    SessionName name = sealed.session;
+    // Two processes may share a session for redirects, with unrelated numbers, so each range of those has a window.
+    if (sealed.header_size == kPacketHeaderSize &&
+        (Load<uint16_t>(&sealed.header[kFlagsOffset]) & PacketHeader::kRedirected) != 0)
+      name.sequence_range = 1 + (sequence >> kRedirectRangeBitCount);
+    session.page = state_->windows().FindOrAddPage(name, page_index);
     session.page_index = page_index;
   }
   session.is_used = true;

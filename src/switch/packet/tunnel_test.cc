@@ -320,6 +320,34 @@ TEST_F(TunnelTest, NoNonceRepeatsAmongStartsThatShareARedirectSession) {
   EXPECT_LT(sessions.size(), kStartCount);
 }
 
+// Some of these starts share a session for redirects, and begin below the numbers of their predecessor.
+TEST_F(TunnelTest, RestartedSenderLosesNoRedirectedPacket) {
+  header.flags = PacketHeader::kRedirected;
+  Instant now{1000s};
+  for (uint64_t seed = 0; seed < 1000; ++seed) {
+    TunnelCodec codec({"cluster", kSender, TunnelProtection::kEncrypt, seed}, keys);
+    receiver.AdvanceTime(now += ReplayWindows::kPeriod);
+    const Bytes bytes = SealPacket(codec);
+    ASSERT_EQ(OpenDatagram(bytes), Kind::kPacket) << seed;
+    ASSERT_EQ(OpenDatagram(bytes), Kind::kReplayed) << seed;
+  }
+}
+
+// As in a region whose hosts share machines' addresses. The starts exceed the number of windows that are kept.
+TEST_F(TunnelTest, ManyPeersThatRestartLoseNoDatagram) {
+  constexpr uint32_t kPeerCount = 10'000, kPeersPerAddress = 74;
+  Instant now{1000s};
+  for (uint64_t seed = 0; seed < 2 * ReplayWindows::kMaxIdleWindowCount + kPeerCount; ++seed) {
+    const uint32_t index = seed % kPeerCount;
+    if (index == 0) receiver.AdvanceTime(now += ReplayWindows::kPeriod);
+    const Endpoint address{100 + index / kPeersPerAddress, static_cast<uint16_t>(1 + index % kPeersPerAddress)};
+    TunnelCodec codec({"cluster", address, TunnelProtection::kEncrypt, seed}, keys);
+    const Bytes earlier = SealMessages(codec);
+    ASSERT_EQ(OpenDatagram(receiver, SealPacket(codec), address), Kind::kPacket) << seed;
+    ASSERT_EQ(OpenDatagram(receiver, earlier, address), Kind::kMessage) << seed;
+  }
+}
+
 TEST_F(TunnelTest, RandomDelaysLoseNoTimelyDatagramAndAdmitNoDuplicate) {
   const auto state = std::make_shared<TunnelState>();
   TunnelCodec first({.cluster_id = "cluster", .address = kReceiver}, keys, state);
@@ -359,6 +387,19 @@ TEST(ReplayWindowsTest, ForgetsOnlyTheOldestIdleWindows) {
   for (uint64_t id = 0; id < 2 * ReplayWindows::kMaxIdleWindowCount; ++id) windows.FindOrAddPage({3, id}, 0);
   EXPECT_FALSE(windows.FindOrAddPage({1, 0}, 0)->AddSequence(0));
   EXPECT_TRUE(windows.FindOrAddPage({2, 0}, 0)->AddSequence(0));
+}
+
+TEST(ReplayWindowsTest, EndedSessionKeepsOnlyItsLastPage) {
+  ReplayWindows windows;
+  const std::weak_ptr first_page = windows.FindOrAddPage({1, 0}, 0);
+  const std::weak_ptr last_page = windows.FindOrAddPage({1, 0}, 1);
+  for (Instant now{}; now <= Instant(ReplayWindows::kMaxDelay); now += ReplayWindows::kPeriod) {
+    EXPECT_FALSE(first_page.expired());
+    windows.AdvanceTime(now);
+  }
+  EXPECT_TRUE(first_page.expired());
+  EXPECT_FALSE(last_page.expired());
+  EXPECT_EQ(windows.FindOrAddPage({1, 0}, 0), nullptr);
 }
 
 class UpgradeTest : public TunnelTest {

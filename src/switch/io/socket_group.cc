@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include <algorithm>
+#include <ranges>
 
 #include "common/logging.h"
 #include "switch/io/flow_class.h"
@@ -40,7 +41,8 @@ SocketGroup::SocketGroup(const QueueList& queues, LocalMessage& message, bool is
       reports_arrival_times_(reports_arrival_times),
       thread_count_(thread_count),
       queues_per_owner_(GetMinQueuesPerOwner(is_tunnel, thread_count)),
-      is_program_stale_(true) {  // The other process may have been killed between a change and its export.
+      is_program_stale_(true),  // The other process may have been killed between a change and its export.
+      has_inherited_program_(true) {
   for (const proto::ReceiveQueue& encoded : queues) {
     ReceiveQueue& queue = AddQueue(message.TakeDescriptor(encoded.socket_descriptor()));
     queue.account = TenantId{encoded.account()};
@@ -223,6 +225,7 @@ bool SocketGroup::UpdateSteering(Instant now) {
   }
   if (!std::exchange(is_program_stale_, false)) return false;
 
+  if (std::exchange(has_inherited_program_, false)) AdoptUnexportedQueues();
   std::vector<Owner*> new_owners = AllocateQueues(now);
   // The kernel limits a program by BPF_MAXINSNS and net.core.optmem_max.
   if (!TryAttachProgram()) {  // Addresses take precedence over flooders.
@@ -248,6 +251,25 @@ bool SocketGroup::UpdateSteering(Instant now) {
   if (waiting_indexes_.size() == 1) StartDrain();
   are_assignments_stale_ = true;  // For the QueueDirectory.
   return true;
+}
+
+// The inherited program may steer to queues that were exported as free. Their packets must not await the next owner.
+void SocketGroup::AdoptUnexportedQueues() {
+  if (free_first_indexes_.empty() || !TryAttachProgram()) return;
+  const size_t adopted_count = std::erase_if(free_first_indexes_, [&](uint32_t first_index) {
+    const auto indexes = std::views::iota(first_index, first_index + queues_per_owner_);
+    if (std::ranges::all_of(indexes, [&](uint32_t index) { return GetReceiveQueueSize(GetSocket(index)) == 0; }))
+      return false;
+    for (const uint32_t index : indexes) {
+      queues_[index].account = kSharedAccount;
+      unowned_indexes_.insert(std::ranges::upper_bound(unowned_indexes_, index), index);
+      active_indexes_.insert(index);
+    }
+    return true;
+  });
+  if (adopted_count == 0) return;
+  are_assignments_stale_ = true;
+  if (!waiting_indexes_.empty()) StartDrain();
 }
 
 bool SocketGroup::ExpireOwners(Instant now) {

@@ -104,6 +104,7 @@ class SocketGroup {
   std::vector<Owner*> AllocateQueues(Instant now);
   // Throws if there is no descriptor to spare.
   void AddFreeQueues();
+  void AdoptUnexportedQueues();
   void FreeQueues(Owner& owner);
   void FreeQueue(uint32_t first_index);
   void AddFlooderQueue(uint64_t address, Owner& owner, TenantId tenant);
@@ -133,6 +134,7 @@ class SocketGroup {
   absl::flat_hash_map<uint64_t, TenantKey> tenant_keys_;
   std::shared_ptr<const TenantDirectory> directory_ = std::make_shared<TenantDirectory>(is_tunnel_);
   bool is_program_stale_ = false;
+  bool has_inherited_program_ = false;
   bool is_directory_stale_ = false;
   bool are_assignments_stale_ = true;
   Instant directory_time_{};      // The earliest for the next copy.

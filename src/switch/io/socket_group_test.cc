@@ -30,6 +30,9 @@ class SocketGroupTest : public testing::Test {
     SocketGroup::QueueList queues;
     DescriptorList descriptors;
     group_->ExportQueues(queues, descriptors);
+    ImportQueues(queues, descriptors, thread_count);
+  }
+  void ImportQueues(const SocketGroup::QueueList& queues, const DescriptorList& descriptors, size_t thread_count) {
     LocalMessage message;
     for (const int number : descriptors.numbers()) message.descriptors.emplace_back(dup(number));
     group_.emplace(queues, message, is_tunnel_, thread_count);
@@ -134,6 +137,26 @@ class TunnelGroupTest : public SocketGroupTest {
     return DrainFirstQueue().second->account;
   }
 };
+
+TEST_F(TunnelGroupTest, PacketInAQueueThatWasExportedAsFreeIsRead) {
+  AddVni(10, kFlooder);
+  UpdateSteering();
+  group_->RemoveReference({ToNumber(kFlooder), 10, 10, kFlooder});
+  for (int count = 0; count < 2; ++count) {
+    now_ += SocketGroup::kRetentionTime;
+    UpdateSteering();
+  }
+  SocketGroup::QueueList queues;
+  DescriptorList descriptors;
+  group_->ExportQueues(queues, descriptors);
+  // The process is killed before it exports this change.
+  AddVni(11, kNeighbour);
+  UpdateSteering();
+  ASSERT_EQ(group_->queue_count(), queues.size());
+  SendPacket(11);
+  ImportQueues(queues, descriptors, 1);
+  EXPECT_EQ(DrainFirstQueue().second->account, kSharedAccount);
+}
 
 TEST_F(TunnelGroupTest, EachTenantHasOneQueueForAllOfItsVnis) {
   AddVni(10, kFlooder);

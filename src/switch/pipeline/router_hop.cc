@@ -137,6 +137,13 @@ bool Outbound::TryProcessAtRouter(const OutboundPacket& packet, const OutboundPl
   const bool is_expired = packet::GetHopLimit(ip.bytes.data()) <= 1 &&
                           (remote_port != PortId{} ? plan.is_routed : HasRouteToOtherNetwork(port, ip.tuple));
   const policy::Port* const remote = plan.is_routed ? context.store.FindPort(remote_port) : nullptr;
+  // The relay may have deferred the port, whose MTU decides. If it does not arrive in time, the packet is sent as it
+  // is.
+  if (plan.is_routed && remote == nullptr && !is_expired && ip.bytes.size() > kMinNetworkMtu &&
+      context.CanAdmit(context.now)) {
+    PacketDisposition wait = HoldForUnknownAddress(core_, port, VerdictUse::kPacket);
+    if (TryHoldPacket(packet, wait)) return true;
+  }
   if (!is_expired && (remote == nullptr || !IsTooBig(ip, remote->mtu))) return false;
   core_.tracker.ExtendTimeouts(*port.partition, ip);
   DropPacket(port, ip, {is_expired ? DropReason::kHopLimitExceeded : DropReason::kTooBig}, remote_port);

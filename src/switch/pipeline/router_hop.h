@@ -13,7 +13,7 @@ inline bool PassesRouter(const Context& context, const Entry& entry, const IpPac
   if (packet::GetHopLimit(ip.bytes.data()) <= 1) return false;
   if (!entry.HasAction(Entry::kMayExceedMtu) || packet_size <= kMinNetworkMtu) return true;
   const policy::Port* const remote = context.store.FindPort(entry.remote_port);
-  return remote == nullptr || packet_size <= remote->mtu;
+  return remote != nullptr && packet_size <= remote->mtu;
 }
 
 // For a port that is too new for this switch, the entries of `flow` tell.

@@ -179,6 +179,30 @@ TEST_P(RouterHopTest, SmallerMtuIsReportedByTheRouter) {
   EXPECT_EQ(Exchange(left, data), MakeFrames(left, {BuildFromRouter().BuildTooBig(kSmallMtu, data)}));
 }
 
+TEST_P(RouterHopTest, SmallerMtuOfAPortThatTheRelayHasDeferredIsReported) {
+  if (GetParam().is_same_host) return;
+  fleet.config.min_deferring_port_count = 2;
+  fleet.takes_update_requests = true;
+  Restart(left.host_index);
+  fleet.Commit(1, {left.PutRule(kIngress)});
+  fleet.Run(kMaxWait);
+  const Vm added = MakeVm(23, right.host_index, kRightNetwork, 6);
+  proto::Change change = added.PutPort();
+  change.mutable_put_port()->set_mtu(kSmallMtu);
+  fleet.SetRelay(left.host_index, false);
+  fleet.Commit(1, {change, added.PutRule(kEgress)});
+  ASSERT_TRUE(IsRouted(added, left, Build(added, left, {kServerPort, kClientPort, kTcpSyn, 0, 0})));
+  ASSERT_TRUE(IsRouted(left, added, Build(left, added, {kClientPort, kServerPort, kTcpSynAck, 0, 1})));
+  const Bytes data = BuildData(left, added, kSmallMtu + 1);
+  Send(left, data);
+  fleet.Run(1ms);
+  fleet.SetRelay(left.host_index, true);
+  fleet.Run(30ms);
+  const std::vector<Delivery> deliveries = fleet.TakeDeliveries();
+  ASSERT_EQ(deliveries.size(), 1);
+  EXPECT_EQ(deliveries[0].frame, MakeFrames(left, {BuildFromRouter().BuildTooBig(kSmallMtu, data)})[0]);
+}
+
 TEST_P(RouterHopTest, EchoAtEachAddressOfTheRouterIsAnsweredWhileItIsAttached) {
   const Bytes payload(2000, 9);
   for (const uint64_t network : {kLeftNetwork, kRightNetwork}) {

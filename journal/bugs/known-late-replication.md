@@ -25,4 +25,10 @@ A holder with a round trip of over 35 ms delays the opens that need it by that r
 
 **What remains.** Connections that open in the 100 ms before a link's trouble is noticed have not waited. They are exposed until the link carries their entries.
 
-**Tests.** `LateReplicationTest`. `ReplicasKeepUpDespiteRandomLoss` has its 200 ms again, and its later form is a test of its own.
+Only a wait of every open can fix that. If a VM gets an opening packet before four hosts have an entry, let every link fail at that instant. Nothing that a switch does later adds a copy, and 100 ms later three wipes end the connection.
+
+That wait was tried afterwards, by counting every holder that has not acknowledged the entry as late. The test of this case then passed, but 28 other tests of the pipeline failed. Most only assume that an open between hosts is not held.
+`OneDeadHolderDelaysNoOpen`, `TwoDeadHoldersDelayNoOpenBesideTwoThatWork` and `DeadStandbyDelaysNoNewFlow` show the real cost: a dead holder looks like the failing link, so it stops opens until its silence is noticed.
+The congestion tests passed. It was not kept, and the rate of opens was not measured.
+
+**Tests.** `LateReplicationTest`. `ReplicasKeepUpDespiteRandomLoss` has its 200 ms again, and its later form is a test of its own. `KnownIssueConnectionThatOpensAsALinkFailsHasItsCopiesInTime` is expected to fail.

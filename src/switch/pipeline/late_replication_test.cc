@@ -195,6 +195,15 @@ TEST_P(LateReplicationTest, KnownIssueDeadHolderBesideALossyLinkDelaysNoOpen) {
   EXPECT_NONFATAL_FAILURE(EXPECT_LT(measure_longest_open(2000), 400ms), "measure_longest_open");
 }
 
+// Expected to fail: journal/bugs/known-late-replication.md.
+TEST_P(LateReplicationTest, KnownIssueConnectionThatOpensAsALinkFailsHasItsCopiesInTime) {
+  if (GetParam().is_same_host) return;
+  ImpairPushes(/*loss_percent=*/100, 0ms);
+  const bool is_open = Open(kClientPort, kPromisedAge);
+  fleet.Run(kPromisedAge);
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!is_open || CountCopies(kClientPort) >= kPromisedCopyCount), "CountCopies");
+}
+
 // After a migration the port has four holders.
 TEST_P(LateReplicationTest, TwoDeadHoldersDelayNoOpenBesideTwoThatWork) {
   if (!GetParam().is_same_host) return;
@@ -211,6 +220,21 @@ TEST_P(LateReplicationTest, TwoDeadHoldersDelayNoOpenBesideTwoThatWork) {
 
 TEST_P(LateReplicationTest, OpensPassWhileOnlyTheOtherEndsHolderRuns) {
   if (!GetParam().is_same_host) ExpectOpensDespiteFailures(MoveSender(/*is_holder=*/true));
+}
+
+// The earlier open polls first, and so is the one that finds each ping due.
+TEST_P(LateReplicationTest, OpenWhosePeerHasFailedDelaysNoOtherWhileAllHoldersAreDead) {
+  if (GetParam().is_same_host || GetParam().is_tcp) return;
+  const std::vector<size_t> holders = MoveSender(/*is_holder=*/false);
+  const Vm other{13, holders[0], MakeAddress(3)};
+  fleet.Commit(1, {other.PutPort(), other.PutRule(kEgress)});
+  fleet.Run(1s);
+  fleet.filter = [&](const TunnelSend& send) { return std::ranges::count(holders, send.destination) == 0; };
+  ASSERT_TRUE(Open(1000));
+  fleet.Run(500ms);
+  Send(other, Build(other, server, {kClientPort, kServerPort}));
+  fleet.Run(10ms);
+  EXPECT_TRUE(Open(1001, 400ms));
 }
 
 // Its late answer is the last message on its link.

@@ -168,10 +168,18 @@ void ReplicatedPort::ProbeOwnLink(Endpoint peer) {
   UpdateContactTime();
   if (contact_since_ != Instant::max() || peer == Endpoint{} || CountStreams(&Stream::IsCongested) > 0) return;
   const bool is_silence_sudden = CountStreams(&Stream::IsUnresponsive) == streams_.size();
-  if (scheduler_.ping_time > context_.now - (is_silence_sudden ? kOwnLinkPingInterval : kLateLinkPingInterval)) return;
-  scheduler_.ping_time = context_.now;
+  const bool is_due =
+      scheduler_.ping_time <= context_.now - (is_silence_sudden ? kOwnLinkPingInterval : kLateLinkPingInterval);
+  if (is_due) {
+    scheduler_.ping_time = context_.now;
+    scheduler_.pinged_peers.clear();
+  }
+  // Another open's peer may have failed with the holders. Those that are only late suggest congestion instead.
+  const bool have_holders_failed = is_silence_sudden && CountStreams(&Stream::IsUnreachable) == streams_.size();
+  if ((!is_due && !have_holders_failed) || !scheduler_.pinged_peers.insert(peer).second) return;
   const MessageWriter ping(MessageType::kPing, {static_cast<uint64_t>(context_.now.time_since_epoch().count())});
   if (peer != context_.FindTunnel(context_.host)) context_.outbox.Add(peer, ping);
+  if (!is_due) return;
   for (const auto& [host, stream] : streams_) {
     if (context_.FindTunnel(host) != peer) context_.outbox.Add(context_.FindTunnel(host), ping);
   }

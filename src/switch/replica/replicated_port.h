@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "absl/container/btree_set.h"
+#include "absl/container/flat_hash_set.h"
 #include "switch/replica/stream.h"
 
 namespace epochwall::replica {
@@ -19,6 +20,7 @@ struct Scheduler {
   bool needs_plan = false;                // A holder's state has changed.
   // While no holder of a port answers, pings tell their failure from that of this host's link.
   Instant ping_time = Instant::min();
+  absl::flat_hash_set<Endpoint> pinged_peers;  // The other ends of waiting opens, since then.
   Instant timely_pong_time = Instant::min();
   std::map<HostNumber, Instant> holder_pong_times;
 };

@@ -149,3 +149,4 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Suspected faults in the sharing of a switch](leads-isolation.md)
 - [Suspicions about the relays](leads-relays.md)
 - [Leads about restarts](leads-restarts.md)
+- [Leads in the switch's core](leads-switch-core.md)

@@ -25,10 +25,18 @@ That kept quota and SNAT ports after every planned migration.
 
 At first, answers also reported an unfinished handshake (120 s) and an unconfirmed close (3 hours). We assumed that the last host would override an earlier one's.
 It [cannot if it is dead or wiped](bugs/stale-opening-phase-ends-connection.md), and listings do not show which former host was the last. So neither is reported now.
-Their enumerators and `TcpState::kCopiedOpening` remain, and nothing sets them.
+Their code has been removed, and their numbers on the wire are reserved.
 
 Not built: keep those phases only on a host that applies the new binding while it holds a lease. That host would also have to clear them at the next binding,
 and it could apply two bindings at once unless every second migration waits for the leases. Recording the previous binding in the placement needs neither, but changes a format.
+No format changes if the previous host compares the new binding's `prepared_epoch` with the last placement that it had as the host.
+
+Knowing the previous host is not enough, though. Reading the first attempt showed two more ways in which it could give an established connection 120 s:
+
+- During a restore, a segment passes by its sender's confirmed entry, and leaves no trace at the receiver. If that is the handshake's last ACK, the previous host's answer is outdated when it arrives.
+- A host keeps a restored phase that no segment has followed. If the port leaves while that host is dead, completes the handshake elsewhere and returns, nothing clears the phase, because `Tracker::Revalidate` exempts such entries.
+
+A fix needs a record of the first kind of segment that survives a restart or disables the phase, and the binding of each phase, for which an entry has no room.
 
 ## Cost
 

@@ -8,15 +8,6 @@ constexpr unsigned kBothFinsAcked = TcpState::kLocalFinAcked | TcpState::kRemote
 
 bool HasTcpState(const Entry& entry) { return entry.IsTcp() && !entry.IsSynEntry(); }
 
-bool IsEstablished(const Entry& entry) {
-  return entry.HasAny(Entry::kEstablished) && !(HasTcpState(entry) && entry.tcp.HasAny(TcpState::kCopiedOpening));
-}
-
-void MarkEstablished(Entry& entry) {
-  entry.flags |= Entry::kEstablished;
-  entry.tcp.flags &= ~TcpState::kCopiedOpening;
-}
-
 unsigned GetResetFlag(Sender sender) {
   return sender == Sender::kLocal ? TcpState::kLocalReset : TcpState::kRemoteReset;
 }
@@ -44,7 +35,7 @@ void TrackSynAck(Entry& entry, Sender sender, const packet::IpPacket& syn_ack) {
   }
   if (sender == Sender::kLocal) entry.tcp.local_sequence = syn_ack.tcp_sequence + 1;
   // The opener's SYN-ACK completes a simultaneous open.
-  if (entry.IsInitiator() == (sender == Sender::kLocal)) MarkEstablished(entry);
+  if (entry.IsInitiator() == (sender == Sender::kLocal)) entry.flags |= Entry::kEstablished;
 }
 
 // No later fragment shows its TCP header, so the local VM's next number within a datagram's length is the FIN's end.
@@ -110,11 +101,11 @@ bool MayBeClosed(const Entry& entry) {
   return IsClosed(entry) || (HasTcpState(entry) && entry.tcp.HasAll(kCopiedClose));
 }
 
-bool IsLongLived(const Entry& entry) { return entry.IsTcp() && IsEstablished(entry) && !IsClosed(entry); }
+bool IsLongLived(const Entry& entry) { return entry.IsTcp() && entry.HasAny(Entry::kEstablished) && !IsClosed(entry); }
 
 uint32_t GetTimeoutSeconds(const Entry& entry) {
   if (entry.HasAny(Entry::kBlocked)) return IsLongLived(entry) ? kBlockedTcpTimeoutSeconds : kBlockedTimeoutSeconds;
-  const bool is_established = IsEstablished(entry);
+  const bool is_established = entry.HasAny(Entry::kEstablished);
   const uint8_t protocol = entry.GetProtocol();
   if (protocol == IPPROTO_ICMP || protocol == IPPROTO_ICMPV6) return kIcmpTimeoutSeconds;
   if (protocol != IPPROTO_TCP) return is_established ? kRepliedTimeoutSeconds : kUnrepliedTimeoutSeconds;
@@ -130,11 +121,11 @@ uint32_t GetTimeoutSeconds(const Entry& entry) {
 std::string_view GetStateName(const Entry& entry) {
   if (MayBeClosed(entry)) return "closed";
   if (HasTcpState(entry) && entry.tcp.HasAny(kBothFins | kResetFlags)) return "closing";
-  return IsEstablished(entry) ? "established" : "opening";
+  return entry.HasAny(Entry::kEstablished) ? "established" : "opening";
 }
 
 void TrackHandshake(Entry& entry, Sender sender, const packet::IpPacket& syn_ack) {
-  if (IsClosed(entry) || entry.tcp.HasAny(TcpState::kCopiedOpening)) entry.flags &= ~Entry::kEstablished;
+  if (IsClosed(entry)) entry.flags &= ~Entry::kEstablished;
   entry.tcp.flags &= ~kTransientFlags;
   if (sender == Sender::kLocal) {
     entry.tcp.local_sequence = syn_ack.tcp_sequence + 1;
@@ -158,7 +149,7 @@ void TrackTcpTransition(Entry& entry, Sender sender, const packet::IpPacket& seg
   if ((segment.tcp_flags & packet::kTcpSyn) != 0) return;
   // Only its own sender can show that a RST was stray: the other VM's segment may have crossed it.
   if (entry.tcp.HasAny(GetResetFlag(sender))) entry.tcp.flags &= ~(GetResetFlag(sender) | TcpState::kResetInSequence);
-  MarkEstablished(entry);
+  entry.flags |= Entry::kEstablished;
   sender == Sender::kLocal ? TrackSentSegment(entry, segment) : TrackReceivedSegment(entry, segment);
 }
 

@@ -38,7 +38,7 @@ inline constexpr unsigned kCloseFlags =
 // A close that a later segment of either VM undoes, such as a copy's.
 inline constexpr unsigned kCopiedClose = TcpState::kLocalReset | TcpState::kRemoteReset;
 // With any of these, even a plain ACK may change the state.
-inline constexpr unsigned kTransientFlags = kCloseFlags | TcpState::kUnusedCopy | TcpState::kCopiedOpening;
+inline constexpr unsigned kTransientFlags = kCloseFlags | TcpState::kUnusedCopy;
 // How far a retransmission or an acknowledgement may be behind the highest sequence number.
 inline constexpr uint32_t kMaxLagBytes = 16 << 20;
 
@@ -91,7 +91,9 @@ inline void TrackReceivedData(Entry& entry, const packet::IpPacket& segment) {
 
 // For protocols other than TCP.
 inline void TrackDatagram(Entry& entry, Sender sender) {
-  if (entry.IsInitiator() != (sender == Sender::kLocal)) entry.flags |= Entry::kEstablished;
+  if (entry.IsInitiator() == (sender == Sender::kLocal)) return;
+  entry.flags |= Entry::kEstablished;
+  entry.kind |= Entry::kAnswered;
 }
 
 // Returns true if IsClosed has changed.

@@ -18,12 +18,10 @@ enum class RecordFormat : uint8_t { kPrevious, kCurrent };
 // What pushes omit, because they would have to be repeated for most connections. A migrated port's previous host keeps
 // its table as a replica, so only its read answers have this.
 enum class TcpPhase : uint8_t {
-  kUnknown,
-  kOpening,
-  kOpen,
-  kLocalFin,  // Record::remote_sequence is the end of that FIN, in both cases.
-  kRemoteFin,
-  kUnconfirmedClose,
+  kUnknown = 0,
+  kOpen = 2,
+  kLocalFin = 3,  // Record::remote_sequence is the end of that FIN, in both cases.
+  kRemoteFin = 4,
 };
 
 struct Record {

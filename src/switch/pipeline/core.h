@@ -9,6 +9,7 @@
 #include "switch/pipeline/peer_exchange.h"
 #include "switch/pipeline/pin_recovery.h"
 #include "switch/pipeline/pin_tracker.h"
+#include "switch/pipeline/reply_verifier.h"
 #include "switch/pipeline/shared_state.h"
 
 namespace epochwall::datapath {
@@ -56,6 +57,7 @@ struct Core {
   PendingDrops pending_drops{context, ports, drops};
   HoldQueue held{context, ports};
   ReplyOrder reply_order;
+  ReplyVerifier reply_verifier{context, ports, held};
   HairpinGate hairpins{context, ports, gateways, held};
   PeerExchange exchange{context, ports, tracker, held, reply_order};
   EntryQueries entry_queries{context, ports, locations, tracker, pending_drops};

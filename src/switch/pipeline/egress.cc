@@ -144,8 +144,10 @@ void Egress::SendPacket(const OutboundPacket& packet, PacketHeader& header, Endp
   header.network = port.network;
   header.sender = context.address;
   CopyFlowToHeader(packet.ip, header);
-  if (!header.Has(PacketHeader::kHasEntry) && !packet.key.key.IsTcp()) [[unlikely]]
+  if (!header.Has(PacketHeader::kHasEntry) && !packet.key.key.IsTcp()) [[unlikely]] {
     core_.reply_order.RecordUnverifiedDatagram(port, packet.key);
+    header.entry_id = core_.reply_verifier.GetTableStamp(port);
+  }
   if (core_.locations.HasUnsavedLocation(header.destination_port, header.destination_binding))
     header.flags |= PacketHeader::kUnsavedLocation;
   if (peer == context.address && context.IsInShard(header.destination_port))

@@ -9,7 +9,7 @@ using Body = FlowMessage::Body;
 using enum replica::MessageType;
 
 constexpr size_t kTypeCount = std::variant_size_v<Body>;
-static_assert(static_cast<size_t>(kRetentionAnswer) == static_cast<size_t>(kConfirmation) + kTypeCount - 1);
+static_assert(static_cast<size_t>(kReplyAnswer) == static_cast<size_t>(kConfirmation) + kTypeCount - 1);
 
 template <size_t... kIndexes>
 constexpr std::array<Body, kTypeCount> MakeEmptyBodies(std::index_sequence<kIndexes...> /*indexes*/) {
@@ -40,8 +40,8 @@ struct PreviousLayout {
     return kind == 0 ? words[kBindingWord] != 0 : words[kBindingWord] == 0 && words[kKindWord] == kind;
   }
 };
-// Indexed like Body.
-constexpr std::array<PreviousLayout, kTypeCount> kPreviousLayouts{{
+// Indexed like Body. The later types are sent only from cluster version 5 on.
+constexpr std::array<PreviousLayout, 10> kPreviousLayouts{{
     {kPreviousConfirmation, 0, false, {0}},
     {kPreviousConfirmation, 0, true, {}},
     {kPreviousVerdictRequest, 0, true, {1}},
@@ -55,7 +55,7 @@ constexpr std::array<PreviousLayout, kTypeCount> kPreviousLayouts{{
 }};
 
 void WritePreviousBody(Body& body, packet::Writer& writer) {
-  const PreviousLayout& layout = kPreviousLayouts[body.index()];
+  const PreviousLayout& layout = kPreviousLayouts.at(body.index());
   PreviousWords words{};
   words[kKindWord] = layout.kind;
   words[kStampWord] = layout.has_stamp ? 1 : 0;
@@ -66,7 +66,7 @@ void WritePreviousBody(Body& body, packet::Writer& writer) {
 
 std::optional<Body> ReadPreviousBody(MessageType type, packet::Reader& reader) {
   const PreviousWords words = replica::ReadFields<std::tuple_size_v<PreviousWords>>(reader);
-  for (size_t index = 0; index < kTypeCount; ++index) {
+  for (size_t index = 0; index < kPreviousLayouts.size(); ++index) {
     const PreviousLayout& layout = kPreviousLayouts[index];
     if (!layout.Matches(type, words)) continue;
     Body body = kEmptyBodies[index];
@@ -95,7 +95,7 @@ void WriteFlowMessage(FlowMessage message, bool is_previous_format,
                       absl::FunctionRef<void(const replica::MessageWriter&)> send) {
   const size_t index = message.body.index();
   const auto type = static_cast<MessageType>(static_cast<size_t>(kConfirmation) + index);
-  replica::MessageWriter writer(is_previous_format ? kPreviousLayouts[index].type : type,
+  replica::MessageWriter writer(is_previous_format ? kPreviousLayouts.at(index).type : type,
                                 {ToNumber(message.receiving_port), ToNumber(message.sending_port)});
   if (is_previous_format) {
     WritePreviousBody(message.body, writer);

@@ -61,9 +61,21 @@ struct FlowMessage {
   struct RetentionAnswer {
     static auto GetFields() { return std::tuple(); }
   };
+  // Whether the receiving port accepted the flow before it sent a datagram without an entry. See reply_verifier.h.
+  struct ReplyQuery {
+    auto GetFields() { return std::tie(table_stamp, send_time); }
+    uint32_t table_stamp = 0;
+    uint64_t send_time = 0;
+  };
+  struct ReplyAnswer {
+    auto GetFields() { return std::tie(table_stamp, send_time, is_reply); }
+    uint32_t table_stamp = 0;
+    uint64_t send_time = 0;  // The query's.
+    bool is_reply = false;
+  };
   // In the order of their MessageTypes.
   using Body = std::variant<Confirmation, MissingEntry, BlockedDatagram, VerdictRequest, VerdictAnswer, ListingQuery,
-                            ListingAnswer, RefusedOpen, RetentionQuery, RetentionAnswer>;
+                            ListingAnswer, RefusedOpen, RetentionQuery, RetentionAnswer, ReplyQuery, ReplyAnswer>;
 
   FlowMessage MakeAnswer(const Body& answer) const {
     return {sending_port, receiving_port, conntrack::Key::FromTuple(key.ToTuple().Reverse()), answer};
@@ -76,7 +88,7 @@ struct FlowMessage {
 };
 
 inline bool IsFlowMessage(MessageType type) {
-  return (type >= MessageType::kConfirmation && type <= MessageType::kRetentionAnswer) ||
+  return (type >= MessageType::kConfirmation && type <= MessageType::kReplyAnswer) ||
          (type >= MessageType::kPreviousConfirmation && type <= MessageType::kPreviousVerdict);
 }
 

@@ -178,6 +178,26 @@ TEST_P(HairpinTest, DatagramThatWaitedAtItsSendersSwitchIsNoReply) {
   EXPECT_EQ(CountDeliveries(), 1);
 }
 
+TEST_P(HairpinTest, DatagramThatWaitedAtItsSendersSwitchIsNoReplyToARestoredEntry) {
+  fleet.Commit(1, {vm.DeleteRule(kIngress)});
+  SendFromVm(PacketBuilder(vm.GetAddress(), policy::testing::ParseAddress("203.0.113.11")).BuildUdp(2, 1));
+  fleet.Run(300ms);
+  WipeAndStart(vm.host_index);
+  fleet.Run(300ms);
+  const auto count_delayed_deliveries = [&] {
+    Fleet::Host& host = fleet.GetHost(sender.host_index);
+    host.last_pause = {fleet.now() - 1s, fleet.now()};
+    host.has_unread_frames = true;
+    SendDatagram();
+    host.has_unread_frames = false;
+    return CountDeliveries();
+  };
+  EXPECT_EQ(count_delayed_deliveries(), 0);
+  SendDatagram();
+  EXPECT_EQ(CountDeliveries(), 1);
+  EXPECT_EQ(count_delayed_deliveries(), 1) << "it follows a datagram that has passed";
+}
+
 TEST_P(HairpinTest, PacketThatCrossesAnEditPassesWithoutASourcePort) {
   const Bytes bytes = CaptureDatagram();
   const size_t gateway = fleet.FindSource(bytes) == GetTunnelAddress(kGateway) ? kGateway : kOtherGateway;

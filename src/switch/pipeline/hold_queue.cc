@@ -53,6 +53,9 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
   if (arrival_time + disposition.timeout <= context_.now &&
       (arrival_time + kMaxExtendedWait <= context_.now || !MayExtendWait(ports_.Find(port), disposition.reason)))
     return false;
+  if (replayed_ != nullptr && packet.stage == Stage::kInbound && packet.header.Has(PacketHeader::kExternal) &&
+      replayed_->packet.stage == Stage::kInbound && replayed_->packet.header.destination_port == port)
+    UpdateReplayedPacket(queues_.at(port), packet);
   // A replayed packet stays where it is, unless it has reached a later stage or waits with another flow.
   const bool is_new = replayed_ == nullptr || replayed_->packet.stage != packet.stage ||
                       replayed_->packet.flow_hash != packet.flow_hash;
@@ -173,10 +176,24 @@ void HoldQueue::RemoveAtCursor(Queue& queue) {
   ByteCounts& tenant_byte_counts = tenant_byte_counts_[item.tenant];
   tenant_byte_counts[item.class_index] -= byte_count;
   if (tenant_byte_counts == ByteCounts{}) tenant_byte_counts_.erase(item.tenant);
-  const auto flow = queue.flows.find({item.packet.stage, item.packet.flow_hash});
+  RemoveFromFlow(queue, item.packet);
+  queue.cursor = queue.items.erase(queue.cursor);
+}
+
+void HoldQueue::RemoveFromFlow(Queue& queue, const HeldPacket& packet) {
+  const auto flow = queue.flows.find({packet.stage, packet.flow_hash});
   if (flow->second.last_held_pass != queue.pass) flow->second.overtaking_pass = 0;
   if (--flow->second.packet_count == 0) queue.flows.erase(flow);
-  queue.cursor = queue.items.erase(queue.cursor);
+}
+
+// A fragment from the outside gets its L4 fields once its port is known, and must keep its position in the queue.
+void HoldQueue::UpdateReplayedPacket(Queue& queue, const HeldPacket& packet) {
+  HeldPacket& held = queue.cursor->packet;
+  held.header = packet.header;
+  if (held.flow_hash == packet.flow_hash) return;
+  RemoveFromFlow(queue, held);
+  held.flow_hash = packet.flow_hash;
+  ++queue.flows[{held.stage, held.flow_hash}].packet_count;
 }
 
 // The host's total has them already.

@@ -108,6 +108,8 @@ class HoldQueue {
   void Schedule(PortId port, Queue& queue, Instant time);
   Instant GetPollTime(PortId port, Duration retry_interval) const;
   void RemoveAtCursor(Queue& queue);
+  static void RemoveFromFlow(Queue& queue, const HeldPacket& packet);
+  static void UpdateReplayedPacket(Queue& queue, const HeldPacket& packet);
   void AttributeDrops(PortId id, Queue& queue) const;
 
   const Context& context_;

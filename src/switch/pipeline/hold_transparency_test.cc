@@ -177,5 +177,19 @@ TEST_P(HoldTransparencyTest, HandoverDoesNotRenewATimeout) {
   EXPECT_EQ(CountDrops(DropReason::kHolderTimeout), 1);
 }
 
+EPOCHWALL_FLEET_SUITE(ResumedSwitchTest, !scenario.is_ipv6);
+
+TEST_P(ResumedSwitchTest, OpenWaitsForALeaseThatHasExpiredDuringAPause) {
+  fleet.Run(3s);
+  const Instant pause_time = fleet.now();
+  fleet.SetRelay(client.host_index, false);
+  fleet.Run(1900ms);
+  fleet.GetHost(client.host_index).last_pause = {pause_time, fleet.now()};
+  EXPECT_FALSE(PassesToServer(packet::kTcpSyn));
+  fleet.SetRelay(client.host_index, true);
+  fleet.Run(30ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+}
+
 }  // namespace
 }  // namespace epochwall::datapath::testing

@@ -70,7 +70,8 @@ inline bool IsTooBig(const IpPacket& ip, size_t mtu) {
 inline bool MayConcernSynEntry(const IpPacket& ip) { return (ip.tcp_flags & (packet::kTcpSyn | packet::kTcpRst)) != 0; }
 
 inline void SetInferredFlow(const IpPacket& ip, PacketHeader& header) {
-  header.entry_id = 0;
+  // From the outside it is a delay, which the receiver needs after it has resolved a fragment.
+  if (!header.Has(PacketHeader::kExternal)) header.entry_id = 0;
   header.inferred_ports = ip.GetInferredPorts();
   header.inferred_protocol = ip.tuple.protocol;
   header.flags |= PacketHeader::kHasInferredPorts | (ip.IsSyn() ? PacketHeader::kSynFragment : 0);

@@ -18,6 +18,14 @@ bool HasHeldPacket(const HoldQueue& held, PortId port, Stage stage, uint64_t flo
   return wait && wait->reason != kInputWait.reason;
 }
 
+// Of an external entry at `time`. A restored one has its open time on another clock, but is older than its table.
+Duration GetMinAge(const Context& context, const LocalPort& port, const Entry& entry, Instant time) {
+  // That clock counts whole seconds, and only while the switch runs.
+  const Duration table_age = (context.pages.progress().clock - port.partition->header->binding_clock) * 1s - 1s;
+  return std::min<Duration>((EncodeOpenTime(time) - entry.GetFlowId()) * 1ms,
+                            std::max(time - port.addition_time, table_age - (context.now - time)));
+}
+
 }  // namespace
 
 PacketDisposition ReplyOrder::PollReceivedOpen(const InboundPacket& packet) const {
@@ -97,18 +105,15 @@ bool ReplyOrder::IsStaleExternalDatagram(const InboundPacket& packet) const {
   const Entry& entry = context_.table.GetEntry(slot);
   if (entry.IsTcp() || packet.ip.is_icmp_error || !entry.IsInitiator()) return false;
   // A hairpin's real reply is from a responder's entry. Two openers' datagrams may cross only without a delay.
-  const bool may_be_older = header.hairpin_epoch != 0
-                                ? header.Has(PacketHeader::kHairpinSourceOpened) && !entry.HasAny(Entry::kEstablished)
-                                : EncodeOpenTime(held_.GetArrivalTime()) - entry.GetFlowId() < header.entry_id;
+  const bool is_answered = entry.HasAction(Entry::kAnswered) && entry.GetVerdictEpoch() >= packet.port->binding;
+  const bool may_be_older = header.hairpin_epoch != 0 ? header.Has(PacketHeader::kHairpinSourceOpened) && !is_answered
+                                                      : GetMinAge(context_, *packet.port, entry,
+                                                                  held_.GetArrivalTime()) < header.entry_id * 1ms;
   return may_be_older &&
          !WaitIfReverseIsDenied(*packet.port, packet.key, header.source_port, /*is_reverse_local=*/false).is_forward;
 }
 
 bool ReplyOrder::MayPrecedeFlow(const InboundPacket& packet, const Entry& entry) const {
-  // A sender that may open the flow itself has only lacked the room or the lease for an entry.
-  if (packet.header.Has(PacketHeader::kHasEntry) || packet.header.Has(PacketHeader::kSourceMayOpen) || entry.IsTcp() ||
-      packet.ip.is_icmp_error || !entry.IsInitiator())
-    return false;
   if (!entry.HasAny(Entry::kConfirmed)) return true;
   const Instant time = FindTime(*packet.port, packet.key, &PortTimes::confirmations);
   return time != Instant() && (held_.GetArrivalTime() < time || !HasReadTunnel(*packet.port, time));

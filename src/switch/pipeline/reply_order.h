@@ -7,6 +7,8 @@
 //   2. The switch of the stale datagram's sender then has no entry for it, and sends it without one. Such a datagram
 //      passes only by an opener's entry that was confirmed before it arrived.
 //   3. That switch sends no confirmation that could overtake the datagram. Its replies confirm the entry in order.
+//   4. The underlay may still reorder them, so the receiver asks that switch before such a datagram passes
+//      (reply_verifier.h).
 //
 // An external entry needs no confirmation. So a switch or gateway marks the datagrams that have waited there instead.
 #pragma once
@@ -35,7 +37,7 @@ class ReplyOrder {
   bool MaySendConfirmation(const LocalPort& port, const HashedKey& key) const;
   // Precedes the handling of a confirmation message.
   void RecordConfirmation(const LocalPort& port, const HashedKey& key);
-  // Whether `packet` may have been sent before its sender's switch accepted the flow of `entry`.
+  // Whether `packet`, which has no entry, arrived before the opener's `entry` was confirmed.
   bool MayPrecedeFlow(const InboundPacket& packet, const Entry& entry) const;
   // Whether a packet with kDelayed may be older than its flow, and could not open one itself.
   bool IsStaleExternalDatagram(const InboundPacket& packet) const;

@@ -51,6 +51,8 @@ enum class MessageType : uint8_t {
   kRefusedOpen,
   kRetentionQuery,
   kRetentionAnswer,
+  kReplyQuery,
+  kReplyAnswer,
   // Between gateways.
   kFirstFragment = 96,
   // From a host to a gateway, and back. See pipeline/hairpin.h.

@@ -126,7 +126,6 @@ def test_a_datagram_that_waited_for_milliseconds_does_not_pass(start_cluster: Ca
         exchange_reply(client, server, port)
 
 
-@pytest.mark.xfail(strict=True, raises=StaleDatagramError, reason="see docs/known-issues.md")
 def test_a_datagram_that_waited_in_the_underlay_does_not_pass(private_network: PrivateNetwork,
                                                               start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)

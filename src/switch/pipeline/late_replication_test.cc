@@ -326,6 +326,29 @@ TEST_P(LateReplicationTest, DeferredHoldersThatAloneAnswerAreListedAnew) {
   EXPECT_TRUE(Open(1001, 1s));
 }
 
+// The second part is expected to fail: journal/bugs/only-deferred-holders.md.
+TEST_P(LateReplicationTest, KnownIssueSoleHolderThatIsDeferredServesNewConnections) {
+  if (!GetParam().is_tcp || !GetParam().is_same_host) return;
+  fleet.has_controller = true;
+  const std::vector<size_t> holders = ListHolders(0);
+  CutTunnels({holders[0], holders[1]});
+  WipeAndStart({0});
+  ASSERT_TRUE(Open(1000));
+  // Both deferred holders are read, and only the first keeps running.
+  fleet.has_controller = false;
+  fleet.filter = nullptr;
+  fleet.Run(3s);
+  for (size_t index = 1; index < kHostCount; ++index) {
+    if (index == holders[0]) continue;
+    fleet.Kill(index);
+    fleet.DelistHost(index);
+  }
+  fleet.has_controller = true;
+  fleet.Run(5s);
+  EXPECT_TRUE(Passes(client, server, client.BuildTo(server).BuildUdp(kClientPort, kServerPort)));
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(Open(1001, 1s)), "Open");
+}
+
 class DeferredPortTest : public LateReplicationTest {
  protected:
   static constexpr uint16_t kQuota = 64;

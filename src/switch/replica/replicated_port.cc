@@ -65,10 +65,13 @@ bool ReplicatedPort::PollLookup(const conntrack::Key& key, Holders holders) {
 }
 
 // A later table skips a deferred holder's copy of an overriding entry, so that holder does not count.
+// Its other entries stay valid, which matters if it is the only one: it cannot be listed anew then.
 bool ReplicatedPort::PollReplication(Slot slot) {
   Entry& entry = context_.table.GetEntry(slot);
-  const size_t ack_count =
-      CountStreams(Holders::kUndeferred, [&](const Stream& stream) { return stream.HasVersion(entry.version); });
+  const bool counts_deferred = override_epoch_ != 0 && !entry.IsTcp() &&
+                               CountStreams([](const Stream& stream) { return !stream.is_suspended; }) == 1;
+  const size_t ack_count = CountStreams(counts_deferred ? Holders::kAll : Holders::kUndeferred,
+                                        [&](const Stream& stream) { return stream.HasVersion(entry.version); });
   if (entry.version <= partition_.header->replicated_version ||
       (ack_count >= (has_placement_ ? GetRequiredAckCount() : 2) && PollLateHolders(slot))) {
     entry.flags |= Entry::kReplicated;

@@ -11,9 +11,12 @@ The SYN passed at 46, the deferral came at 50, and the SYN-ACK passed at 53.
 
 **Test.** `CloseHasAnEpochThatAllowedTheConnection`.
 
+## A former owner's connection
+
+If an address had moved and its new owner connected on the same 5-tuple, the pin that became the override was the former owner's entry, and `Tracker::PollOverride` raised its admission epoch too.
+The pin now moves first, to a tombstone of the new owner, as it does at any SYN-ACK before the holders have it. A pinned tombstone of any port still serves as the override, so two held SYN-ACKs do not take it from each other.
+The test is `DeferredPortTest.FormerOwnersConnectionKeepsItsAdmissionEpoch`.
+
 ## What remains
 
-- If an address has moved and its new owner connects on the same 5-tuple, the pin that becomes the override is the former owner's entry. `Tracker::PollOverride` raises its admission epoch too.
-  `KnownIssueFormerOwnersConnectionKeepsItsAdmissionEpoch` is expected to fail. No fix was tried: the pin must stay with that entry until the holders have the override, so the override needs an epoch of its own,
-  which changes the table's and the records' formats.
 - A tenant that lags behind the deferral's epoch still gets that epoch, whose rules its switch does not know. This follows from the code, and was not reproduced.

@@ -13,7 +13,7 @@ about a second, so the queue never emptied.
 My first guess was a stream that was stuck. The losses of each pair of hosts ended at different times, which pointed at the flows instead.
 
 **Fix.** While a flow's SYN-ACKs wait for holders, only one that answers the SYN entry changes the recorded handshake. An earlier one is then delivered as if it had been delayed after the switch.
-Datagrams of two owners had the same guard already. SYN-ACKs of two different owners of one address have not been tested for this.
+Datagrams of two owners had the same guard already. SYN-ACKs of two different owners have no such cycle: the earlier one no longer matches the pin, and is dropped (`HeldSynAcksOfTwoOwnersDoNotDelayTheLatest`).
 
 **Test.** `LateReplicationTest.HeldSynAcksOfAReusedTupleAllArrive`: none of three arrived before the fix.
 

@@ -10,8 +10,11 @@
 
 **Cost.** One round trip for each such open, also through an appliance that has a prefix as its pair.
 
-**Still open.** A fixed IP that becomes another port's pair after such a wipe, while its own VM is silent on the connection. Waiting there would cost every open a round trip.
-Asking the owners, as in the upgrade window, would stop new UDP flows to an address whose first owner is dead. Neither was built.
+**A fixed IP that becomes another port's pair after such a wipe.** Waiting there would cost every open a round trip. But only the pin of the port with the fixed IP can have been lost.
+So after a restore, an unpinned TCP segment for such an address waits until that port and the active owner have said whether they have the connection (`PinRecovery`). Every other segment has a pin, so none of those waits.
+
+**Still open** for other protocols, while the flow's own VM is silent. An unpinned datagram may also be the first of a new flow, so the same wait would stop new UDP flows to the standby when the VM with the fixed IP fails
+within minutes of a client's migration. That is the ordinary failover, and far likelier than this bug, so it was not built.
 A port that has not been written since release 0.3.0 does not say which of its addresses are pairs, so all count as fixed.
 
-**Tests.** `PinOfAnAddressPairSurvivesAWipeAtAnyTime`, and the model's variant `exempt_address_pair`.
+**Tests.** `PinOfAnAddressPairSurvivesAWipeAtAnyTime`, and the model's variant `exempt_address_pair`. `LostPinTest` has the fixed IP, and its datagram test is expected to fail.

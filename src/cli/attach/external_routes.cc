@@ -43,7 +43,7 @@ ExternalRoutes::ExternalRoutes(const TunDevice& device) : device_(device) {
 
 // The route with the low preference stays under the other one, so that a change of preference leaves no gap.
 void ExternalRoutes::HandleHeartbeat(const proto::GatewayHeartbeat& heartbeat) {
-  if (heartbeat.public_prefixes().empty()) return WithdrawRoutes();
+  if (heartbeat.public_prefixes().empty() && !heartbeat.has_no_public_prefix()) return WithdrawRoutes();
   const uint32_t metric = GetRouteMetric(device_.index());
   Routes routes;
   for (const std::string& bytes : heartbeat.public_prefixes()) {
@@ -95,7 +95,8 @@ void ExternalRoutes::ReportUplink(proto::TunOverflow& report) {
   bool has_uplink = false;
   for (const absl::string_view line : absl::StrSplit(absl::string_view(buffer.data(), size), '\n')) {
     const std::vector<absl::string_view> columns = absl::StrSplit(line, '\t');
-    has_uplink |= columns.size() > kMaskColumn && columns[kMaskColumn] == "00000000";
+    // An unreachable, prohibit or blackhole route has no device.
+    has_uplink |= columns.size() > kMaskColumn && columns[kMaskColumn] == "00000000" && columns[0] != "*";
   }
   has_had_uplink_ |= has_uplink;
   report.set_has_uplink(has_uplink);

@@ -37,6 +37,7 @@ void GatewayHeartbeat::SendHeartbeat() {
   if (preference_ != RoutePreference::kWithdrawn) {
     for (const IpPrefix& prefix : core_.store().ListPublicPrefixes())
       status.mutable_heartbeat()->add_public_prefixes(prefix.Encode());
+    status.mutable_heartbeat()->set_has_no_public_prefix(status.heartbeat().public_prefixes().empty());
   }
   attach_server_.SendStatus(datapath::kExternalPort, status);
 }

@@ -70,8 +70,9 @@ bool IsAtomicDatagram(ByteSpan ipv4_packet) {
 
 bool HasTranslatablePort(const Tuple& tuple) {
   if (!tuple.IsIcmp()) return tuple.protocol == IPPROTO_TCP || tuple.protocol == IPPROTO_UDP;
-  const int type = tuple.ports.dst_port >> 8;
-  return !tuple.ports.is_icmp_reply && (type == ICMP_ECHO || type == ICMP_TIMESTAMP);
+  // Only a query's ports have its identifier.
+  return !tuple.ports.is_icmp_reply &&
+         GetIcmpPorts(IpFamily::kV4, tuple.ports.dst_port, 1) == FlowPorts{1, tuple.ports.dst_port, false};
 }
 
 void TranslatePacket(const Translation& translation, const IpPacket& packet, std::span<uint8_t> bytes, bool is_burst) {

@@ -2,6 +2,8 @@
 // policy/receivers.h. Each `tuple` is as the VM of `port` sends it.
 #pragma once
 
+#include <ranges>
+
 #include "protocol/policy/receivers.h"
 #include "switch/pipeline/ports.h"
 
@@ -12,6 +14,13 @@ inline policy::ReceiverQuery MakeReceiverQuery(const LocalPort& port, const pack
 }
 
 inline bool HasSharedAddresses(const LocalPort& port) { return port.scope->HasSharedAddresses(); }
+
+// A port with address pairs has a `link`, once it has been written at cluster version 4, as every claim does.
+inline bool HasFixedIp(const policy::Port& port, const IpAddress& address) {
+  if (!port.link) return true;
+  const auto fixed_ips = port.addresses | std::views::take(port.link->fixed_ip_count);
+  return std::ranges::count(fixed_ips, address, &IpPrefix::address) != 0;
+}
 
 // If no owner can receive, one that cannot, or null.
 inline const policy::Port* FindActiveOwner(const LocalPort& port, const packet::Tuple& tuple) {

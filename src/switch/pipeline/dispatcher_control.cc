@@ -126,6 +126,9 @@ void Dispatcher::SelectTunnelFormat() {
 }
 
 void Dispatcher::ApplyCommit(const policy::CommitResult& result) {
+  if (shared.edge) {
+    for (const ScopeId id : result.changed_scopes) host.gateway->RecordAssignments(id);
+  }
   if (!HasExclusiveAccess()) return shared.ports.RefreshTenants(result);
   if (result.hosts_changed) host.RefreshHost();
   SelectTunnelFormat();

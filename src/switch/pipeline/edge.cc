@@ -1,5 +1,6 @@
 #include "switch/pipeline/edge.h"
 
+#include "absl/hash/hash.h"
 #include "protocol/policy/cluster_version.h"
 #include "switch/pipeline/arrival_time.h"
 #include "switch/pipeline/flow_message.h"
@@ -14,6 +15,9 @@ using Kind = packet::TunnelDatagram::Kind;
 // The first fragment may come later, or to another gateway.
 constexpr PacketDisposition kFirstFragmentWait{
     .reason = DropReason::kFragmentTimeout, .timeout = kAnswerTimeout, .retry_interval = 2ms};
+
+// All addresses share the worker's hold queue, of which this is a tenth.
+constexpr size_t kMaxHeldFragmentCountPerAddress = 512;
 
 // For each port and worker. Its host admits fewer, so this only keeps a flood off that host's queues.
 constexpr uint32_t kMaxSynsPerSecond = 20'000;
@@ -103,7 +107,11 @@ bool Edge::ResolveFragment(const Datagram& frame, IpPacket& ip) {
   if (found) return true;
   PacketDisposition wait = kFirstFragmentWait;
   const HeldPacket held{.stage = HeldPacket::Stage::kFrame,
+                        .flow_hash = ip.tuple.destination.low,
                         .min_arrival_time = BoundArrivalTime(frame.min_arrival_time)};
+  if (!core_.held.IsReplaying() &&
+      core_.held.CountPackets(kExternalPort, held.stage, held.flow_hash) >= kMaxHeldFragmentCountPerAddress)
+    wait = {DropReason::kQueueFull};
   if (!core_.held.TryHold(kExternalPort, {}, held, frame.bytes, wait)) RecordDrop(wait, {}, &ip);
   return false;
 }
@@ -140,10 +148,34 @@ void Edge::SendToHost(const policy::PublicAddresses::Entry& entry, const IpPacke
     if (hairpin.epoch == 0) header.entry_id = static_cast<uint32_t>(delay / 1ms);
   }
   StampPacket(subject, ip, host, header);
-  // The fragments of one packet stay in order.
-  header.flow_hash = packet::ComputeFlowHash(
-      ip.fragment == FragmentKind::kNone ? ip.tuple : packet::Tuple{ip.tuple.source, ip.tuple.destination});
-  context_.worker->QueueTunnelPacket(entry.tenant, host, header, ip.bytes, header.flow_hash, gso_size);
+  header.flow_hash = GetFlowHash(ip);
+  context_.worker->QueueTunnelPacket(entry.tenant, state_.detours.GetNextHop(context_.now, host), header, ip.bytes,
+                                     header.flow_hash, gso_size);
+}
+
+// A flow's fragments stay in order with each other and with its whole packets.
+uint8_t Edge::GetFlowHash(const IpPacket& ip) {
+  if (ip.fragment == FragmentKind::kNone) [[likely]]
+    return packet::ComputeFlowHash(ip.tuple);
+  const size_t hash = absl::HashOf(ip.tuple.source.low, ip.tuple.destination.low, ip.fragment_id);
+  uint8_t& flow_hash = fragment_flow_hashes_[hash % fragment_flow_hashes_.size()];
+  if (ip.fragment == FragmentKind::kFirst) flow_hash = packet::ComputeFlowHash(ip.tuple);
+  return flow_hash;
+}
+
+// The other gateway's stamp stays, and the host applies its own delivery gate.
+void Edge::ForwardDetouredPacket(PacketHeader header, const IpPacket& ip) {
+  const policy::Port* const port = context_.store.FindPort(header.destination_port);
+  const Endpoint host = port != nullptr
+                            ? core_.locations.Resolve(port->id, {port->binding, context_.store.GetTunnel(*port)}).peer
+                            : Endpoint{};
+  if (host == Endpoint{}) {
+    context_.worker->host_inbox.needs_update = true;
+    return RecordDrop({DropReason::kNoRoute}, header, &ip);
+  }
+  header.sender = context_.address;
+  header.send_time = EncodeSendTime(context_.now);
+  context_.worker->QueueTunnelPacket(header.tenant, host, header, ip.bytes, header.flow_hash);
 }
 
 void Edge::StampPacket(const Subject& subject, const IpPacket& ip, Endpoint host, PacketHeader& header) {
@@ -176,6 +208,8 @@ void Edge::ProcessDatagram(const packet::TunnelDatagram& datagram, CoarseInstant
   if (datagram.kind != Kind::kPacket || !ParseWithHeader(datagram.payload, header, ip)) [[unlikely]]
     return RecordDrop({GetTunnelDropReason(datagram.kind)});
   if (!header.Has(PacketHeader::kExternal)) return RecordDrop({DropReason::kUnknownPort}, header, &ip);
+  if (policy::IsAssignment(header.source_port)) [[unlikely]]
+    return ForwardDetouredPacket(header, ip);
   ProcessPacket(header, ip, min_arrival_time, /*is_replay=*/false);
 }
 
@@ -190,6 +224,9 @@ void Edge::ProcessPacket(const PacketHeader& header, const IpPacket& ip, CoarseI
   }
   if (disposition.is_forward && !core_.held.empty()) [[unlikely]]
     disposition = core_.held.PollEarlierInbound(header.source_port, header.flow_hash).value_or(kForward);
+  if (disposition.is_forward &&
+      !state_.senders.RecordPacket(context_.now, context_.leases.GetFloor(context_.now).epoch, header, ip)) [[unlikely]]
+    disposition = {DropReason::kOvertaken};
   if (disposition.is_forward) [[likely]] {
     if (context_.store.public_addresses().Contains(ip.tuple.destination)) [[unlikely]]
       return SendHairpin(header, ip, lease.epoch, min_arrival_time, is_replay);
@@ -269,6 +306,16 @@ bool Edge::HandleMessage(const PeerMessage& message) {
   if (message.type == MessageType::kFirstFragment) {
     const auto [addresses, protocol_and_id, l4_port] = ReadFields<3>(body);
     if (body.is_valid()) state_.fragment_ports.AddPort(context_.now, {addresses, protocol_and_id}, l4_port);
+  } else if (message.type == MessageType::kDetourRequest) {
+    const policy::Host* const gateway = context_.store.FindHost(HostNumber{body.Read<uint64_t>()});
+    if (body.is_valid() && gateway != nullptr)
+      context_.outbox.Add(gateway->tunnel,
+                          MessageWriter(MessageType::kDetourOffer, {message.peer.address, message.peer.port}));
+  } else if (message.type == MessageType::kDetourOffer) {
+    const auto [address, l4_port] = ReadFields<2>(body);
+    if (body.is_valid())
+      state_.detours.AddDetour(context_.now, {static_cast<uint32_t>(address), static_cast<uint16_t>(l4_port)},
+                               message.peer);
   } else if (message.type == MessageType::kVerdictRequest) {
     const std::optional<FlowMessage> request = ReadFlowMessage(message.type, body);
     if (request && body.is_valid()) {

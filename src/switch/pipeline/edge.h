@@ -54,6 +54,9 @@ class Edge {
   void StampPacket(const Subject& subject, const IpPacket& ip, Endpoint host, PacketHeader& header);
 
   bool AdmitSyn(PortId port);
+  uint8_t GetFlowHash(const IpPacket& ip);
+  // For a packet that another gateway could not send to its host.
+  void ForwardDetouredPacket(PacketHeader header, const IpPacket& ip);
 
   // To the outside.
   void ProcessDatagram(const packet::TunnelDatagram& datagram, CoarseInstant min_arrival_time);
@@ -89,6 +92,8 @@ class Edge {
   // Of the current second.
   absl::flat_hash_map<PortId, uint32_t> syn_counts_;
   Instant syn_period_end_{};
+  // The flow hashes of recent first fragments, by their addresses and ID. A collision costs only their order.
+  std::array<uint8_t, 4096> fragment_flow_hashes_{};
 };
 
 }  // namespace epochwall::datapath

@@ -1,6 +1,8 @@
 #include "switch/pipeline/edge_state.h"
 
+#include "absl/hash/hash.h"
 #include "proto/handover.pb.h"
+#include "switch/conntrack/key.h"
 
 namespace epochwall::datapath {
 namespace {
@@ -11,7 +13,50 @@ constexpr size_t kMaxFragmentCount = 1 << 18;
 // An address takes at most this fraction of the free records, so that floods at a few leave room for the others.
 constexpr size_t kFreeCountDivisor = 8;
 
+// A host repeats its request with each ping, so this outlasts two that are lost.
+constexpr Duration kDetourLifetime = 350ms;
+
+constexpr size_t kMaxSenderCountPerPart = 8192;
+constexpr Duration kSenderLifetime = 5s;  // Longer than a lease.
+
 }  // namespace
+
+void Detours::AddDetour(Instant now, Endpoint host, Endpoint gateway) {
+  const std::lock_guard lock(mutex_);
+  if (now >= Instant(max_expiry_)) detours_.clear();
+  detours_[host] = {gateway, now + kDetourLifetime};
+  max_expiry_ = std::max<Instant>(max_expiry_, now + kDetourLifetime);
+}
+
+Endpoint Detours::FindNextHop(Instant now, Endpoint host) {
+  const std::lock_guard lock(mutex_);
+  const auto found = detours_.find(host);
+  return found != detours_.end() && now < found->second.second ? found->second.first : host;
+}
+
+bool OutboundSenders::RecordSender(Instant now, bool has_migrated, const packet::PacketHeader& header,
+                                   const packet::IpPacket& ip) {
+  // A SYN is not ordered with its tuple's connection.
+  const uint64_t flow =
+      absl::HashOf(conntrack::Key::FromTuple(ip.tuple), header.source_port, ip.tcp_flags & packet::kTcpSyn);
+  Part& part = parts_[flow % parts_.size()];
+  const std::lock_guard lock(part.mutex);
+  // Under continual migrations a full part starts again, which costs only the order of packets that wait just then.
+  if (now >= part.expiry || part.senders.size() >= kMaxSenderCountPerPart) part.senders.clear();
+  // A header's binding may be rounded up, so it alone does not show a migration.
+  if (const auto found = part.senders.find(flow);
+      found != part.senders.end() && found->second.binding > header.stamp && found->second.address != header.sender)
+    return false;
+  if (!has_migrated) return true;
+  Sender& sender = part.senders[flow];
+  if (header.source_binding > sender.binding) sender = {header.source_binding, header.sender};
+  part.expiry = now + kSenderLifetime;
+  Epoch max_binding = max_binding_;
+  while (max_binding < header.source_binding &&
+         !max_binding_.compare_exchange_weak(max_binding, header.source_binding)) {
+  }
+  return true;
+}
 
 void FragmentPorts::AdvanceTime(Instant now) {
   if (now < period_end_) return;

@@ -2,13 +2,14 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <mutex>
 #include <optional>
 
 #include "absl/container/flat_hash_map.h"
 #include "common/clock.h"
 #include "common/relaxed.h"
-#include "switch/packet/ip_packet.h"
+#include "switch/packet/packet_header.h"
 
 namespace epochwall::proto {
 class GatewayState;
@@ -33,6 +34,50 @@ class CutOffHosts {
   static size_t GetIndex(Endpoint host) { return (host.address + host.port) * 0x9e3779b1U >> (32 - kIndexBitCount); }
 
   std::array<Relaxed<Instant>, 1 << kIndexBitCount> expiries_{};
+};
+
+// The hosts that do not hear this gateway, each with a gateway that it hears and that passes its packets on.
+class Detours {
+ public:
+  void AddDetour(Instant now, Endpoint host, Endpoint gateway);
+  // Returns `host` if it has no detour.
+  Endpoint GetNextHop(Instant now, Endpoint host) { return now < Instant(max_expiry_) ? FindNextHop(now, host) : host; }
+
+ private:
+  Endpoint FindNextHop(Instant now, Endpoint host);
+
+  Relaxed<Instant> max_expiry_;
+  std::mutex mutex_;
+  absl::flat_hash_map<Endpoint, std::pair<Endpoint, Instant>> detours_;  // With their expiries.
+};
+
+// As SenderOrder, for the packets that leave from ports which have just migrated.
+class OutboundSenders {
+ public:
+  // Returns false if a later packet of the flow has left, from its port's next host. No lease is below `min_epoch`.
+  bool RecordPacket(Instant now, Epoch min_epoch, const packet::PacketHeader& header, const packet::IpPacket& ip) {
+    const bool has_migrated = header.source_binding > min_epoch;
+    // Only a packet with an older stamp than some recorded binding can have been overtaken.
+    return (!has_migrated && header.stamp >= max_binding_.load(std::memory_order_relaxed)) ||
+           RecordSender(now, has_migrated, header, ip);
+  }
+
+ private:
+  struct Sender {
+    Epoch binding = 0;
+    Endpoint address;
+  };
+  // Workers seldom wait for each other.
+  struct Part {
+    std::mutex mutex;
+    Instant expiry{};
+    absl::flat_hash_map<uint64_t, Sender> senders;  // By the hash of the flow.
+  };
+
+  bool RecordSender(Instant now, bool has_migrated, const packet::PacketHeader& header, const packet::IpPacket& ip);
+
+  std::atomic<Epoch> max_binding_ = 0;
+  std::array<Part, 64> parts_;
 };
 
 // The destination L4 ports of recent first fragments to SNAT addresses, which their later fragments lack.
@@ -70,6 +115,8 @@ struct EdgeState {
   // No shard has a policy that was applied after this time.
   std::atomic<Instant> policy_time{};
   CutOffHosts cut_off_hosts;
+  Detours detours;
+  OutboundSenders senders;
   FragmentPorts fragment_ports;
 };
 

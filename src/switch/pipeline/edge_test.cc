@@ -438,6 +438,35 @@ TEST_P(EdgeTest, LaterFragmentsToASnatAddressFollowTheFirst) {
   EXPECT_EQ(CountDrops(DropReason::kFragmentTimeout), 1);
 }
 
+TEST_P(EdgeTest, OrphanFragmentsToOneAddressLeaveRoomForAnother) {
+  PutBlock(kFloatingIp + 2, 1024, vm);
+  proto::Change block = PutAssignment(kFloatingIp + 3, other.network, other.address, "203.0.113.21");
+  block.mutable_put_assignment()->set_first_l4_port(1024);
+  block.mutable_put_assignment()->set_l4_port_count(1024);
+  Commit(other.tenant, {block});
+  const auto split = [&](const char* destination) {
+    const PacketBuilder server(ParseAddress(kOutside), ParseAddress(destination));
+    return packet::SplitIntoFragments(server.BuildUdp(53, 1024, Bytes(2700)), 1400, 1);
+  };
+  const Bytes orphan = split("203.0.113.20")[1];
+  for (int count = 0; count < 6000; ++count) SendFromOutside(orphan);
+  for (const int index : {1, 0}) SendFromOutside(split("203.0.113.21")[index]);
+  Run(30ms);
+  EXPECT_THAT(TakeHostPackets(), SizeIs(2));
+}
+
+TEST_P(EdgeTest, FragmentsHaveTheFlowHashOfWholeDatagrams) {
+  const PacketBuilder server(ParseAddress(kOutside), ParseAddress(kPublicAddress));
+  for (uint16_t l4_port = 1; l4_port <= 8; ++l4_port) {
+    SendFromOutside(server.BuildUdp(53, l4_port));
+    for (const Bytes& fragment : packet::SplitIntoFragments(server.BuildUdp(53, l4_port, Bytes(1500)), 1400, l4_port))
+      SendFromOutside(fragment);
+    const std::vector<HostPacket> packets = TakeHostPackets();
+    ASSERT_THAT(packets, SizeIs(3));
+    for (const HostPacket& sent : packets) EXPECT_EQ(sent.header.flow_hash, packets[0].header.flow_hash);
+  }
+}
+
 TEST_P(EdgeTest, APongShowsWhetherTheGatewayShouldBePreferred) {
   const auto ping = [&]() -> std::optional<uint8_t> {
     SendMessage(MessageWriter(MessageType::kGatewayPing, {7}));
@@ -479,6 +508,10 @@ TEST_P(EdgeTest, ACutOffGatewayLowersItsPreferenceButNeverWithdraws) {
   EXPECT_EQ(run(600ms, true, true), RoutePreference::kNormal);
   EXPECT_EQ(run(2s, false, true), RoutePreference::kLow);
   EXPECT_EQ(run(60s, false, false), RoutePreference::kLow);
+  EXPECT_EQ(run(2s, true, true), RoutePreference::kLow) << "it still lacks tenants that the others have";
+  EXPECT_EQ(TakeMessages(MessageType::kGatewayPong).back().at(16), replica::kGatewayHasUplink);
+  gateway.SetHasPendingTenants(false);
+  EXPECT_EQ(run(2s, true, true), RoutePreference::kNormal);
 }
 
 TEST(FragmentPortsTest, AFloodAtOneAddressLeavesRoomForAnother) {

@@ -83,6 +83,18 @@ bool HasOutsideSource(Core& core, const InboundPacket& packet) {
   return IsOutsideAddress(MakeReceiverQuery(*packet.port, packet.ip.tuple.Reverse()));
 }
 
+// A router on the path may have any address that is not the tenant's, even a link-local one.
+bool IsErrorFromTenantAddress(Core& core, const InboundPacket& packet) {
+  const VisitCharge charge(core.context, *packet.port);
+  const IpAddress source = packet::GetSourceAddress(packet.ip);
+  if (source == packet.ip.tuple.source) return false;  // The connection's peer.
+  const LocalPort& port = *packet.port;
+  const std::optional<policy::Route> route =
+      policy::FindSelectedRoute({*port.scope, *port.policy, packet.ip.tuple.destination, source});
+  const policy::Port* const owner = port.scope->FindPortByAddress(port.network, source);
+  return (route && route->prefix_length > 0) || (owner != nullptr && policy::GetMatchLength(*owner, source) > 0);
+}
+
 // Whether another owner of the address may have the connection of a TCP packet, and has not been asked.
 bool MayBeForOtherOwner(const Context& context, const InboundPacket& packet) {
   const LocalPort& port = *packet.port;
@@ -160,8 +172,12 @@ bool Inbound::TryReceiveEstablishedExternal(const InboundPacket& packet) {
 }
 
 void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
+  if (packet.ip.is_icmp_error && packet.header.hairpin_epoch == 0 && IsErrorFromTenantAddress(core_, packet))
+      [[unlikely]]
+    return HoldOrDropPacket(packet, {DropReason::kSpoofedSource});
   if (TryReceiveEstablishedExternal(packet)) return;
   LocalPort& port = *packet.port;
+  if (packet.ip.IsSyn()) EvictInheritedHandshakes(core_, port);
   conntrack::SlotList slots;
   if (const PacketDisposition result = core_.tracker.FindAll(port, packet.key, slots); !result.is_forward)
     return HoldOrDropPacket(packet, result);
@@ -192,7 +208,8 @@ void Inbound::ReceiveExternalPacket(const InboundPacket& packet) {
     core_.tracker.RecordRefusedPacket(connection, packet.ip);
     return HoldOrDropPacket(packet, result);
   }
-  if (has_connection) core_.tracker.RecordPacket(port, connection, conntrack::Sender::kRemote, packet.ip);
+  if (has_connection && (plan.step != HandshakeStep::kNone || !MayBeForged(table_.GetEntry(connection), packet.ip)))
+    core_.tracker.RecordPacket(port, connection, conntrack::Sender::kRemote, packet.ip);
   DeliverExternalPacket(packet, plan.orientations, has_connection ? connection : kNoSlot,
                         packet.ip.IsSyn() ? plan.flow[EntryType::kReceivedSyn] : connection, lease);
 }
@@ -228,7 +245,9 @@ PacketDisposition Inbound::AdmitOutsideOpen(const InboundPacket& packet, Inbound
   LocalPort& port = *packet.port;
   const PortId assignment = packet.header.source_port;
   if (!HasOutsideSource(core_, packet)) return {DropReason::kSpoofedSource};
-  const bool is_new = plan.flow[EntryType::kReceivedSyn] == kNoSlot && packet.ip.fragment != FragmentKind::kLater;
+  const Slot syn_entry = plan.flow[EntryType::kReceivedSyn];
+  const bool is_new = packet.ip.fragment != FragmentKind::kLater &&
+                      (syn_entry == kNoSlot || table_.GetEntry(syn_entry).syn.sequence != packet.ip.tcp_sequence);
   const bool is_charged = is_new || !packet.ip.IsSyn();
   PacketDisposition result = is_charged ? CheckOutsideOpen(core_, port) : kForward;
   if (result.is_forward && !packet.ip.IsSyn()) result = core_.reply_order.PollReceivedOpen(packet);
@@ -240,7 +259,7 @@ PacketDisposition Inbound::AdmitOutsideOpen(const InboundPacket& packet, Inbound
           : core_.tracker.CreateConnection(port, packet.key, plan.flow, {assignment, Entry::kConfirmed, plan.verdict});
   if (!result.is_forward || !is_charged) return result;
   port.tenant_shard->CountRuleHits(plan.verdict.verdict);
-  RecordOutsideOpen(core_, port, packet.key.key, assignment);
+  RecordOutsideOpen(core_, port, packet.key.key, assignment, packet.ip.tcp_sequence);
   // That may have evicted an earlier handshake on this tuple.
   plan.flow = table_.FindFlow(*port.partition, packet.key, assignment);
   return kForward;
@@ -251,7 +270,10 @@ PacketDisposition Inbound::TrackExternalPacket(const InboundPacket& packet, Inbo
   if (!packet.key.key.IsTcp()) return kForward;
   if (const Slot slot = plan.flow[EntryType::kConnection]; slot != kNoSlot) {
     Entry& entry = table_.GetEntry(slot);
-    if (plan.step == HandshakeStep::kNone && MayBeForged(entry, packet.ip)) return {DropReason::kNoConnection};
+    // The SYN's next segment may acknowledge an earlier SYN-ACK with another SYN cookie, which only the VM can verify.
+    if (plan.step == HandshakeStep::kNone && MayBeForged(entry, packet.ip) &&
+        ((packet.ip.tcp_flags & packet::kTcpAck) == 0 || packet.ip.tcp_sequence != entry.tcp.remote_sequence))
+      return {DropReason::kNoConnection};
     if (plan.step == HandshakeStep::kComplete) entry.flags &= ~Entry::kReplicated;
   }
   return TrackSegment(packet, plan, FindPin(table_, slots));

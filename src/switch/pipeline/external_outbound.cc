@@ -147,8 +147,10 @@ PacketDisposition ExternalOutbound::TrackPacket(const OutboundPacket& packet, co
     plan.slot = connection;
   }
   if (plan.slot == kNoSlot || plan.slot != connection) return plan.disposition;
-  // A forged segment can provoke a challenge ACK, which must not establish the connection.
-  if (!IsUnacknowledgedHandshake(table_.GetEntry(connection)) || !conntrack::IsEmptyAck(ip))
+  // A forged segment can provoke a challenge ACK, which acknowledges no data and must not establish the connection.
+  if (const Entry& entry = table_.GetEntry(connection);
+      !IsUnacknowledgedHandshake(entry) || !conntrack::IsEmptyAck(ip) ||
+      conntrack::IsAfter(ip.tcp_acknowledgement, entry.tcp.remote_sequence))
     core_.tracker.RecordPacket(port, connection, Sender::kLocal, ip);
   return plan.disposition.is_forward ? PollExternalReplication(core_, port, packet.key, plan.flow, ip)
                                      : plan.disposition;

@@ -41,12 +41,6 @@ Slot FindAdmittingEntry(const Core& core, const OutboundPacket& packet, const co
   return answers_challenge ? sent_syn : kNoSlot;
 }
 
-// A port with address pairs has a `link`, once it has been written at cluster version 4, as every claim does.
-bool HasFixedIp(const policy::Port& port, const IpAddress& address) {
-  return !port.link || std::ranges::count(std::span(port.addresses).first(port.link->fixed_ip_count), address,
-                                          &IpPrefix::address) != 0;
-}
-
 PacketDisposition PlanOpen(const Core& core, const OutboundPacket& packet, VerdictUse use, ExternalPlan& plan) {
   const LocalPort& port = *packet.port;
   const packet::Tuple& tuple = packet.ip.tuple;

@@ -73,14 +73,6 @@ struct SnatIndex {
   PriorityScan priority_scan;
 };
 
-// Which blocks of a port the gateways have, as far as this process knows. A newer block has a higher number.
-struct GatewayBlocks {
-  uint64_t max_known_number = 0;
-  // This one takes its place once the gateways have applied `pending_epoch`.
-  uint64_t pending_number = 0;
-  Epoch pending_epoch = 0;
-};
-
 // See outside_opens.h.
 struct OutsideOpens {
   static constexpr int kMaxRate = 10'000;  // Each second, and at once.
@@ -88,16 +80,20 @@ struct OutsideOpens {
   struct Handshake {
     conntrack::Key key;
     PortId assignment{};
+    uint32_t syn_sequence = 0;
     Instant start_time;
   };
 
   replication::RateLimiter limiter{Duration(1s) / kMaxRate, kMaxRate};
   std::deque<Handshake> handshakes;  // Oldest first. Some have completed or ended.
+  size_t added_count = 0;            // Since those were last removed.
+  // A scan adds the handshakes of an earlier process or table, which were last seen by `start_clock`.
+  std::optional<uint32_t> start_clock;
+  uint32_t scan_cursor = 0;
 };
 
 struct ExternalState {
   SnatIndex snat;
-  GatewayBlocks gateway_blocks;
   OutsideOpens opens;
   std::unique_ptr<FragmentTracker> fragments;  // Of datagrams from the outside.
   std::unique_ptr<Ipv4IdTranslator> outbound_ids;

@@ -172,6 +172,20 @@ TEST_P(FloatingIpTest, OutsideCannotUseAnAddressOfTheTenant) {
   }
 }
 
+TEST_P(FloatingIpTest, IcmpErrorCannotUseAnAddressOfTheTenant) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectOutbound(flow));
+  const auto count_deliveries = [&](const char* source) {
+    SendFromOutside(PacketBuilder(ParseAddress(source), floating_address)
+                        .BuildTooBig(1280, BuildPacket(flow.translation, flow.peer, kTcpAck)));
+    return TakePackets(PortId{vm.port}).size();
+  };
+  EXPECT_EQ(count_deliveries("10.0.0.7"), 0);
+  EXPECT_EQ(CountDrops(DropReason::kSpoofedSource), 1);
+  for (const char* router : {"10.9.0.1", "169.254.0.1"}) EXPECT_EQ(count_deliveries(router), 1) << router;
+}
+
 TEST_P(FloatingIpTest, NewOwnerOfThePeersAddressGetsAllButEstablishedTcpConnections) {
   AddFloatingIp();
   ExternalFlow flow = MakeFlow(1);
@@ -414,6 +428,97 @@ TEST_P(FloatingIpTcpTest, FloodOfForgedHandshakesLeavesRoomForConnections) {
   ExpectUnchanged(established);
   EXPECT_TRUE(ConnectOutbound(outbound));
   EXPECT_TRUE(ConnectInbound(inbound));
+}
+
+// The port keeps 251 unfinished handshakes.
+TEST_P(FloatingIpTcpTest, CompletedHandshakesEvictNoUnfinishedOne) {
+  AddFloatingIp();
+  AcceptConnection(1000);
+  EXPECT_THAT(SendSegment(packet::kTcpRst, 1001, 0), ElementsAre(vm.port));
+  EXPECT_THAT(SendSegment(kTcpSyn, 5000, 0), ElementsAre(vm.port));
+  SendVmSegment(kTcpSynAck, 5000, 5001);
+  for (uint16_t l4_port = 10; l4_port < 310; ++l4_port) {
+    ExternalFlow flow = MakeFlow(l4_port);
+    ASSERT_TRUE(ConnectInbound(flow));
+  }
+  EXPECT_THAT(SendSegment(kTcpAck, 5001, 5001), ElementsAre(vm.port));
+}
+
+TEST_P(FloatingIpTcpTest, SynsThatReplaceEachOtherAreEvictedToo) {
+  AddFloatingIp();
+  const PacketBuilder builder(MakeFlow().peer.address, floating_address);
+  for (uint16_t l4_port = 10; l4_port < 1000; ++l4_port) {
+    for (const uint32_t sequence : {1, 2}) SendFromOutside(builder.BuildTcp({kServerPort, l4_port, kTcpSyn, sequence}));
+  }
+  TakePackets(PortId{vm.port}, 100ms);
+  ExternalFlow flow = MakeFlow(1);
+  EXPECT_TRUE(ConnectInbound(flow));
+}
+
+TEST_P(FloatingIpTcpTest, HandshakesFromBeforeARestartMakeRoomToo) {
+  AddFloatingIp();
+  uint16_t l4_port = 10;
+  for (int restart_count = 0; restart_count < 3; ++restart_count) {
+    for (int count = 0; count < 300; ++count)
+      SendFromOutside(BuildPacket(MakeFlow().peer, MakeFlow(l4_port++).translation, kTcpSyn));
+    fleet.Run(100ms);
+    fleet.Kill(vm.host_index);
+    fleet.Start(vm.host_index);
+    fleet.Run(2s);
+  }
+  fleet.TakeDeliveries();
+  ExternalFlow flow = MakeFlow(1);
+  EXPECT_TRUE(ConnectInbound(flow));
+}
+
+// A SYN cookie changes with time, so a repeated SYN can get another number. The client keeps the first.
+TEST_P(FloatingIpTcpTest, ClientMayAcknowledgeAnEarlierSynAck) {
+  AddFloatingIp();
+  for (const uint32_t cookie : {100'000'000, 200'000'000}) {
+    EXPECT_THAT(SendSegment(kTcpSyn, 5000, 0), ElementsAre(vm.port));
+    SendVmSegment(kTcpSynAck, cookie, 5001);
+  }
+  EXPECT_THAT(SendSegment(kTcpAck, 7777, 100'000'001), IsEmpty());
+  EXPECT_THAT(SendSegment(kTcpAck, 5001, 100'000'001), ElementsAre(vm.port));
+  SendVmSegment(kTcpAck, 100'000'001, 5101);
+  fleet.Run(200s);
+  EXPECT_THAT(SendSegment(kTcpAck, 5101, 100'000'001), ElementsAre(vm.port));
+}
+
+TEST_P(FloatingIpTest, GatewayThatCannotReachAHostSendsThroughAnother) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectInbound(flow));
+  for (const bool is_one_way : {true, false}) {
+    fleet.filter = [&](const TunnelSend& send) {
+      return !(send.source == kGateway && send.destination == vm.host_index) &&
+             (is_one_way || !(send.source == vm.host_index && send.destination == kGateway));
+    };
+    fleet.Run(500ms);
+    ExpectUnchanged(flow);
+  }
+  fleet.filter = nullptr;
+  fleet.Run(1s);
+  fleet.Kill(kOtherGateway);
+  EXPECT_TRUE(PassesInbound(flow));
+}
+
+TEST_P(FloatingIpTest, PacketFromAPreviousHostDoesNotLeaveAfterALaterOne) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectOutbound(flow));
+  std::vector<TunnelSend> delayed;
+  fleet.filter = [&](const TunnelSend& send) {
+    if (packet::HasInnerPacket(send.bytes)) delayed.push_back(send);
+    return !packet::HasInnerPacket(send.bytes);
+  };
+  ASSERT_FALSE(PassesOutbound(flow));
+  fleet.filter = nullptr;
+  vm.host_index = 3;
+  fleet.Commit(1, {vm.PutPort()});
+  ASSERT_TRUE(PassesOutbound(flow, kTcpAck, 300ms));
+  fleet.SendTunnel(delayed.at(0).destination, delayed.at(0).bytes);
+  EXPECT_THAT(TakePackets(kExternalPort), IsEmpty());
 }
 
 TEST_P(FloatingIpUdpTest, FloodTakesOnlyAPartOfTheTable) {

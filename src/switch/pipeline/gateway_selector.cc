@@ -1,6 +1,7 @@
 #include "switch/pipeline/gateway_selector.h"
 
 #include "proto/handover.pb.h"
+#include "protocol/policy/cluster_version.h"
 #include "switch/pipeline/packet_disposition.h"
 
 namespace epochwall::datapath {
@@ -55,23 +56,23 @@ void GatewaySelector::RefreshGateways() {
     if (count < selected_.size() && selected_[count] != value) selected_[count] = value;
     ++count;
   };
-  Epoch min_epoch = UINT64_MAX;
+  uint64_t max_known = UINT64_MAX;
   for (const policy::Host* gateway : gateways) {
     if (get_rank(gateway) != best_rank) continue;
     append(uint64_t{gateway->tunnel.address} << 16 | gateway->tunnel.port);
-    min_epoch = std::min(min_epoch, IsLive(gateway->number) ? answers_[gateway->number].applied_epoch : 0);
+    max_known = std::min(max_known, IsLive(gateway->number) ? answers_[gateway->number].max_assignment : 0);
   }
   append(0);
-  if (min_applied_epoch_ != min_epoch) min_applied_epoch_ = min_epoch;
+  if (max_known_assignment_ != max_known) max_known_assignment_ = max_known;
 }
 
 bool GatewaySelector::HandlePong(packet::Reader body) {
   const auto [time, gateway] = ReadFields<2>(body);
   const auto flags = body.Read<uint8_t>();
   if (!body.is_valid()) return false;
-  // Release 0.4.0 reports no epoch.
-  const Epoch applied_epoch = body.rest().empty() ? UINT64_MAX : body.Read<uint64_t>();
-  RecordAnswer(HostNumber{gateway}, {Instant(Duration(time)), flags, applied_epoch});
+  // Release 0.4.0 reports no assignment.
+  const uint64_t max_assignment = body.rest().empty() ? UINT64_MAX : body.Read<uint64_t>();
+  RecordAnswer(HostNumber{gateway}, {Instant(Duration(time)), flags, max_assignment});
   return true;
 }
 
@@ -115,8 +116,14 @@ void GatewaySelector::Tick() {
   for (const policy::Host* gateway : context_.store.ListGateways()) {
     MessageWriter ping(MessageType::kGatewayPing, {static_cast<uint64_t>(now.time_since_epoch().count())});
     const bool has_recent_answer = newest_ping_time_ + kMinOutageDuration >= now;
-    ping.Write<uint8_t>(has_recent_answer && !IsLive(gateway->number) ? 1 : 0);
+    const bool is_unheard = has_recent_answer && !IsLive(gateway->number);
+    ping.Write<uint8_t>(is_unheard ? 1 : 0);
     context_.outbox.Add(gateway->tunnel, ping);
+    // It may reach other hosts, and then keeps its routes. The key spreads the hosts over the live gateways.
+    if (is_unheard && context_.store.GetClusterVersion() >= policy::kClusterVersion) {
+      context_.outbox.Add(SelectGateway({.addresses = ToNumber(context_.host)}),
+                          MessageWriter(MessageType::kDetourRequest, {ToNumber(gateway->number)}));
+    }
   }
 }
 

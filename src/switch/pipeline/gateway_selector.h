@@ -28,8 +28,8 @@ class GatewaySelector {
   // The table's clock when no gateway last answered.
   uint32_t GetLastOutage() const { return last_outage_; }
   bool HasLiveGateway() const { return has_live_gateway_; }
-  // That of the selected gateway that lags most.
-  Epoch GetMinAppliedEpoch() const { return min_applied_epoch_; }
+  // Every selected gateway has applied the creation of the assignments up to this number. Numbers rise with epochs.
+  uint64_t GetMaxKnownAssignment() const { return max_known_assignment_; }
 
   // Returns false if `body` is malformed.
   bool HandlePong(packet::Reader body);
@@ -46,7 +46,7 @@ class GatewaySelector {
   struct Answer {
     Instant ping_time = Instant::min();
     uint8_t flags = 0;
-    Epoch applied_epoch = 0;
+    uint64_t max_assignment = 0;
   };
 
   bool IsLive(HostNumber gateway) const;
@@ -60,7 +60,7 @@ class GatewaySelector {
   Relaxed<Instant> answer_deadline_ = Instant::max();
   Relaxed<uint32_t> last_outage_;
   Relaxed<bool> has_live_gateway_;
-  Relaxed<Epoch> min_applied_epoch_;
+  Relaxed<uint64_t> max_known_assignment_;
   // Encoded endpoints, up to the first 0. A reader may see parts of two lists, each of which has only gateways.
   std::array<Relaxed<uint64_t>, kMaxSelectedCount> selected_{};
 };

@@ -14,7 +14,16 @@ constexpr Duration kRecoveryDelay = 1s;
 
 GatewayServices::GatewayServices(SharedState& shared) : shared_(shared), context_(shared.contexts.back()) {
   context_.worker->output.PutPort(kExternalPort, {.tenant = kUnknownTenant});
-  for (const ScopeId id : shared.store.ListScopes()) RefreshTenant(id);
+  for (const ScopeId id : shared.store.ListScopes()) {
+    RefreshTenant(id);
+    RecordAssignments(id);
+  }
+}
+
+void GatewayServices::RecordAssignments(TenantId id) {
+  const policy::Scope* const scope = context_.store.FindScope(id);
+  if (scope == nullptr || !scope->HasAssignments()) return;
+  max_assignment_ = std::max(max_assignment_, scope->assignment_table().assignments().FindNearest(UINT64_MAX)->first);
 }
 
 void GatewayServices::RefreshTenants(const TenantChanges& changes) {
@@ -50,11 +59,11 @@ bool GatewayServices::HandlePing(Endpoint peer, packet::Reader body) {
     return true;
   MessageWriter pong(MessageType::kGatewayPong, {nonce, ToNumber(context_.host)});
   const bool is_stalled = context_.now < stall_time_ + kRecoveryDelay;
-  const bool admits = !is_stalled && context_.CanAdmit(context_.now);
+  const bool admits = !is_stalled && !(is_catching_up_ && has_pending_tenants_) && context_.CanAdmit(context_.now);
   const bool has_uplink = !is_stalled && *has_uplink_;
   pong.Write<uint8_t>((admits ? replica::kGatewayAdmits : 0) | (has_uplink ? replica::kGatewayHasUplink : 0) |
                       (admits && has_uplink ? replica::kGatewayHasRelay : 0));
-  pong.Write<uint64_t>(context_.GetAppliedEpoch());
+  pong.Write<uint64_t>(max_assignment_);
   context_.outbox.Add(peer, pong);
   return true;
 }
@@ -74,7 +83,9 @@ void GatewayServices::ImportState(const proto::GatewayState& state) {
 RoutePreference GatewayServices::UpdateRoutePreference(Instant now) {
   const policy::Host* const host = context_.store.FindHost(context_.host);
   if (host == nullptr || !CanForward()) return RoutePreference::kWithdrawn;
-  if (host->draining || !context_.CanAdmit(now) || now >= ping_time_ + kPingTimeout) fault_time_ = now;
+  // A lease may return before the tenants that were created during its lapse have been preloaded.
+  is_catching_up_ = !context_.CanAdmit(now) || (is_catching_up_ && has_pending_tenants_);
+  if (host->draining || is_catching_up_ || now >= ping_time_ + kPingTimeout) fault_time_ = now;
   return fault_time_ && now < *fault_time_ + kRecoveryDelay ? RoutePreference::kLow : RoutePreference::kNormal;
 }
 

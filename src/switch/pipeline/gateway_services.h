@@ -20,6 +20,8 @@ class GatewayServices {
   void RecordStalledWorker(Instant now) { fault_time_ = stall_time_ = now; }
   // Gives each held tenant its queues and counters. It needs exclusive access.
   void RefreshTenants(const TenantChanges& changes);
+  // After every change of the tenant.
+  void RecordAssignments(TenantId id);
   // Returns false if `body` is malformed.
   bool HandlePing(Endpoint peer, packet::Reader body);
   // Call it about every 50 ms.
@@ -34,8 +36,10 @@ class GatewayServices {
   SharedState& shared_;
   Context& context_;
   absl::btree_set<TenantId> tenants_;
+  uint64_t max_assignment_ = 0;  // The highest number that this process has applied.
   bool has_pending_tenants_ = false;
   bool has_loaded_tenants_ = false;  // At any time since the start.
+  bool is_catching_up_ = false;      // It lacks a lease, or has had pending tenants ever since.
   std::optional<bool> has_uplink_ = true;
   Instant ping_time_{};
   Instant stall_time_ = Instant::min();

@@ -69,6 +69,18 @@ TEST_P(HairpinTest, OlderSenderAndNewerReceiverDoNotCombine) {
   EXPECT_EQ(CountDrops(DropReason::kPolicyDenied), 1);
 }
 
+TEST_P(HairpinTest, RestartedReceiverAdmitsAPacketWithAnOlderEpoch) {
+  for (const bool is_wiped : {false, true}) {
+    const Bytes delayed = CaptureDatagram();
+    fleet.Commit(1, {sender.PutRule(kIngress)});
+    is_wiped ? fleet.Wipe(vm.host_index) : fleet.Kill(vm.host_index);
+    fleet.Start(vm.host_index);
+    fleet.SendTunnel(vm.host_index, delayed);
+    EXPECT_EQ(CountDeliveries(1s), 1) << is_wiped;
+    fleet.Run(5s);
+  }
+}
+
 TEST_P(HairpinTest, NewerSenderAndOlderReceiverDoNotCombine) {
   uint16_t src_port = 0;
   for (const bool have_gateways_relay : {true, false}) {

@@ -131,6 +131,13 @@ std::optional<PacketDisposition> HoldQueue::FindWait(PortId port, Stage stage, u
   return flow != queue->second.flows.end() ? std::optional(flow->second.disposition) : std::nullopt;
 }
 
+size_t HoldQueue::CountPackets(PortId port, Stage stage, uint64_t flow_hash) const {
+  const auto queue = queues_.find(port);
+  if (queue == queues_.end()) return 0;
+  const auto flow = queue->second.flows.find({stage, flow_hash});
+  return flow != queue->second.flows.end() ? flow->second.packet_count : 0;
+}
+
 void HoldQueue::Schedule(PortId port, Queue& queue, Instant time) {
   time = std::max(time, queue.earliest_pass);
   if (time >= queue.due_time) return;

@@ -54,6 +54,7 @@ class HoldQueue {
   bool HasInboundFlow(PortId port, uint64_t flow_hash) const;
   // The disposition of the flow's last held packet, if it has one.
   std::optional<PacketDisposition> FindWait(PortId port, HeldPacket::Stage stage, uint64_t flow_hash) const;
+  size_t CountPackets(PortId port, HeldPacket::Stage stage, uint64_t flow_hash) const;
   bool HasPackets(PortId port) const { return queues_.contains(port); }
   // When the packet that is being processed, which may be a replayed one, was first processed.
   Instant GetArrivalTime() const {

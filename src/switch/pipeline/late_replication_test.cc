@@ -140,6 +140,27 @@ TEST_P(LateReplicationTest, HeldSynAcksOfAReusedTupleAllArrive) {
   EXPECT_EQ(fleet.TakeDeliveries().size(), kOpenCount);
 }
 
+TEST_P(LateReplicationTest, HeldSynAcksOfTwoOwnersDoNotDelayTheLatest) {
+  if (!GetParam().is_tcp || GetParam().is_ipv6) return;
+  Vm pair = server;
+  pair.address = "10.0.9.9";
+  const Vm other{5, 2, MakeAddress(3)};
+  fleet.Commit(1, {PutPortWithPair(server, pair.address), other.PutPort(), other.PutRule(kIngress)});
+  fleet.Run(200ms);
+  ImpairPushes(/*loss_percent=*/0, 150ms);
+  for (const auto& [owner, sequence] : {std::pair(server, 100'000U), std::pair(other, 200'000U)}) {
+    fleet.Commit(1, {PutPortWithPair(owner, pair.address)});
+    ASSERT_TRUE(Passes(client, owner, Build(client, pair, {kClientPort, kServerPort, packet::kTcpSyn, sequence, 0})));
+    ASSERT_FALSE(
+        Passes(owner, client, Build(pair, client, {kServerPort, kClientPort, kTcpSynAck, sequence, sequence + 1})));
+  }
+  fleet.Run(1s);
+  const Bytes latest = Build(pair, client, {kServerPort, kClientPort, kTcpSynAck, 200'000, 200'001});
+  const std::vector<Delivery> deliveries = fleet.TakeDeliveries();
+  ASSERT_EQ(deliveries.size(), 1);
+  EXPECT_EQ(deliveries[0].frame, packet::BuildVmFrame(PortId{client.port}, latest));
+}
+
 TEST_P(LateReplicationTest, LostPushesAreRepeatedInTime) {
   std::set<std::pair<size_t, size_t>> links;
   LoseMessages([&](MessageType type, const TunnelSend& send) {
@@ -293,6 +314,37 @@ TEST_P(LateReplicationTest, PinOfAnAddressPairSurvivesAWipeAtAnyTime) {
   EXPECT_TRUE(Passes(server, client, Build(server, pair, {kServerPort, kClientPort, packet::kTcpAck, 1, 1})));
 }
 
+class LostPinTest : public LateReplicationTest {
+ protected:
+  // A wipe loses the server's pin, and then the client's fixed IP becomes the pair of an older port.
+  uint64_t FindReceiverOfReply() {
+    ImpairPushes(/*loss_percent=*/100, 0ms);
+    EXPECT_TRUE(Open(kClientPort, 10ms));
+    WipeAndStart({server.host_index});
+    fleet.filter = nullptr;
+    const Vm other{5, 2, MakeAddress(3)};
+    fleet.Commit(1, {PutPortWithPair(other, client.address), other.PutRule(kIngress), server.PutRule(kEgress)});
+    fleet.Run(200ms);
+    Send(server, Build(server, client, {kServerPort, kClientPort, packet::kTcpAck, 1, 1}));
+    fleet.Run(100ms);
+    const std::vector<Delivery> deliveries = fleet.TakeDeliveries();
+    return deliveries.empty() ? 0 : packet::Load<uint64_t>(deliveries[0].frame.data());
+  }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(LostPinTest, !scenario.is_ipv6 && !scenario.is_same_host);
+
+TEST_P(LostPinTest, SegmentReachesTheOwnerOfTheFixedIp) {
+  if (!GetParam().is_tcp) return;
+  EXPECT_EQ(FindReceiverOfReply(), client.port);
+}
+
+// Expected to fail: journal/bugs/known-sole-owner-pin-lost.md.
+TEST_P(LostPinTest, KnownIssueDatagramReachesTheOwnerOfTheFixedIp) {
+  if (GetParam().is_tcp) return;
+  const uint64_t receiver = FindReceiverOfReply();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(receiver, client.port), "receiver");
+}
+
 // The client's previous host misses the migration. Its table could record a later handshake, if the VM returned.
 TEST_P(LateReplicationTest, SynThatWouldReverseAnEntryWaitsForThePreviousHost) {
   if (!GetParam().is_tcp || GetParam().is_same_host) return;
@@ -390,8 +442,7 @@ TEST_P(DeferredPortTest, TwoOfFiveHostsOpenConnections) {
   EXPECT_TRUE(Open(1000, 2s));
 }
 
-// Expected to fail: journal/bugs/deferral-raises-admission-epoch.md.
-TEST_P(DeferredPortTest, KnownIssueFormerOwnersConnectionKeepsItsAdmissionEpoch) {
+TEST_P(DeferredPortTest, FormerOwnersConnectionKeepsItsAdmissionEpoch) {
   if (GetParam().is_ipv6) return;
   Vm pair = client;
   pair.address = "10.0.9.9";
@@ -408,7 +459,7 @@ TEST_P(DeferredPortTest, KnownIssueFormerOwnersConnectionKeepsItsAdmissionEpoch)
   const std::vector<ConnectionView> views = ListConnections(server.host_index);
   const auto view = std::ranges::find(views, PortId{client.port}, &ConnectionView::initiator_port);
   ASSERT_NE(view, views.end());
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(view->admission.epoch, admission_epoch), "admission_epoch");
+  EXPECT_EQ(view->admission.epoch, admission_epoch);
 }
 
 TEST_P(DeferredPortTest, ClosedConnectionsLeaveRoomForNewOnes) {

@@ -9,9 +9,12 @@
 
 namespace epochwall::datapath {
 
+// Before an open's entries are looked up. Each call finds some of the handshakes that an earlier process or table left.
+void EvictInheritedHandshakes(Core& core, LocalPort& port);
 PacketDisposition CheckOutsideOpen(const Core& core, const LocalPort& port);
 // After the open's SYN entry or entry has been created.
-void RecordOutsideOpen(Core& core, LocalPort& port, const conntrack::Key& key, PortId assignment);
+void RecordOutsideOpen(Core& core, LocalPort& port, const conntrack::Key& key, PortId assignment,
+                       uint32_t syn_sequence);
 // Frees what an idle port no longer needs.
 void ExpireExternalState(Instant now, LocalPort& port);
 

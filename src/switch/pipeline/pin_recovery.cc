@@ -113,7 +113,7 @@ bool MayLackPin(const Context& context, const OutboundPacket& packet, const conn
   const uint64_t expiry = progress.entry_loss_expiry;
   const IpPacket& ip = packet.ip;
   const bool is_tcp = packet.key.key.IsTcp();
-  if (!conntrack::IsInUpgradeWindow(progress, is_tcp)) return false;
+  if (!is_tcp && !conntrack::IsInUpgradeWindow(progress, is_tcp)) return false;
   if (expiry == 0 || progress.clock >= expiry + (is_tcp ? conntrack::kTcpEstablishedTimeoutSeconds : 0)) return false;
   if ((ip.tcp_flags & packet::kTcpSyn) != 0 || ip.is_icmp_error || SelectOwner(*packet.port, ip) != PortId{})
     return false;
@@ -124,6 +124,24 @@ bool MayLackPin(const Context& context, const OutboundPacket& packet, const conn
            return entry.HasAny(Entry::kPinned) || entry.IsSynEntry() ||
                   (!is_tcp && entry.IsConnection() && entry.IsInitiator());
          });
+}
+
+// The owners that must say whether they have the connection. Empty if only the active one can have it.
+std::vector<PortId> ListCandidates(const Context& context, const OutboundPacket& packet) {
+  const LocalPort& port = *packet.port;
+  const IpAddress& address = packet.ip.tuple.destination;
+  const policy::Port* const active_owner = FindActiveOwner(port, packet.ip.tuple);
+  if (active_owner == nullptr) return {};
+  // Release 0.3.0 had no routers, so the owners are in the port's network.
+  if (conntrack::IsInUpgradeWindow(context.pages.progress(), packet.key.key.IsTcp()) &&
+      port.scope->HasOtherOwner(port.network, address, active_owner->id))
+    return port.scope->ListOtherOwners(port.network, address, {}, SIZE_MAX);
+  if (!packet.key.key.IsTcp() || !active_owner->OwnsAddress(address) || HasFixedIp(*active_owner, address)) return {};
+  for (const PortId id : port.scope->ListOtherOwners(active_owner->network, address, active_owner->id, SIZE_MAX)) {
+    if (const policy::Port& owner = *port.scope->FindPort(id); HasFixedIp(owner, address))
+      return {id, active_owner->id};
+  }
+  return {};
 }
 
 }  // namespace
@@ -137,11 +155,7 @@ PacketDisposition PinRecovery::RecoverPin(Core& core, const OutboundPacket& pack
   Context& context = core.context;
   LocalPort& port = *packet.port;
   if (!MayLackPin(context, packet, slots)) return kForward;
-  // Release 0.3.0 had no routers, so the owners are in the port's network.
-  const policy::Port* const active_owner = FindActiveOwner(port, packet.ip.tuple);
-  if (active_owner == nullptr ||
-      !port.scope->HasOtherOwner(port.network, packet.ip.tuple.destination, active_owner->id))
-    return kForward;
+  if (ListCandidates(context, packet).empty()) return kForward;
 
   PacketDisposition wait = kRestoreWait;
   wait.may_be_denied = true;
@@ -183,10 +197,9 @@ PinRecovery::Query* PinRecovery::FindOrStartQuery(Core& core, const OutboundPack
   auto& queries = queries_[port.id];
   if (const auto found = queries.find(packet.key.key); found != queries.end()) return &found->second;
   if (queries.size() >= kMaxQueryCountPerPort) return nullptr;
-  return &(queries[packet.key.key] = {
-               .nonce = core.context.random(),
-               .expiry = core.context.now + kMaxWait,
-               .pending_owners = port.scope->ListOtherOwners(port.network, packet.ip.tuple.destination, {}, SIZE_MAX)});
+  return &(queries[packet.key.key] = {.nonce = core.context.random(),
+                                      .expiry = core.context.now + kMaxWait,
+                                      .pending_owners = ListCandidates(core.context, packet)});
 }
 
 void PinRecovery::HandleMessage(Core& core, Endpoint peer, packet::Reader body) {

@@ -1,4 +1,7 @@
-// Recovers the pins that release 0.3.0 never stored. It exists only for the upgrade from that release.
+// Recovers the pins that release 0.3.0 never stored, and the TCP pins of fixed IPs that a wipe has lost.
+//
+// The latter are used before they are replicated. If such an address has since become the pair of its active owner, an
+// unpinned segment waits for those two ports' answers.
 //
 // Where 0.3.0 had lost an entry, it kept the connection's owner in private memory, so only that owner's entry records
 // it. While a table may lack such a pin, an unpinned packet to a shared address waits until every owner has said
@@ -20,7 +23,7 @@ struct OutboundPacket;
 class PinRecovery {
  public:
   // For a port that is being restored: its previous table may have lacked a pin, and until the upgrade is over, holders
-  // serve none without a connection. It has no effect outside the window of conntrack/upgrade_window.h.
+  // serve none without a connection.
   static void RecordRestore(const Context& context);
 
   // `slots` are the tuple's entries, and gain the recovered pin.

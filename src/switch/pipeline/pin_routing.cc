@@ -75,9 +75,15 @@ const Entry* FindAnsweredSynEntry(const Context& context, const OutboundPacket& 
   const auto answers_syn = [&](const Entry& syn_entry) {
     return syn_entry.GetType() == EntryType::kReceivedSyn && conntrack::AnswersSyn(syn_entry.syn, ip);
   };
+  // Another owner's challenge ACK must not divert the RST of a live connection.
+  const auto resets_pin = [&] {
+    if (pin == kNoSlot) return false;
+    const Entry& entry = context.table.GetEntry(pin);
+    return entry.tcp.local_sequence == ip.tcp_sequence && !IsTcpPinInactive(context, *packet.port, ip.tuple, entry);
+  };
   const auto has_exact_number = [&](const Entry& syn_entry) {
     if (syn_entry.GetType() == EntryType::kSentSyn)
-      return ip.tcp_flags == packet::kTcpRst && syn_entry.syn.HasChallenge(ip.tcp_sequence);
+      return ip.tcp_flags == packet::kTcpRst && syn_entry.syn.HasChallenge(ip.tcp_sequence) && !resets_pin();
     return answers_syn(syn_entry) && (ip.is_icmp_error || ip.tcp_acknowledgement == syn_entry.syn.sequence + 1);
   };
   if (const Entry* const syn_entry = FindSynEntry(context, packet, slots, has_exact_number)) return syn_entry;
@@ -148,9 +154,10 @@ bool MayReceiveFromSource(const Context& context, const InboundPacket& packet, c
   if (ip.IsSynAck() && !(is_crossed && is_pinned))
     return MayRepeatSynAck(context, *packet.port, packet.key, slots, packet.header.source_port, ip);
   if (is_pinned) return true;
-  const bool is_challenge =
-      (conntrack::IsEmptyAck(ip) && sent_syn != kNoSlot) || (conntrack::IsEmptyReset(ip) && received_syn != kNoSlot);
-  return is_challenge && IsTcpPinInactive(context, *packet.port, ip.tuple.Reverse(), table.GetEntry(pin));
+  // The local VM itself has asked for this challenge ACK, which cannot reset the pinned connection.
+  if (conntrack::IsEmptyAck(ip) && sent_syn != kNoSlot) return true;
+  return conntrack::IsEmptyReset(ip) && received_syn != kNoSlot &&
+         IsTcpPinInactive(context, *packet.port, ip.tuple.Reverse(), table.GetEntry(pin));
 }
 
 }  // namespace epochwall::datapath

@@ -4,6 +4,7 @@
 //   a SYN                            the active owner, unless it repeats the pin's handshake
 //   a SYN-ACK without a SYN entry         the pinned port, with the pin's handshake unless that port is the sole owner
 //   any other segment                the pinned port, in both directions: another owner would reset the connection
+//   a challenge ACK for a sent SYN   from that SYN's port too
 //   a datagram                       the pinned port while that can receive
 //   anything without a pin           the active owner
 //

@@ -144,7 +144,7 @@ TEST_P(TcpTest, ResetOfAConnectionIgnoresAnotherOwnersChallengeAck) {
   const Vm first_owner = std::exchange(server, {9, 2, server.address});
   fleet.Commit(1, {server.PutPort(), server.PutRule(kIngress)});
   ASSERT_TRUE(SendToServer(kTcpSyn, 9000, 0));
-  EXPECT_FALSE(SendToClient(kTcpAck, 7, 8));
+  EXPECT_TRUE(SendToClient(kTcpAck, 7, 8));
   server = first_owner;
   EXPECT_TRUE(SendToServer(kTcpRst, 101, 0));
 }
@@ -154,7 +154,7 @@ TEST_P(TcpTest, ResetReachesTheLastOwnerThatSentItsNumber) {
   const Vm first_owner = std::exchange(server, {9, 2, server.address});
   fleet.Commit(1, {server.PutPort(), server.PutRule(kIngress)});
   ASSERT_TRUE(SendToServer(kTcpSyn, 9000, 0));
-  EXPECT_FALSE(SendToClient(kTcpAck, 7, 101));
+  EXPECT_TRUE(SendToClient(kTcpAck, 7, 101));
   server = first_owner;
   ASSERT_TRUE(SendToClient(kTcpAck, 501, 101));
   EXPECT_TRUE(SendToServer(kTcpRst, 101, 0));

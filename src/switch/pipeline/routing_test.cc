@@ -1,4 +1,6 @@
 // Which port, and which tunnel address, a connection's packets go to.
+#include <gtest/gtest-spi.h>
+
 #include "tests/fixtures/pipeline/test_fixture.h"
 
 namespace epochwall::datapath::testing {
@@ -667,6 +669,29 @@ TEST_P(ReusedTupleTest, PreviousOwnerReconnectsAfterAChallengeAck) {
   ASSERT_TRUE(Passes(server, client, Build(server, client, {kServerPort, kClientPort, packet::kTcpSyn, 300'000'000})));
   EXPECT_TRUE(PassesTo(server, 200'000'001));
   ConnectFrom(server, 300'000'000);
+}
+
+// The client has rebooted. Its pin names an owner that is still enabled, and the active one has a stale socket.
+TEST_P(ReusedTupleTest, ClientClearsTheActiveOwnersStaleSocket) {
+  ConnectFrom(preferred, 100'000'000);
+  ConnectFrom(server, 200'000'000);
+  EXPECT_FALSE(PassesFrom(preferred, 100'000'001));
+  ASSERT_TRUE(PassesTo(preferred, 300'000'000, packet::kTcpSyn));
+  EXPECT_FALSE(PassesFrom(preferred, 100'000'001, packet::kTcpRst));
+  EXPECT_TRUE(PassesFrom(preferred, 100'000'001));
+  EXPECT_TRUE(PassesTo(preferred, 100'000'001, packet::kTcpRst));
+  EXPECT_TRUE(PassesTo(server, 200'000'001)) << "the SYN may have been stray";
+}
+
+// Expected to fail: journal/leads-gateways.md.
+TEST_P(ReusedTupleTest, KnownIssueSynAckOfAWipedSynEntryReachesNoOtherOwner) {
+  ConnectFrom(server, 100'000'000);
+  ASSERT_TRUE(PassesFrom(preferred, 200'000'000, packet::kTcpSyn));
+  WipeAndStart({client.host_index});
+  DeletePreferred();
+  fleet.Run(1s);
+  const bool is_misdelivered = PassesTo(server, 200'000'001, kTcpSynAck);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_misdelivered), "is_misdelivered");
 }
 
 TEST_P(ReusedTupleTest, IcmpErrorReachesTheOwnerWhoseSynItQuotes) {

@@ -148,20 +148,6 @@ void AddHint(const Context& context, const LocalPort& port, const Key& key, Publ
   part.private_ports[tuple] = key.l4_ports >> 16;
 }
 
-// Returns the highest number of a block whose replies the gateways can deliver.
-uint64_t UpdateGatewayBlocks(const Core& core, LocalPort& port, uint64_t newest_number) {
-  GatewayBlocks& blocks = port.GetExternalState().gateway_blocks;
-  if (newest_number <= blocks.max_known_number) return blocks.max_known_number;
-  const Epoch gateway_epoch = core.gateways.GetMinAppliedEpoch();
-  const Epoch epoch = std::min(port.scope->last_change(), port.GetAppliedEpoch(core.context));
-  if (gateway_epoch >= epoch) {
-    blocks = {newest_number, newest_number, epoch};
-  } else if (gateway_epoch >= blocks.pending_epoch) {
-    blocks = {blocks.pending_number, newest_number, epoch};
-  }
-  return blocks.max_known_number;
-}
-
 // Chooses a port for one open. The ports of all blocks of its source address are numbered from 0.
 class PortAllocator {
  public:
@@ -172,7 +158,7 @@ class PortAllocator {
                                                            if (assignment.IsBlock()) blocks_.push_back(&assignment);
                                                          });
     // They are in ascending order. The oldest has no alternative, and its creator can wait for its enforcement.
-    const uint64_t max_number = blocks_.size() > 1 ? UpdateGatewayBlocks(core, port, blocks_.back()->number) : 0;
+    const uint64_t max_number = core.gateways.GetMaxKnownAssignment();
     for (; blocks_.size() > 1 && blocks_.back()->number > max_number; blocks_.pop_back()) has_pending_block_ = true;
     for (const policy::Assignment* const block : blocks_) port_count_ += block->l4_port_count;
   }

@@ -63,6 +63,24 @@ TEST_P(SnatTest, NewBlockIsUsedOnlyOnceEveryGatewayHasIt) {
   EXPECT_TRUE(ConnectOutbound(waiting));
 }
 
+TEST_P(SnatTest, RestartedSwitchUsesTheBlocksThatACutOffGatewayHas) {
+  AddBlock(1);
+  proto::Change block = policy::testing::PutAssignment(kBlock + 1, vm.network, vm.address, "203.0.113.2");
+  block.mutable_put_assignment()->set_first_l4_port(kFirstSnatPort + 1);
+  block.mutable_put_assignment()->set_l4_port_count(1);
+  fleet.Commit(1, {block});
+  fleet.Run(200ms);
+  for (const size_t index : {kGateway, kOtherGateway}) fleet.SetRelay(index, false);
+  fleet.Commit(1, {vm.DeleteRule(kIngress)});
+  fleet.Kill(vm.host_index);
+  fleet.Start(vm.host_index);
+  fleet.Run(500ms);
+  for (uint16_t l4_port = 1; l4_port <= 2; ++l4_port) {
+    ExternalFlow flow = MakeFlow(l4_port);
+    EXPECT_TRUE(ConnectOutbound(flow)) << l4_port;
+  }
+}
+
 TEST_P(SnatTest, OutsideOpensNothingThroughABlock) {
   AddBlock(1);
   ExternalFlow flow = MakeFlow();
@@ -287,6 +305,25 @@ TEST_P(SnatLargeTest, IndexIsRebuiltInSlicesAndWholly) {
   EXPECT_EQ(TakePackets(kExternalPort).size(), 1);
   l4_ports.merge(OpenFlows(10'000, 99, "198.51.100.1"));
   EXPECT_EQ(l4_ports.size(), kPortCount);
+}
+
+TEST_P(SnatUdpTest, EveryIcmpQueryIsTranslated) {
+  AddBlock();
+  const IpAddress peer = MakeFlow().peer.address;
+  const auto set_type = [](Bytes bytes, uint8_t type) {
+    bytes[20] = type;
+    return bytes;
+  };
+  for (const uint8_t type : {13, 15, 17, 37, 42}) {
+    SendFromVm(set_type(PacketBuilder(vm.GetAddress(), peer).BuildEchoRequest(7, 1), type));
+    const std::vector<Bytes> requests = TakePackets(kExternalPort);
+    ASSERT_EQ(requests.size(), 1) << int{type};
+    const packet::Tuple tuple = packet::ParseIpPacket(requests[0]).value().tuple;
+    SendFromOutside(set_type(PacketBuilder(peer, tuple.source).BuildEchoReply(tuple.ports.src_port, 1), type + 1));
+    const std::vector<Bytes> replies = TakePackets(PortId{vm.port});
+    ASSERT_EQ(replies.size(), 1) << int{type};
+    EXPECT_EQ(packet::ParseIpPacket(replies[0]).value().icmp_identifier, 7);
+  }
 }
 
 TEST_P(SnatUdpTest, EchoIdentifierIsTranslatedAndOtherProtocolsAreRefused) {

@@ -64,6 +64,9 @@ enum class MessageType : uint8_t {
   // Between the owners of an address. See pipeline/owner_locator.h.
   kOwnerQuery = 104,
   kOwnerAnswer = 105,
+  // From a host that does not hear a gateway to one that it hears, and from there to the former.
+  kDetourRequest = 106,
+  kDetourOffer = 107,
 };
 
 // In the flags of a kGatewayPong: the gateway has a relay's lease, and all of its tenants.

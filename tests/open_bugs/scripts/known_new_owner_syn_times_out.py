@@ -1,7 +1,6 @@
 """A TCP 5-tuple with a fixed source port, as NFS uses, is reused after a virtual IP has changed its owner.
 
-Inbound: a client has a connection to each owner in turn, reboots, and connects to the first again after the failback.
-Outbound: an owner with a connection fails, and its successor connects from the same port.
+An owner with a connection fails, and its successor connects from the same port.
 Every VM is the kernel's own stack. With --control the last connection has another source port. --previous runs 0.3.0.
 """
 
@@ -23,7 +22,7 @@ from harness.traffic import (
 )
 from support.vm import Tenant
 
-CLIENT_PORT, SERVER_PORT, TCP_REPAIR = 700, 2049, 19
+CLIENT_PORT, SERVER_PORT = 700, 2049
 TIMEOUT_SECONDS = float(os.environ.get("TIMEOUT_SECONDS", 15))
 
 
@@ -32,7 +31,7 @@ def check(_):
     cluster = start_cluster(3, release="0.3.0" if uses_previous_release else None)
     tenant = Tenant(cluster)
     group_id = tenant.create_open_security_group()
-    peer, last_port, results = attach_vm(tenant, 2, group_id), CLIENT_PORT + IS_CONTROL, {}
+    peer, last_port = attach_vm(tenant, 2, group_id), CLIENT_PORT + IS_CONTROL
 
     def attach_owners(address):
         """The first, as the older port, is the active owner."""
@@ -54,26 +53,6 @@ def check(_):
             time.sleep(0.5)
             return stream
 
-    def discard_socket(client):
-        """As a reboot does, without a FIN or a RST."""
-        client.setsockopt(socket.IPPROTO_TCP, TCP_REPAIR, 1)
-        client.close()
-
-    def set_port_enabled(vm, is_enabled):
-        tenant.api.update_resource("port", vm.id, admin_state_up=is_enabled)
-        tenant.api.wait_until_enforced()
-
-    owners = attach_owners("10.0.9.1")
-    listeners = [owner.listen_tcp("10.0.9.1", SERVER_PORT) for owner in owners]
-    first_stream = open_stream(peer, peer.address, CLIENT_PORT, listeners[0])
-    set_port_enabled(owners[0], False)
-    discard_socket(first_stream[0])
-    second_stream = open_stream(peer, peer.address, CLIENT_PORT, listeners[1])
-    set_port_enabled(owners[0], True)
-    discard_socket(second_stream[0])
-    results["inbound"] = open_stream(peer, peer.address, last_port, listeners[0])
-    log("drops:", get_drop_counts(tenant))
-
     owners = attach_owners("10.0.9.2")
     listener = peer.listen_tcp(peer.address, SERVER_PORT)
     old_stream = open_stream(owners[0], "10.0.9.2", CLIENT_PORT, listener)
@@ -81,13 +60,9 @@ def check(_):
     owners[0].run_ip(f"link set {owners[0].device} down")
     if not uses_previous_release:
         claim_address(tenant, owners[1].id, "10.0.9.2")
-    results["outbound"] = open_stream(owners[1], "10.0.9.2", last_port, listener)
+    new_stream = open_stream(owners[1], "10.0.9.2", last_port, listener)
     log("drops:", get_drop_counts(tenant))
-    return not all(
-        results.values()
-    ), f"expected both allowed connections to open within {TIMEOUT_SECONDS} s; " + ", ".join(
-        f"the {name} one {'opened' if stream else 'timed out'}" for name, stream in results.items()
-    )
+    return not new_stream, f"expected the allowed connection to open within {TIMEOUT_SECONDS} s"
 
 
 run_repro(check)

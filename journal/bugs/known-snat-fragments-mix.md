@@ -30,6 +30,10 @@ For the same reason, a VM's first datagrams after a wipe or a migration may meet
 
 **Review.** An independent reader (a model) accepts that no choice of IDs closes the last case. The wait of 120 s would, at the cost of the new owner's fragments, and was not tried. So it is an open bug, not an unavoidable limit.
 
+**The wait, examined.** It was not built. A router beyond the gateway may fragment any packet without DF, so the new owner could send none of those either, or would need DF forced on them.
+Each move of a floating IP, and each failover of a virtual IP behind one, would then drop allowed datagrams for two minutes, to prevent a mix that needs a lost fragment, an equal ID and no UDP checksum.
+Giving each move its own part of the IDs, and waiting only when the parts run out, needs a counter for each public address in the policy, and makes every floating IP reuse its IDs sooner.
+
 **Cost.** One VM reuses an ID for a destination after 768 fragmented datagrams instead of up to 65,536. Linux discards an incomplete datagram after 64 later fragments of its source
 (`ipfrag_max_dist`), long before that. A receiver without that rule, on a lossy path, depends on the L4 checksum sooner.
 An ICMP error quotes the translated ID. A datagram whose fragments straddle the upgrade of its switch is lost. A port that sends fragments takes one page of the table.

@@ -79,6 +79,25 @@ void RespondToDeletion(const Inspection& inspection, const proto::SwitchQuery& q
   inspection.Respond({{"initiator_count", initiator_count}, {"responder_count", responder_count}}, answers);
 }
 
+// Segments that the hosts sent before their deletions may wait at a paused gateway, so each must have run since.
+void AwaitGateways(Inspection& inspection, const proto::SwitchQuery& query, Answers deleted) {
+  HostIds gateways;
+  const HostIds hosts = inspection.ListHosts(TenantId{query.tenant()});
+  for (const policy::Host* const gateway : inspection.replicator().store().ListGateways()) {
+    // A deletion with a failure must be repeated in any case.
+    if (deleted.failures.empty() && std::ranges::count(hosts, gateway->host_id) != 0)
+      gateways.push_back(gateway->host_id);
+  }
+  proto::SwitchQuery probe;
+  probe.set_tenant(query.tenant());
+  probe.mutable_drops();
+  auto respond = [&inspection, query, deleted = std::move(deleted)](const Answers& answers) mutable {
+    deleted.failures.insert(answers.failures.begin(), answers.failures.end());
+    RespondToDeletion(inspection, query, std::move(deleted));
+  };
+  inspection.SendQuery(gateways, probe, std::move(respond), replication::kDeletionAnnouncementTimeout);
+}
+
 // The second round, for the hosts that have answered the announcement. See switch/core/query_registry.h.
 void SendDeletion(Inspection& inspection, const proto::SwitchQuery& query, Answers announced) {
   HostIds hosts;
@@ -89,7 +108,7 @@ void SendDeletion(Inspection& inspection, const proto::SwitchQuery& query, Answe
   }
   auto respond = [&inspection, query, failures = std::move(announced.failures)](Answers answers) {
     answers.failures.insert(failures.begin(), failures.end());
-    RespondToDeletion(inspection, query, std::move(answers));
+    AwaitGateways(inspection, query, std::move(answers));
   };
   inspection.SendQuery(hosts, query, std::move(respond), replication::kDeletionQueryTimeout, options);
 }

@@ -257,6 +257,20 @@ def test_a_datagram_that_waited_briefly_at_a_gateway_is_no_reply(outside: Outsid
     assert not packets
 
 
+def test_a_deletion_is_incomplete_while_segments_may_wait_at_a_gateway(outside: Outside, peer: OutsidePeer,
+                                                                       tenant: Tenant) -> None:
+    def list_unanswered_hosts() -> str:
+        return str(tenant.api.call("DELETE", "/v1/connections?protocol=tcp")["unanswered_hosts"])
+
+    open_connections(create_private_vm(outside, tenant), peer, range(5000, 5001))
+    gateway = next(iter(outside.gateways))
+    with tenant.cluster.keep_paused(gateway):
+        unanswered_hosts = list_unanswered_hosts()
+    wait_for_gateways(outside)
+    assert gateway in unanswered_hosts
+    wait_until(lambda: list_unanswered_hosts() == "[]", "a deletion is complete")
+
+
 def test_every_router_reaches_an_address_behind_its_new_router_at_once(outside: Outside, peer: OutsidePeer,
                                                                        tenant: Tenant) -> None:
     client = create_private_vm(outside, Tenant(tenant.cluster))

@@ -6,6 +6,7 @@ The scenarios run in turn on one cluster. Rates are those of a region, scaled to
 
 import argparse
 import json
+import signal
 import subprocess
 import sys
 import tempfile
@@ -18,6 +19,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "tests" / "e2e"))
 from support.cluster import Cluster  # noqa: E402
 from support.control_plane import find_active_controller  # noqa: E402
 from support.programs import BUILD_DIRECTORY  # noqa: E402
+from support.traffic import BackgroundTask  # noqa: E402
 
 ROLES = ("etcd", "controller", "relay")
 REGION_HOST_COUNT = 10_000
@@ -26,6 +28,9 @@ LARGE_TENANT_PORTS_PER_HOST = 6.4
 OUTAGE_SECONDS = 600
 # The edits of a zone's outage are offered this many times faster than in real time.
 OUTAGE_SPEEDUP = 4
+# Starved relays alternate between these two.
+RELAY_RUN_SECONDS = 0.001
+RELAY_PAUSE_SECONDS = 0.018
 
 
 def read_thread_seconds(process_id: int) -> dict[str, float]:
@@ -114,6 +119,19 @@ class Region:
     def measure_port_edits(self, rate: int) -> None:
         self.run_phase(f"{rate} port edits/s", port_creation_rate=0.55 * rate, port_deletion_rate=0.45 * rate)
 
+    def measure_starved_burst(self) -> None:
+        names = self.cluster.get_node_names("relay")
+
+        def pause_relays() -> None:
+            self.cluster.signal_nodes(signal.SIGSTOP, *names)
+            time.sleep(RELAY_PAUSE_SECONDS)
+            self.cluster.signal_nodes(signal.SIGCONT, *names)
+
+        with BackgroundTask(pause_relays, RELAY_RUN_SECONDS):
+            self.run_phase("starved relays")
+            self.run_phase("with 1,000 port creations/s", port_creation_rate=1000, seconds=2 * self.seconds)
+            self.run_phase("after the burst")
+
     def measure_edit_rate(self, rate: int) -> None:
         self.run_phase(f"{rate} rule edits/s", rule_edit_rate=rate, urgent_share=0.25 * min(1, self.edit_rate / rate))
 
@@ -124,6 +142,7 @@ SCENARIOS: dict[str, Callable[[Region], None]] = {
     "ports-100": lambda region: region.measure_port_edits(100),
     "ports-1000": lambda region: region.measure_port_edits(1000),
     "port-burst": lambda region: region.run_phase("1,000 port creations/s", port_creation_rate=1000),
+    "starved-burst": Region.measure_starved_burst,
     "large-tenant-rules": lambda region: region.run_phase("20 rules/s on all hosts", large_tenant_rule_rate=20),
     "edits-3000": lambda region: region.measure_edit_rate(3000),
     "edits-15000": lambda region: region.measure_edit_rate(15_000),

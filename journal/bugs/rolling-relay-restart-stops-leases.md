@@ -1,7 +1,5 @@
 # Relays that restart 4 s apart under load can all be without a lease
 
-**Open.**
-
 **Found by** [the full-load run](../fleet-0.5.0.md) of `machines-2000-full` at 21fe123d.
 
 **How it showed.** The workload restarts the three relays in turn, every 4 s, without waiting for their health. They granted leases again after 1.6, 3.5, 10.3, 10.0 and 2.7 s, so for about 2.5 s none did.
@@ -34,10 +32,20 @@ Why the fourth restart needed another 6 s after the last working relay had stopp
 But 0.4.0's run of this workload had no such outage. Whether the relays are now busier at full load, or that run's machines were faster, is open.
 `LinkWindow` now shrinks at 200 ms of delay instead of 400, and lagging tenants add transfers that precede a snapshot; these runs do not show a cost of either.
 
-**Avoiding it.** `epochwall node restart` waits until each relay is healthy before it stops the next. A script should wait for `/healthz` too.
+**Fix.** `GapFiller` keeps a request open at each source that it has asked. If none has answered after 400 ms it asks another, first the active controller, and uses the first answer.
+At most two relays are asked at a time, and a source that was slow ranks behind the others, which matters for a replay of many short answers. A source that restarts therefore loses only its own copy.
 
-**Fix ideas,** none tried. Ask a standby controller for a whole snapshot, and a relay only if none answers. Give a relay's snapshot a share of the source's time instead of one slice in each iteration.
-Change the source when it is slow, and resume by scope, as [preloads do](../catch-up.md#resuming-a-preload).
+A source also sent the smallest background transfer first, so its switches' preloads kept a log answer back for as long as they lasted. In [the overload experiment](overloaded-relay-lags-every-switch.md)
+a relay stayed 12 s at one epoch that way. Log answers now precede the other background transfers.
 
-**Test.** `test_a_relay_restarts_in_time_while_the_other_relays_are_slow` is expected to fail. It shows the slow copy, not the lost packets. It failed in three of three runs, in one of three with db2537ce, and in none of three without the pauses.
-It is not strict, because how much a source sends between two pauses depends on the scheduler.
+| Option | Outcome |
+| --- | --- |
+| always ask the controller | its sequencer would export a snapshot at every restart, and it may be the slow one. Not built. |
+| leave a slow source for another | loses the bytes so far, and the next may be slower. Not built. |
+| give the snapshot a share of the source's time | the window still opens once in each of its turns. Not built. |
+
+**Cost.** A copy that takes over 400 ms is usually made twice: the controller exports in slices of 1 ms between edits, and the later snapshot is received and discarded.
+Behind a link that limits the copy, that can double its time. The edit path is otherwise unchanged.
+
+**Test.** `test_a_relay_restarts_in_time_while_the_other_relays_are_slow` failed in three of three runs before, and passes in three of three. `RelayRestartTest` shows the same for a snapshot and for a replay.
+They show the slow copy, not the lost packets: the full-load run has not been repeated.

@@ -16,7 +16,19 @@ constexpr replication::RateLimiter kScopeLimiter(10ms, 12);
 constexpr replication::RateLimiter kRelayLimiter(1250ns, 40'000);
 constexpr int kDirectUpdateTokenCount = 20;
 // A millisecond or two of building and sending.
-constexpr int kTokensPerPoll = 3200;
+constexpr size_t kTokensPerPoll = 3200;
+// What an update that is built for one switch uses of them, besides its own tokens.
+constexpr size_t kBuiltUpdateTokenCount = 20;
+constexpr size_t kBuiltBytesPerToken = 2048;
+// The turns of a relay that lacks records are this much shorter, because each reads a bounded number of them.
+constexpr size_t kCatchUpTokenDivisor = 8;
+// A link is prompt if its acknowledgements take no longer than this, plus as many of the relay's own mean turns. One
+// spans up to four turns, and more often long ones.
+constexpr Duration kMaxPromptAckDelay = replication::kMaxQueueDelay / 2;
+constexpr int kTurnsPerAck = 8;
+constexpr int kAveragedTurnCount = 8;
+// With shorter turns, a relay sends each of 2,000 switches several pieces a second.
+constexpr Duration kMinBusyTurnDelay = 2ms;
 // Testing this many ports, addresses and group memberships against an edit's reach costs about as much as one update.
 constexpr size_t kPortItemsPerUpdate = 500;
 // If an edit reaches half of the first ports, at least this many, it wakes all hosts without testing the other ports.
@@ -29,7 +41,8 @@ constexpr size_t kMaxPiecesPerTurn = 8;
 // An update that its link cannot take at once is sent in fragments, which other switches' grants and updates pass.
 size_t GetMaxUnfragmentedSize(const replication::LinkBudget& budget) {
   constexpr size_t kTrailerBytes = 1024;
-  return std::min(budget.free_size + kTrailerBytes, replication::kFragmentBytes);
+  const size_t size = std::min(budget.free_size + kTrailerBytes, replication::kFragmentBytes);
+  return std::max(size, budget.backlog_size + kTrailerBytes);
 }
 
 }  // namespace
@@ -117,6 +130,8 @@ void FanOut::FlushStream(Instant now, LinkId link) {
   if (Stream* stream = FindStream(link)) SendUpdate(now, *stream, {}, /*sends_watermark=*/true);
 }
 
+void FanOut::AddTurnDelay(Duration delay) { turn_delay_ += (delay - turn_delay_) / kAveragedTurnCount; }
+
 void FanOut::WatchEpoch(Instant now, LinkId link, Epoch epoch) {
   if (Stream* stream = FindStream(link)) {
     stream->state.WatchEpoch(epoch);
@@ -159,15 +174,16 @@ Duration FanOut::GetQueueDelay(Instant now) const {
   return update_queue_.empty() ? Duration::zero() : now - update_queue_.front().queued_at;
 }
 
-Instant FanOut::Poll(Instant now, std::string_view grant) {
+Instant FanOut::Poll(Instant now, std::string_view grant, bool lacks_records) {
+  const size_t max_token_count = kTokensPerPoll / (lacks_records ? kCatchUpTokenDivisor : 1);
   MarkStreamsOfDueScopes(now);
-  for (int count = 0; count < kTokensPerPoll && !update_queue_.empty();) {
+  for (poll_token_count_ = 0; poll_token_count_ < max_token_count && !update_queue_.empty();) {
     // Waking once per token would cost as much as the update.
     if (update_limiter_.GetReadyTime(now) > now) return now + 1ms;
     const LinkId link = update_queue_.front().link;
     update_queue_.pop_front();
     const int token_count = LeafTransport::IsChannel(link) ? 1 : kDirectUpdateTokenCount;
-    count += token_count;
+    poll_token_count_ += token_count;
     Stream* const stream = FindStream(link);
     if (stream == nullptr) continue;
     stream->is_queued = false;
@@ -186,7 +202,7 @@ bool FanOut::ContinueSnapshots(Instant now) {
   if (snapshot_queue_.empty()) return false;
   if (Stream* stream = FindStream(snapshot_queue_.front())) {
     std::vector<ScopeId> missing_scopes;
-    const replication::LinkBudget budget = sender_.GetBudget(now, stream->link);
+    const replication::LinkBudget budget = GetBudget(now, *stream);
     std::optional<absl::Cord> update =
         stream->state.BuildUpdate(replica_, committed_epoch_, budget, true, missing_scopes);
     if (!update) {
@@ -341,6 +357,21 @@ bool FanOut::CanSend(const Stream& stream) const {
   return !stream.awaits_snapshots && stream.state.CanSend(replica_) && !sender_.HasQueuedUpdate(stream.link);
 }
 
+// A switch without a leaf needs its own copy of the backlog either way.
+replication::LinkBudget FanOut::GetBudget(Instant now, Stream& stream) {
+  replication::LinkBudget budget = sender_.GetBudget(now, stream.link);
+  BacklogAllowance& backlog = stream.backlog;
+  if (!LeafTransport::IsChannel(stream.link) || (!backlog.has_lag() && backlog.GetSize(now) == 0)) return budget;
+  if (sender_.GetAckDelay(now, stream.link) > kMaxPromptAckDelay + kTurnsPerAck * turn_delay_) {
+    backlog.Revoke(now);
+  } else if (turn_delay_ >= kMinBusyTurnDelay &&
+             (stream.state.preloader().HasWork() || sender_.GetQueuedMessageCount(stream.link) > 0)) {
+    backlog.HandleWaitingTransfer(now);
+  }
+  budget.backlog_size = backlog.GetSize(now);
+  return budget;
+}
+
 bool FanOut::SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark) {
   if (kind_ == Kind::kHedges) return SendHedge(now, stream);
   if (!CanSend(stream)) return false;
@@ -350,7 +381,7 @@ bool FanOut::SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, 
   }
   std::vector<ScopeId> missing_scopes;
   std::optional<absl::Cord> update;
-  const replication::LinkBudget budget = sender_.GetBudget(now, stream.link);
+  const replication::LinkBudget budget = GetBudget(now, stream);
   // ContinueSnapshots builds one in each turn, so that a returning zone does not delay the other switches' edits.
   if (stream.state.has_started() || replica_.head().epoch <= stream.state.sent_epoch() + kMaxInlineCatchUpEpochCount)
     update = stream.state.BuildUpdate(replica_, committed_epoch_, budget, sends_watermark, missing_scopes);
@@ -368,8 +399,8 @@ bool FanOut::SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, 
 }
 
 Listing FanOut::SendSharedUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark) {
-  const auto get_free_size = [&] { return sender_.GetBudget(now, stream.link).free_size; };
-  const Listing listing = stream.state.ListDeltas(replica_, sends_watermark, get_free_size, delta_update_);
+  const auto get_budget = [&] { return GetBudget(now, stream); };
+  const Listing listing = stream.state.ListDeltas(replica_, sends_watermark, get_budget, delta_update_);
   if (listing == Listing::kNothingToSend) stream.marked_at.reset();
   if (listing != Listing::kListed) return listing;
   const size_t sent_byte_count = transport_.SendUpdate(stream.link, replica_, delta_update_, grant);
@@ -391,6 +422,7 @@ bool FanOut::SendHedge(Instant now, Stream& stream) {
 }
 
 void FanOut::SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update, const replication::LinkBudget& budget) {
+  poll_token_count_ += kBuiltUpdateTokenCount + update.size() / kBuiltBytesPerToken;
   if (update.empty()) return stream.marked_at.reset();
   CountUpdate(now, stream, update.size());
   if (LeafTransport::IsChannel(stream.link)) transport_.AnnounceUpdate(stream.link);
@@ -400,6 +432,8 @@ void FanOut::SendBuiltUpdate(Instant now, Stream& stream, absl::Cord update, con
 
 void FanOut::CountUpdate(Instant now, Stream& stream, size_t byte_count) {
   if (const auto marked_at = std::exchange(stream.marked_at, std::nullopt)) update_delay_.Observe(now - *marked_at);
+  if (byte_count > replication::kMinFragmentBytes && stream.backlog.GetSize(now) > 0) stream.backlog.Renew(now);
+  stream.backlog.HandleUpdate(now, !stream.state.preloader().lagging_tenants().empty());
   ++update_count_;
   update_byte_count_ += byte_count;
 }

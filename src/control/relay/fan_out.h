@@ -20,6 +20,7 @@
 
 #include "absl/container/flat_hash_map.h"
 #include "common/metrics.h"
+#include "control/relay/backlog_allowance.h"
 #include "control/relay/leaf_transport.h"
 #include "control/relay/switch_stream.h"
 #include "protocol/replication/messages.h"
@@ -55,6 +56,8 @@ class FanOut {
   void RequestUpdate(Instant now, replication::LinkId link);
   // A lower bound.
   void SetCommittedEpoch(Epoch epoch) { committed_epoch_ = epoch; }
+  // The relay's thread has reached this turn `delay` late.
+  void AddTurnDelay(Duration delay);
   void WatchEpoch(Instant now, replication::LinkId link, Epoch epoch);
   // The same for every host that `epoch` affects.
   void WatchAffectedHosts(Instant now, Epoch epoch);
@@ -65,7 +68,7 @@ class FanOut {
   bool QueueGrant(Instant now, replication::LinkId link, uint64_t nonce);
 
   // Sends a bounded number of updates, and returns when to call again. `grant` is GrantMessage::shared_bytes.
-  Instant Poll(Instant now, std::string_view grant = {});
+  Instant Poll(Instant now, std::string_view grant = {}, bool lacks_records = false);
   // How long the first stream in the queue has waited.
   Duration GetQueueDelay(Instant now) const;
   size_t GetStreamCount() const { return streams_.size(); }
@@ -88,6 +91,7 @@ class FanOut {
     bool is_queued = false;
     bool awaits_snapshots = false;
     bool is_in_preload_queue = false;
+    BacklogAllowance backlog;
     SwitchStream state;
   };
   struct QueueEntry {
@@ -113,6 +117,7 @@ class FanOut {
   void MarkHosts(Instant marked_at, ScopeId scope, const policy::EditReach& reach);
   void MarkStreamsOfDueScopes(Instant now);
   bool CanSend(const Stream& stream) const;
+  replication::LinkBudget GetBudget(Instant now, Stream& stream);
   // Returns true if an update went out at once, with `grant` appended.
   bool SendUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark);
   SwitchStream::Listing SendSharedUpdate(Instant now, Stream& stream, const GrantMessage& grant, bool sends_watermark);
@@ -139,6 +144,8 @@ class FanOut {
   std::deque<replication::LinkId> preload_queue_;
   replication::RateLimiter update_limiter_;
   Epoch committed_epoch_ = 0;
+  Duration turn_delay_{};        // A moving average.
+  size_t poll_token_count_ = 0;  // Used in this Poll.
 
   uint64_t update_count_ = 0;
   uint64_t update_byte_count_ = 0;

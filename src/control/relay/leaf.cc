@@ -20,6 +20,8 @@ constexpr Duration kUrgentFlushInterval = 500us;
 constexpr size_t kMaxSwitchMessageBytes = kMaxLinkMessageBytes - 16 * replication::kFragmentBytes;
 // Over two intervals between pings. A link's longest recent round trip is added.
 constexpr Duration kMaxPongAge = 500ms;
+// After this long without a fresh lease, the last one has time for one failover.
+constexpr Duration kSteadyDuration = lease::kFreshGrantRemaining - lease::kFailoverTimeout - lease::kRenewalInterval;
 
 bool MayAnswerLeaf(const proto::ChannelFrame& frame) {
   return frame.has_chunked_message() || !frame.shared_update().grant().empty();
@@ -139,6 +141,10 @@ bool Leaf::Candidate::IsGranting(Instant now) const {
   return GetHealth(now) != Health::kSilent && stable_at != Instant::max();
 }
 
+bool Leaf::Candidate::IsSteady(Instant now, bool has_fresh_lease) const {
+  return (stable_at != Instant::max()) == has_fresh_lease && now >= freshness_change_time + kSteadyDuration;
+}
+
 void Leaf::SetRelays(std::vector<proto::Relay> relays) {
   replication::SortByPreference(name_, relays, near_relays_);
   relays_.SetRelays(relays);
@@ -246,6 +252,7 @@ void Leaf::HandlePong(Instant now, LinkId link, const proto::Pong& pong) {
     history.round_trips.AddSample(now - history.answered_time);
   }
   Candidate& candidate = candidates_[link];
+  if (pong.has_fresh_lease() != (candidate.stable_at != Instant::max())) candidate.freshness_change_time = now;
   if (!pong.has_fresh_lease()) {
     candidate.stable_at = Instant::max();
   } else if (candidate.GetHealth(now) < Health::kFresh || history.round_trips.IsSlow()) {
@@ -403,11 +410,16 @@ bool Leaf::CanFailoverHelp(LinkId link) const {
 void Leaf::SelectUpstream(Instant now) {
   LinkId best_link = LinkId::kNone;
   Health best_health = Health::kSilent;
+  // An overloaded relay that cannot keep up with the log has no lease to grant, however long the leaf stays.
+  const auto upstream = candidates_.find(upstream_);
+  const bool lacks_lease = upstream != candidates_.end() && upstream->second.IsSteady(now, /*has_fresh_lease=*/false);
   for (const replication::RelayLinks::Peer& peer : relays_.peers()) {
     const auto candidate = candidates_.find(peer.link);
     if (candidate == candidates_.end()) continue;
     Health health = candidate->second.GetHealth(now);
     if (peer.link == upstream_ && candidate->second.IsGranting(now)) health = Health::kStable;
+    if (lacks_lease && health == Health::kOverloaded && candidate->second.IsSteady(now, /*has_fresh_lease=*/true))
+      health = Health::kFresh;
     const bool wins_tie = peer.link == upstream_ && health != Health::kStable;
     if (best_link == LinkId::kNone || health > best_health || (health == best_health && wins_tie)) {
       best_link = peer.link;
@@ -415,7 +427,6 @@ void Leaf::SelectUpstream(Instant now) {
     }
   }
   if (best_link == upstream_) return;
-  const auto upstream = candidates_.find(upstream_);
   const bool is_rebalancing = upstream != candidates_.end() && upstream->second.IsGranting(now);
   const auto is_preloading = [](const auto& entry) { return entry.second.is_preloading; };
   // Rebalancing would restart a preload.

@@ -69,10 +69,13 @@ class Leaf final : public replication::LinkEndpoint {
   struct Candidate {
     Health GetHealth(Instant now) const;
     bool IsGranting(Instant now) const;
+    // Whether its pongs have had `has_fresh_lease` with this value for a while.
+    bool IsSteady(Instant now, bool has_fresh_lease) const;
 
     int unanswered_ping_count = 0;       // Not a time, so that the leaf's own stall does not count.
     Instant stable_at = Instant::max();  // Instant::max() while the relay has no fresh lease.
     Instant overloaded_until = Instant::min();
+    Instant freshness_change_time = Instant::min();  // When its pongs began or ceased to have a fresh lease.
     LogFingerprints fingerprints;
   };
 

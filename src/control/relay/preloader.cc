@@ -151,6 +151,7 @@ Preloader::LaggingTenants Preloader::SelectLaggingTenants(const std::vector<Scop
   size_t total_size = 0;
   for (const ScopeChange& change : changes) total_size += change.byte_count;
   if (min_lag_size_ == SIZE_MAX || (total_size < min_lag_size_ && total_size <= budget.free_size)) return {};
+  if (total_size <= budget.backlog_size) return {};
   size_t free_size = budget.free_size;
   std::vector<const ScopeChange*> candidates;
   for (const ScopeChange& change : changes) {

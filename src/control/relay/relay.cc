@@ -91,6 +91,7 @@ void Relay::HandleClose(Instant now, LinkId link) {
 }
 
 Instant Relay::Poll(Instant now) {
+  switches_.HandleTurn(now, std::max(now - next_poll_.value_or(now), Duration::zero()));
   RefuseOutdatedLinks();
   const Instant next_link_deadline = peers_.Poll(now);
   if (now >= next_round_) StartRound(now);
@@ -107,7 +108,8 @@ Instant Relay::Poll(Instant now) {
                                  log_server_.ContinueSnapshot(), StageNextPart()};
   const Instant next_fragment = sender_.Poll(now);
   transport_.Flush();
-  return std::min(next_fragment, std::ranges::any_of(has_worked, std::identity()) ? now : next);
+  next_poll_ = std::min(next_fragment, std::ranges::any_of(has_worked, std::identity()) ? now : next);
+  return *next_poll_;
 }
 
 std::string Relay::DescribeProblem(Instant now) const {
@@ -251,7 +253,7 @@ void Relay::HandleControllerMessage(Instant now, LinkId link, proto::ControlMess
   if (message.has_head_answer()) quorum_leases_.HandleControllerAnswer(now, message.head_answer());
   proxy_.ForwardToClients(now, link, message);
   HandleMessageForSwitches(now, link, message);
-  gap_filler_.HandleHead(now, link, message.head().epoch());
+  gap_filler_.HandleHead(now, link, message.head().epoch(), /*is_controller=*/true);
 }
 
 void Relay::HandleMessageForSwitches(Instant now, LinkId link, proto::ControlMessage& message) {
@@ -286,12 +288,12 @@ void Relay::HandleRelayAnswer(Instant now, LinkId link, proto::ControlMessage& m
   }
   if (message.fragment_ack()) sender_.HandleAck(now, link);
   if (link == controller_monitor_.GetProxyLink()) HandleMessageForSwitches(now, link, message);
-  gap_filler_.HandleHead(now, link, message.head_answer().epoch());
+  gap_filler_.HandleHead(now, link, message.head_answer().epoch(), /*is_controller=*/false);
   if (message.has_log_answer()) HandleLogAnswer(now, link, message);
 }
 
 void Relay::HandleLogAnswer(Instant now, LinkId link, proto::ControlMessage& message) {
-  if (message.update().position().epoch() > head().epoch) {
+  if (message.update().position().epoch() > head().epoch && gap_filler_.IsRequestCurrent(link)) {
     try {
       replica_.Load(replication::DecodePosition(message.update().position()), message.update().deltas(),
                     message.log_answer().history());

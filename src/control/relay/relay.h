@@ -110,6 +110,7 @@ class Relay final : public replication::LinkEndpoint {
   std::optional<Instant> start_time_;
   bool has_new_relay_set_ = false;  // Its `removed_nodes` have not been compared with the open links.
   bool awaits_switches_ = switch_reconnect_time_ > Duration::zero();
+  std::optional<Instant> next_poll_;
   Instant next_round_ = Instant::min();
   Instant next_silence_check_ = Instant::min();
   replication::RateLimiter round_limiter_{5ms, 4};  // Of rounds on demand. Switches that restart together share them.

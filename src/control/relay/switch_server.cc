@@ -90,17 +90,31 @@ void SwitchServer::ReindexHosts(Instant now) {
   deferrer_ = {};
 }
 
+// Input that waits in the sockets is in no queue here. One late turn may be a pause, after which nothing is late.
+void SwitchServer::HandleTurn(Instant now, Duration delay) {
+  fan_out_.AddTurnDelay(delay);
+  if (delay >= lease::kOverloadQueueDelay && now < std::exchange(late_turn_time_, now) + lease::kLeaseDuration)
+    SendOverloadNotice(now);
+}
+
+void SwitchServer::SendOverloadNotice(Instant now) {
+  if (now < next_overload_notice_) return;
+  next_overload_notice_ = now + lease::kOverloadNoticeInterval;
+  ++overload_notice_count_;
+  proto::ControlMessage notice;
+  notice.set_is_overloaded(true);
+  transport_.SendToLeaves(notice);
+}
+
 Instant SwitchServer::SendUpdates(Instant now) {
-  if (fan_out_.GetQueueDelay(now) >= lease::kOverloadQueueDelay && now >= next_overload_notice_) {
-    next_overload_notice_ = now + lease::kOverloadNoticeInterval;
-    ++overload_notice_count_;
-    proto::ControlMessage notice;
-    notice.set_is_overloaded(true);
-    transport_.SendToLeaves(notice);
-  }
+  if (fan_out_.GetQueueDelay(now) >= lease::kOverloadQueueDelay) SendOverloadNotice(now);
   fan_out_.SetCommittedEpoch(quorum_leases_.committed_epoch());
   const uint64_t update_count = fan_out_.update_count();
-  const Instant next = fan_out_.Poll(now, SerializeGrant(now));
+  // No grant is fresh until the relay has read the records that its quorum leases name.
+  const std::optional<lease::Grant> grant = quorum_leases_.FindGrant(now);
+  const bool lacks_records = quorum_leases_.newest_quorum_lease().epoch > replica_.head().epoch &&
+                             (!grant || grant->remaining < lease::kFreshGrantRemaining);
+  const Instant next = fan_out_.Poll(now, SerializeGrant(now), lacks_records);
   // Hedges wait for a turn with few other updates, so they delay none much, and an overloaded relay sends no hedges.
   return fan_out_.update_count() - update_count > kMaxUpdatesBesideHedges ? now : std::min(next, hedges_.Poll(now));
 }

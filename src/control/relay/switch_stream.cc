@@ -183,7 +183,8 @@ void SwitchStream::AddPendingDeltas(const replication::Replica& replica, Epoch c
 }
 
 SwitchStream::Listing SwitchStream::ListDeltas(const replication::Replica& replica, bool sends_watermark,
-                                               absl::FunctionRef<size_t()> get_free_size, DeltaUpdate& update) {
+                                               absl::FunctionRef<replication::LinkBudget()> get_budget,
+                                               DeltaUpdate& update) {
   if (!has_current_scopes_ || !preloader_.IsIdle()) return Listing::kNeedsBuildUpdate;
   const replication::PolicyHistory& policy = replica.GetPolicy();
   update.scopes.clear();
@@ -195,9 +196,11 @@ SwitchStream::Listing SwitchStream::ListDeltas(const replication::Replica& repli
     if (*size > 0) update.scopes.push_back(scopes_[index]);
     update.byte_count += *size;
   }
-  if (update.byte_count > std::min(replication::kFragmentBytes, preloader_.min_lag_size() - 1) ||
-      (update.byte_count > replication::kMinUpdateBudgetBytes && update.byte_count > get_free_size())) {
-    return Listing::kNeedsBuildUpdate;
+  const size_t max_size = std::min(replication::kFragmentBytes, preloader_.min_lag_size() - 1);
+  if (update.byte_count > std::min(max_size, replication::kMinUpdateBudgetBytes)) {
+    const replication::LinkBudget budget = get_budget();
+    if (update.byte_count > std::max(std::min(max_size, budget.free_size), budget.backlog_size))
+      return Listing::kNeedsBuildUpdate;
   }
   if (update.scopes.empty() && !sends_watermark && !needs_report_) return Listing::kNothingToSend;
   update.base_epoch = sent_epoch_;

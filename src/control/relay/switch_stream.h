@@ -31,9 +31,9 @@ class SwitchStream {
                                         const replication::LinkBudget& budget, bool sends_watermark,
                                         std::vector<ScopeId>& missing_scopes);
   enum class Listing { kNothingToSend, kListed, kNeedsBuildUpdate };
-  // With kListed, `update` counts as sent. `get_free_size` returns LinkBudget::free_size.
+  // With kListed, `update` counts as sent.
   Listing ListDeltas(const replication::Replica& replica, bool sends_watermark,
-                     absl::FunctionRef<size_t()> get_free_size, DeltaUpdate& update);
+                     absl::FunctionRef<replication::LinkBudget()> get_budget, DeltaUpdate& update);
   // These two are for a hedge, whose switch gets the skipped epochs from another relay.
   void SkipThrough(Epoch epoch) { sent_epoch_ = std::max(sent_epoch_, epoch); }
   void SkipToHead(const replication::Replica& replica);

@@ -42,6 +42,10 @@ class LinkWindow {
   // What the measured rate delivers within kMaxQueueDelay.
   size_t burst_size() const { return burst_size_; }
   Duration last_round_trip() const { return last_round_trip_; }
+  // The last round trip, or the age of the oldest unacknowledged request if that is longer.
+  Duration GetAckDelay(Instant now) const {
+    return requests_.empty() ? last_round_trip_ : std::max(last_round_trip_, now - requests_.front().send_time);
+  }
 
  private:
   struct AckRequest {

@@ -24,7 +24,7 @@ void LogServer::HandleRequest(LinkId link, const proto::LogRequest& request) {
   answer.set_is_diverged(comparison == Replica::Comparison::kDiverged);
   if (comparison == Replica::Comparison::kMatches)
     replica_.ReadRecords(request.position().epoch(), kAnswerBytes, answer);
-  sender_.Send(link, SerializeToCord(message));
+  sender_.SendLogAnswer(link, SerializeToCord(message));
 }
 
 bool LogServer::ContinueSnapshot(const std::function<void(LinkId, size_t)>& handle_send) {
@@ -44,7 +44,7 @@ bool LogServer::ContinueSnapshot(const std::function<void(LinkId, size_t)>& hand
   for (const ScopeId scope : std::exchange(scopes_, {})) message.Append(*policy.FindSnapshot(scope));
   cached_count_ = 0;
   for (const LinkId link : std::exchange(snapshot_links_, {})) {
-    sender_.Send(link, message);
+    sender_.SendLogAnswer(link, message);
     if (handle_send) handle_send(link, message.size());
   }
   return true;

@@ -172,6 +172,11 @@ void FragmentSender::Send(LinkId link, absl::Cord message) {
   transport_.SendCord(link, message);
 }
 
+void FragmentSender::SendLogAnswer(LinkId link, absl::Cord message) {
+  if (message.size() <= kFragmentBytes) return Send(link, std::move(message));
+  Enqueue(link, {.unsent = std::move(message), .is_log_answer = true}, kFragmentBytes);
+}
+
 void FragmentSender::CountBytes(LinkId link, size_t byte_count) {
   if (link == LinkId::kNone) return;
   LinkWindow& window = windows_[link];
@@ -195,6 +200,15 @@ LinkBudget FragmentSender::GetBudget(Instant now, LinkId link) {
               std::min(budget.window_size, window.size())};
   }
   return budget;
+}
+
+Duration FragmentSender::GetAckDelay(Instant now, LinkId link) const {
+  Duration delay{};
+  for (const LinkId hop : {link, FindLeaf(link)}) {
+    if (const auto window = windows_.find(hop); window != windows_.end())
+      delay = std::max(delay, window->second.GetAckDelay(now));
+  }
+  return delay;
 }
 
 void FragmentSender::Enqueue(LinkId link, Message message, size_t max_unfragmented_size) {
@@ -232,6 +246,8 @@ void FragmentSender::UpdateRank(LinkId link, Transfer& transfer) {
   const bool has_update = transfer.update_count > 0;
   // All preloads have pieces of about one size, and a few large ones must not keep the window from the others.
   transfer.rank = has_update ? Rank(size, 0, link) : Rank(size / kFragmentBytes, transfer.last_turn, link);
+  // Leases and commits need the relay that waits for it, and smaller pieces may never run out.
+  if (transfer.messages.front().is_log_answer) transfer.rank = Rank(0, 0, link);
   (has_update ? ready_updates_ : ready_others_).insert(*transfer.rank);
 }
 

@@ -29,6 +29,7 @@ struct LinkBudget {
   size_t free_size = SIZE_MAX;
   size_t max_inline_size = SIZE_MAX;  // At least `free_size`. For bytes that are costly to leave out of an update.
   size_t window_size = SIZE_MAX;
+  size_t backlog_size = 0;  // An update of up to this size is sent whole, whatever the sizes above.
 };
 
 proto::LogPosition EncodePosition(const Position& position);
@@ -93,6 +94,8 @@ class FragmentSender {
 
   // A message of at most kFragmentBytes goes at once, outside the windows, and so may pass larger ones.
   void Send(LinkId link, absl::Cord message);
+  // Like Send, but its fragments precede those of all other links' queries, answers and preloads.
+  void SendLogAnswer(LinkId link, absl::Cord message);
   // An update of over `max_unfragmented_size` bytes passes the queries, answers and snapshots that have not started.
   void SendUpdate(LinkId link, absl::Cord message, size_t max_unfragmented_size) {
     Enqueue(link, {std::move(message), true}, max_unfragmented_size);
@@ -104,6 +107,8 @@ class FragmentSender {
   // For an update that the caller has sent itself. `link` may be a leaf's.
   void CountBytes(LinkId link, size_t byte_count);
   LinkBudget GetBudget(Instant now, LinkId link);
+  // The longer LinkWindow::GetAckDelay of `link` and its leaf's link.
+  Duration GetAckDelay(Instant now, LinkId link) const;
   void HandleAck(Instant now, LinkId link);
   void RemoveLink(LinkId link);
   // Sends one fragment of the message that is closest to completion, or of the first few among many, if a window is
@@ -116,6 +121,7 @@ class FragmentSender {
   struct Message {
     absl::Cord unsent;
     bool is_update = false;
+    bool is_log_answer = false;
     bool has_started = false;
   };
   // The lowest goes first: the message's size, in units that depend on its kind, and the link's last turn.

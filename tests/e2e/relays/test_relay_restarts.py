@@ -5,7 +5,6 @@ import time
 from collections.abc import Callable
 
 from support.cluster import Cluster
-from support.known_issues import check_promise, intermittent_known_issue
 from support.preload import build_addresses
 from support.traffic import BackgroundTask
 from support.vm import Tenant
@@ -15,7 +14,6 @@ RESTART_INTERVAL_SECONDS = 4
 PAUSE_SECONDS = 0.2
 
 
-@intermittent_known_issue
 def test_a_relay_restarts_in_time_while_the_other_relays_are_slow(start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(1)
     for first_octet in range(100, 104):
@@ -38,4 +36,4 @@ def test_a_relay_restarts_in_time_while_the_other_relays_are_slow(start_cluster:
         time.sleep(RESTART_INTERVAL_SECONDS)
         is_healthy = cluster.is_healthy("relay-0")
     cluster.wait_until_healthy("relay-0")
-    check_promise(is_healthy, f"relay-0 granted no lease within {RESTART_INTERVAL_SECONDS} s")
+    assert is_healthy, f"relay-0 granted no lease within {RESTART_INTERVAL_SECONDS} s"

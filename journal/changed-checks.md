@@ -356,3 +356,29 @@ The manual's promises, beside 0.4.0's:
 | Change | Verdict |
 | --- | --- |
 | A TCP reversal by a previous host voids the copies of the deferrals that it has applied, as one by the current host does. | **Looser,** for [`zones` 344](simulator.md#three-seeds-after-a-change-of-timing). Justified, says a second reader (a model), from the code alone. [Deferral](../docs/placements.md#deferral) voids such copies whichever table recorded the handshake. The exception needs a reversal on a host that is still listed, and covers only TCP and the deferrals up to its applied epoch. The scripted test checks both verdicts by packets, after a wipe. |
+
+## The loosened checks of 0.4.0
+
+A list of checks that might hide a fault was made for 0.4.0. A reader (a model) who wrote none of them compared each with the code of 0.5.0, and ran nothing.
+
+| Check | Verdict |
+| --- | --- |
+| 3721b44c: the model dropped a held SYN-ACK. | **Restored,** with [the fix](bugs/held-syn-ack-replaces-connection.md). Only a VM's reboot drops held packets. |
+| a7b97e5a: the audit's shorter pause of a worker. | **Restored.** The pause again follows a timeout of the metrics. |
+| 794c2b04: the model assumed a delay after `binding:rebooted`. | **Restored.** [The controller makes that delay](bugs/known-rebooted-vm-returns.md), and the variant `early_return` omits it. |
+| 794c2b04, 9a855542: deferred copies did not count. | **Restored** while a witness is left. The rest is limit 4. |
+| 0bcfa729: 1 s instead of 200 ms under loss. | **Restored** in `ReplicasKeepUpDespiteRandomLoss`, beside the later form. |
+| 183768fe: a zone's partition pauses its etcd member. | **Still hides** a running member in the minority, and its gaps in edits. The admissions after 2.4 s used current rules, since that controller could still write. |
+| bd76e0c5: the redundancy gauge. | **Still hides** a slow refill of dead hosts' ports. The sampler reads only `switch_missing_holders` and `switch_restoring`. |
+| c725db61: `needs_relay`, and `may_have_been_unpinned`, which is never cleared. | **Still hide** a loss in the first 2 s of a switch without a relay, and a needless wait. Both concern only liveness. |
+| b73caab1: a held packet may pin for 10 s. | **Confirmed** as far as the switch may hold it: only beside a restore or an unavailable holder. It **still hides** a wrong receiver where the switch gave up after 2 s. |
+| 1a77990: `an open left no entry`. | **Still hides** the three untraced seeds. The excuse needs a repeated SYN-ACK, and the verdict and route are judged. |
+| 9df3a5a2: closed external flows. | **Still hides** a lost or retranslated FIN or RST: `may_have_expired` is set before the first is sent. |
+| 3fc90bf7: a restored share of 1.5%. | **Still loose.** The manual's measured share is 8%, so the former 5% should hold again. |
+| `slow_machine`; 9f7732d3: `region`'s load. | **Still hide** any loss at the slow hosts, and faults at the full packet rate. Those runs prove leases and edits only. |
+| 97a63980: `cut_off_host_admitted`. | **Confirmed** as strict for connections, since the SYN-ACK is judged. One SYN that is held and passed late between machines goes unnoticed. |
+| 4ded47ac: a gratuitous ARP across a kill. | **Restored** for a long kill: `switch_down_for_12_s` has lost its mark. Nothing tests one that waits in the device's queue across a short kill. |
+| 44a7100c: a SYN-ACK after the server's wipe. | **Confirmed.** Two cases lose the server's entry, and three restore it. Each requires the wrong number's drop, the deny and the delivery. |
+| 73a22e85, 3bfc7599: mutants that other tests catch. | **Still hide** whether the simulator would notice a lagging tenant's wrong gate, or a denied packet after a snapshot. Unit tests catch both mutants. |
+| affd221b: the fuzzer accepts a denial of any address. | **Confirmed.** A denial claims nothing, and every other announcement is checked as before. |
+| c5ac19ab: a gateway counts as avoided only while it is silent. | **Looser,** rightly: a host may choose a gateway that has just answered. It excuses only a loss. |

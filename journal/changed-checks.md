@@ -382,3 +382,29 @@ A list of checks that might hide a fault was made for 0.4.0. A reader (a model) 
 | 73a22e85, 3bfc7599: mutants that other tests catch. | **Still hide** whether the simulator would notice a lagging tenant's wrong gate, or a denied packet after a snapshot. Unit tests catch both mutants. |
 | affd221b: the fuzzer accepts a denial of any address. | **Confirmed.** A denial claims nothing, and every other announcement is checked as before. |
 | c5ac19ab: a gateway counts as avoided only while it is silent. | **Looser,** rightly: a host may choose a gateway that has just answered. It excuses only a loss. |
+
+## The last fixes for 0.5.0
+
+By a reader (a model) who wrote none of them, from the whole difference of the tests since 5c77c6e3. It ran nothing. Tests that only gained cases, assertions or helpers are not listed.
+
+| Change | Verdict |
+| --- | --- |
+| 9bd74c0a: the test of an owner's closed entry lost its mark, and a case for an open entry got it. | **Stricter.** `FloatingIpTcpTest` keeps its scenarios. |
+| 63d2222e: `FormerHostsPhaseShortensNoTimeout` replaces `UnfinishedHandshakeExpiresAfterAMigration`. | **Looser,** rightly: that fix [caused a worse bug](bugs/stale-opening-phase-ends-connection.md), and was undone. Its script is a strict expected failure again. The new test requires the open bug's timeout, so an exact fix must change it. |
+| b913ed9e: the oracle forgets a deferred copy only beside an override's pin. | **Stricter.** It adds a condition to the excuse, and settles [the override's pin](#the-overrides-pin). |
+| 30decbc2: a neighbour's allocation succeeds beside a background one. | **Changed with the API,** and as strict: three exact addresses differ, and the subnet's deletion is still locked. |
+| db714f7a: three tests repeat their set-up or force an election instead of skipping. | **Stricter.** Only a missed trigger is repeated, and the assertions follow the last round, whose drop count covers all. |
+| dee903aa: two tests expect another owner's challenge ACK to pass. | **Changed with the switch,** rightly: [the drop was the bug](bugs/known-new-owner-syn-times-out.md). It needs the client's SYN to that owner, and both still check the RST's receiver. |
+| dee903aa: `known_new_owner_syn_times_out.py` lost its inbound case. | **As strict.** That case is fixed and has a unit test, and the other still fails the script. |
+| Six expected failures lost their marks: three of a floating IP's owners, a datagram in the underlay, a former owner's epoch, and a relay's restart. | **Stricter,** with the same triggers. The last now bounds a duration on real processes, so a loaded machine can fail it. |
+| 19 scripts left `tests/open_bugs`, with three harness files. | **Each has a regular test,** which its journal file names. Those of UDP fragmentation offload skip before Linux 6.6, and what remains of that bug is expected to fail. |
+
+The manual's promises, beside those of 5c77c6e3:
+
+| Sentence | Verdict |
+| --- | --- |
+| A router answers pings to "an interface or a SNAT address" instead of "any address". | **As strong.** It has no others, except floating IPs, which are their VMs'. |
+| A cluster must be restored once in 2^38 resources instead of 2^39. | **Narrower,** and true: the next bit marks assignments. |
+| A guest that may claim an address is not told of its new owner. | **Not accepted.** It describes a regression: such a guest keeps a dead next hop. |
+| A fixed IP receives only at the port's own MAC address; a unicast DHCP request is answered only at the current server address. | **Not accepted.** Both describe regressions as intended. |
+| A DHCP reply omits routes beyond the client's maximum size. | **Justified.** The client would discard the whole reply. |

@@ -94,10 +94,10 @@ Limits are those of the [guarantees](../docs/guarantees.md#limits). An item with
 | N54, NR4 | A claim ends connections through a floating IP. | **[Fixed](bugs/floating-ip-former-owner-unreachable.md).** Testers have since found cases with a dead or disabled owner. |
 | N54 | Moving a floating IP, releasing SNAT blocks, `--rebooted`, or a new private route. | **No fix is possible.** The edit itself takes the address or the state away. A flow cannot both stay outside and [keep private packets inside](bugs/edge-udp-flow-stays-outside-after-route.md). |
 | N55 | Two owners send on one 5-tuple. | **No fix is possible** without translation. A reply does not say whom it answers. |
-| N55, NR3 | A wipe loses a sole owner's pin. | **[Fixed](bugs/known-sole-owner-pin-lost.md)** for an address pair. **A fix is left to try** for a fixed IP: the wait of every open, with which [the model](pins.md#the-model) reaches no such case. |
+| N55, NR3 | A wipe loses a sole owner's pin. | **[Fixed](bugs/known-sole-owner-pin-lost.md)** for an address pair, and for TCP. **A fix is left to try** for a fixed IP's datagrams: the wait of every open, with which [the model](pins.md#the-model) reaches no such case. |
 | N56, NR16 | In the upgrade window, packets of a connection that two owners have are dropped. | **No fix is possible** for that connection: 0.3.0 stored no pin, and a guess could reach the wrong VM. |
 | N58, N60 | A gateway's paused worker; a limited port's backlog. | **Fixed** ([worker](bugs/known-paused-gateway-worker.md), [backlog](bugs/known-qos-drops-backlog.md)). |
-| N61, NR5 | After a wipe, a SYN-ACK may acknowledge 9,000 unseen bytes, or reach an address's next owner. | **A fix is left to try:** replicate the note of a SYN with data, and let every open wait. Both are unchanged (`AnswersSyn`, `MayRepeatSynAck`), and the manual had called the second unavoidable. |
+| N61, NR5 | After a wipe, a SYN-ACK may acknowledge 9,000 unseen bytes, or reach an address's next owner. | **A fix is left to try:** replicate the note of a SYN with data, and let every open wait. Both are known issues now. The manual had called the second unavoidable. |
 | N63 | A reply that is over 120 s late reaches the address's next project. | **No fix is possible** while addresses are reused. It looks like a new connection, and that project's rules judge it. |
 | N64 | A gateway's namespace has a route to the underlay. | **A fix is left to try:** drop packets to the cluster's own nodes. `gateway attach` still refuses only the gateway's own namespace. |
 | N65 | An unattached guest reaches its machine. | **[Fixed](bugs/known-guest-reaches-host-stack.md),** but for a second on Linux before 6.6. |

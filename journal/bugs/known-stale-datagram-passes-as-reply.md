@@ -33,7 +33,9 @@ Every other answer drops the datagram. The answer depends only on the table, so 
 | **The receiver asks, and only if the datagram would otherwise pass.** | Chosen. Denied floods and ordinary flows send no message. |
 
 It costs a flow whose responder has lost its entry one round trip for its first reply, and another after a gap of over 10 s. Replies of such a flow that are in flight are lost if their sender's port migrates or
-its switch is wiped before it has answered, or if the table's clock advances by over 10 s meanwhile. No other packet's path has changed.
+its switch is wiped before it has answered, or if the table's clock advances by over 10 s meanwhile. No other packet waits.
+In three alternating runs on one core of a busy machine, the best rate of `ForwardEstablished/50000/24` was 7.61M, 7.61M and 7.62M packets a second, against 0.4.0's 7.70M, 7.70M and 6.93M.
+`ForwardFloatingIp` had 4.78M, 4.80M and 4.79M against 4.91M each time. Those differences include every other change since 0.4.0.
 
 **What remains.** After a restart, opens wait only 1 s for a device to be attached again. A later fragment has no room for the period, so it passes if its sender has lost the entry too; its first fragment does not.
 So does a datagram while `delete-connections` has removed only the responder's entry. These two are from reading the code. And a datagram passes if it waited in one of these places:

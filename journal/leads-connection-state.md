@@ -15,6 +15,7 @@ Independent testers (models) and the developers had noted these without a reprod
 | One moment of a full `/dev/shm` makes a table private until a restart. | [It returns](bugs/review-unlinked-segment-goes-unnoticed.md). | `test_private_table_returns_to_shared_memory_that_has_room_again` |
 | Each page that such a table reuses is a mapping of its own, up to `vm.max_map_count`. | Above 8,192 of them, the table is copied to one private mapping. | `SharedSegmentTest.ReusedPagesOfAnAbandonedFileDoNotExhaustTheMappings` |
 | Truncating the segment kills the switch. | That is right: the table is gone, and the next start restores it. But an allocation could come first and extend the file with zeros, leaving a table that silently lacked entries. It now ends the process too, for one `fstat` per page. | `SharedSegmentTest.AllocationDoesNotHideATruncation`, `test_truncated_table_is_restored_from_its_replicas` |
+| Three wipes 2.9 s after a partition end old connections. | [A delisted holder that works is listed anew at once](bugs/healed-partition-leaves-two-holders.md). | `ConnectionHasItsCopiesSoonAfterAPartition` |
 
 ## Impossible to fix
 
@@ -41,6 +42,9 @@ listed holder has, and memory is finite. The tenant is refused after two and a q
 | Terraform replaces a rule in two edits | The epoch between them denies the connection, and P3 requires enforcing it. |
 
 ## Not a fault
+
+**Without the limit of 65,536, a deferred port's tombstones grow without bound.** `Tracker::CheckCapacity` counts them against the quota and the table, and refuses opens at two and a quarter times either.
+A listener override skips that check, but is made only for a closed connection's tombstone, which it then replaces. In `QuotaBoundsTheOverrides`, ten quotas of connections to different L4 ports leave under three quotas of rows.
 
 **A failover restarts the 1.8 s before a previous host is delisted, and the 10 minutes of a silent host.** Both are minimums, and are documented so. A new controller
 knows neither when its predecessor committed nor when the host was last heard, and clocks need not agree. Counting again is the safe side.

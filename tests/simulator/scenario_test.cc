@@ -381,6 +381,27 @@ TEST_P(ScenarioTest, BothVmsLeaveDeadSwitch) {
   for (const size_t flow : flows) ExpectOpener(flow, kClient);
 }
 
+// Switches 0 and 3 reach only each other, and still have leases. Their first flows make them notice it.
+TEST_P(ScenarioTest, ConnectionThatOpensInAPartitionSurvivesTheEvacuationOrHasWaited) {
+  Migrate(3, 3, 5s);
+  const size_t earlier_flow = Connect(Protocol::kTcp, 0, 3);
+  for (const size_t host : {0, 3}) {
+    faults.CutFromRelays(fleet.switches[host], 1h);
+    faults.CutFromSwitches(fleet.switches[host], 1h, 3 - host);
+  }
+  vms.Open(vms.AddFlow(kTenant, Protocol::kUdp, {0, 3}, {}), kClient);
+  world.RunFor(700ms);
+  const size_t flow = vms.AddFlow(kTenant, Protocol::kTcp, {0, 3}, {});
+  vms.Open(flow, kClient);
+  world.RunFor(2s);
+  const bool has_opened = vms.GetState(flow, kClient) == TcpSocket::State::kEstablished;
+  Migrate(0, 1);
+  Migrate(3, 2, 4s);
+  EXPECT_EQ(ExchangePackets(earlier_flow), 2);
+  if (!has_opened) Reconnect(flow, kClient);
+  EXPECT_EQ(ExchangePackets(flow), 2);
+}
+
 TEST_P(ScenarioTest, CutOffServerReachesClientThatLeftDeadSwitch) {
   const size_t flow = Connect(Protocol::kTcp, 0, 1);
   faults.CutFromRelays(fleet.switches[1], 1h);

@@ -225,6 +225,47 @@ TEST_P(LateReplicationTest, KnownIssueConnectionThatOpensAsALinkFailsHasItsCopie
   EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(!is_open || CountCopies(kClientPort) >= kPromisedCopyCount), "CountCopies");
 }
 
+// The request for which the opens have waited is executed as the partition heals, and delists holders that work.
+TEST_P(LateReplicationTest, ConnectionHasItsCopiesSoonAfterAPartition) {
+  if (!GetParam().is_same_host) return;
+  fleet.has_controller = true;
+  ASSERT_TRUE(Connect());
+  uint16_t port = 1000;
+  const auto open_connections = [&](Duration duration) {
+    for (const Instant end_time = fleet.now() + duration; fleet.now() < end_time; fleet.TakeDeliveries()) {
+      Open(port++, 2ms);
+      fleet.Run(47ms);
+    }
+  };
+  for (size_t other = 1; other < kHostCount; ++other) {
+    const auto is_inside = [other](size_t index) { return index == 0 || index == other; };
+    fleet.filter = [=](const TunnelSend& send) { return is_inside(send.source) == is_inside(send.destination); };
+    for (const size_t index : {size_t{0}, other}) fleet.SetRelay(index, false);
+    open_connections(3s);
+    fleet.filter = nullptr;
+    for (const size_t index : {size_t{0}, other}) fleet.SetRelay(index, true);
+    open_connections(500ms);
+    EXPECT_GE(CountCopies(kClientPort), kPromisedCopyCount) << other;
+    fleet.Run(20s);
+  }
+}
+
+TEST_P(LateReplicationTest, HolderThatAnswersOnlyPingsIsRarelyListedAnew) {
+  if (!GetParam().is_same_host) return;
+  fleet.has_controller = true;
+  const std::vector<size_t> holders = ListHolders(0);
+  LoseMessages([&](MessageType type, const TunnelSend& send) {
+    return send.source == 0 && type != MessageType::kPing && send.destination != holders[0] &&
+           send.destination != holders[1];
+  });
+  const Epoch first_epoch = fleet.GetHost(0).store.applied_epoch();
+  for (uint16_t port = 1000; port < 1300; ++port) {
+    ASSERT_TRUE(Open(port));
+    fleet.Run(100ms);
+  }
+  EXPECT_LT(fleet.GetHost(0).store.applied_epoch() - first_epoch, 30);
+}
+
 // After a migration the port has four holders.
 TEST_P(LateReplicationTest, TwoDeadHoldersDelayNoOpenBesideTwoThatWork) {
   if (!GetParam().is_same_host) return;
@@ -465,6 +506,25 @@ TEST_P(DeferredPortTest, FormerOwnersConnectionKeepsItsAdmissionEpoch) {
 TEST_P(DeferredPortTest, ClosedConnectionsLeaveRoomForNewOnes) {
   WipeServerBesideTwoSilentHolders();
   OpenAndResetConnections();
+}
+
+// Each connection has another server port, and so leaves a listener override of its own.
+TEST_P(DeferredPortTest, QuotaBoundsTheOverrides) {
+  WipeServerBesideTwoSilentHolders();
+  proto::Change change;
+  change.mutable_put_quota()->set_connections_per_host(kQuota);
+  fleet.Commit(1, {change});
+  const conntrack::Table& table = fleet.GetDatapath(server.host_index).GetTable();
+  size_t max_row_count = 0;
+  for (uint16_t port = 1; port <= 10 * kQuota; ++port) {
+    if (Passes(client, server, Build(client, server, {kClientPort, port, packet::kTcpSyn, 0, 0}), 500ms) &&
+        Passes(server, client, Build(server, client, {port, kClientPort, kTcpSynAck, 0, 1}), 500ms)) {
+      Passes(client, server, Build(client, server, {kClientPort, port, packet::kTcpRst, 1, 0}));
+    }
+    max_row_count = std::max(max_row_count, table.partitions().at(PortId{server.port}).usage.CountRows());
+  }
+  EXPECT_GT(max_row_count, 2 * kQuota);
+  EXPECT_LE(max_row_count, 3 * kQuota);
 }
 
 TEST_P(DeferredPortTest, ReturningHoldersReviveNoEntryThatAClosedConnectionHasReversed) {

@@ -124,5 +124,114 @@ TEST_F(ZoneLossTest, HoldersAreSpreadAgainAfterAPartition) {
   EXPECT_EQ(CountDeliveredReplies(), kHostCount);
 }
 
+// Flows between two hosts of zone 0, if there are three zones.
+class ZonePartitionTest : public ZoneLossTest {
+ protected:
+  static constexpr uint16_t kFlowCount = 20;
+
+  // Returns how many of kFlowCount flows, from `first_port` on, have opened within `timeout`.
+  size_t OpenFlows(uint16_t first_port, Duration timeout) {
+    for (uint16_t port = first_port; port < first_port + kFlowCount; ++port)
+      Send(client, client.BuildTo(server).BuildUdp(port, kServerPort));
+    fleet.Run(timeout);
+    return fleet.TakeDeliveries().size();
+  }
+  size_t CountWorkingFlows(uint16_t first_port) {
+    for (uint16_t port = first_port; port < first_port + kFlowCount; ++port)
+      Send(server, server.BuildTo(client).BuildUdp(kServerPort, port));
+    fleet.Run(100ms);
+    return fleet.TakeDeliveries().size();
+  }
+  // The first flows make the switches notice it.
+  void Partition(const std::function<bool(size_t)>& is_inside, bool keeps_relays) {
+    fleet.filter = [=](const TunnelSend& send) { return is_inside(send.source) == is_inside(send.destination); };
+    for (size_t index = 0; index < kHostCount; ++index) {
+      if (is_inside(index) && !keeps_relays) fleet.SetRelay(index, false);
+    }
+    OpenFlows(0, 700ms);
+  }
+  void Heal() {
+    fleet.filter = nullptr;
+    for (size_t index = 0; index < kHostCount; ++index) fleet.SetRelay(index, true);
+  }
+  void ExpectOpenedFlowsToSurviveEvacuation(const std::function<bool(size_t)>& is_inside, bool keeps_relays) {
+    ASSERT_EQ(OpenFlows(1000, 200ms), kFlowCount);
+    fleet.has_controller = false;  // Otherwise hosts that keep their relays replace the holders.
+    Partition(is_inside, keeps_relays);
+    const size_t open_count = OpenFlows(2000, 1s);
+    size_t destination = 0;
+    for (Vm* const vm : {&client, &server}) {
+      while (is_inside(++destination)) continue;
+      vm->host_index = destination;
+      fleet.Commit(1, {vm->PutPort()});
+    }
+    fleet.has_controller = true;
+    fleet.Run(4s);
+    EXPECT_EQ(CountWorkingFlows(1000), kFlowCount);
+    EXPECT_EQ(CountWorkingFlows(2000), open_count);
+    EXPECT_EQ(OpenFlows(3000, 100ms), kFlowCount);
+  }
+  static bool IsInFirstZone(size_t index) { return index % 3 == 0; }
+
+  Vm client = MakeVms(0).first;
+  Vm server = MakeVms(3).second;
+};
+
+TEST_F(ZonePartitionTest, OpenedFlowsSurviveTheEvacuationOfAPartitionedZone) {
+  LabelHosts(3);
+  ExpectOpenedFlowsToSurviveEvacuation(IsInFirstZone, /*keeps_relays=*/false);
+}
+
+TEST_F(ZonePartitionTest, OpenedFlowsSurviveTheEvacuationOfAZoneThatReachesOnlyTheRelays) {
+  LabelHosts(3);
+  ExpectOpenedFlowsToSurviveEvacuation(IsInFirstZone, /*keeps_relays=*/true);
+}
+
+TEST_F(ZonePartitionTest, OpenedFlowsSurviveTheEvacuationOfTwoPartitionedHostsWithoutLabels) {
+  ExpectOpenedFlowsToSurviveEvacuation(
+      [from = client.host_index, to = server.host_index](size_t index) { return index == from || index == to; },
+      /*keeps_relays=*/false);
+}
+
+TEST_F(ZonePartitionTest, WaitingOpensPassWhenThePartitionHeals) {
+  LabelHosts(3);
+  Partition(IsInFirstZone, /*keeps_relays=*/false);
+  ASSERT_EQ(OpenFlows(1000, 300ms), 0);
+  Heal();
+  fleet.Run(300ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), kFlowCount);
+}
+
+TEST_F(ZonePartitionTest, OpensPassBesideDeadHoldersInTwoOtherZonesWithoutAController) {
+  LabelHosts(3);
+  fleet.has_controller = false;
+  for (const size_t holder : ListHolderDomains(server.host_index, kHostCount)) {
+    if (!IsInFirstZone(holder)) fleet.Kill(holder);
+  }
+  OpenFlows(0, 110ms);
+  EXPECT_EQ(OpenFlows(1000, 400ms), kFlowCount);
+  EXPECT_EQ(OpenFlows(2000, 10ms), kFlowCount);
+}
+
+TEST_F(ZonePartitionTest, OpensPassWhileAHolderOfEachZoneIsDeadWithoutAController) {
+  LabelHosts(3);
+  fleet.has_controller = false;
+  for (const size_t holder : ListHolderDomains(server.host_index, kHostCount)) {
+    if (holder != client.host_index) fleet.Kill(holder);
+  }
+  OpenFlows(0, 110ms);
+  EXPECT_EQ(OpenFlows(1000, 400ms), kFlowCount);
+  EXPECT_EQ(OpenFlows(2000, 10ms), kFlowCount);
+}
+
+TEST_F(ZonePartitionTest, OpensPassAfterTheLossOfOneOfTwoZones) {
+  LabelHosts(2);
+  server = MakeVms(2).second;
+  fleet.has_controller = false;
+  for (size_t index = 1; index < kHostCount; index += 2) fleet.Kill(index);
+  OpenFlows(0, 110ms);
+  EXPECT_EQ(OpenFlows(1000, 400ms), kFlowCount);
+}
+
 }  // namespace
 }  // namespace epochwall::datapath::testing

@@ -56,6 +56,11 @@ struct Context : Resources {
     const policy::Host* found = store.FindHost(number);
     return found != nullptr ? found->tunnel : Endpoint{};
   }
+  // Empty if the host is unknown or has no zone.
+  std::string_view FindZone(HostNumber number) const {
+    const policy::Host* found = store.FindHost(number);
+    return found != nullptr ? found->zone : std::string_view();
+  }
   uint64_t GenerateNonzero() { return random() | 1; }
 
   lease::LeaseSet& leases;

@@ -229,6 +229,7 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
   const Instant now = context_.now;
   std::vector<HostNumber> chosen;
   std::vector<HostNumber> unproven;
+  std::vector<HostNumber> avoided_hosts;
   bool has_unlisted_choice = false;
   std::vector<const policy::Host*> hosts;
   for (const HostNumber number : candidates_) {
@@ -262,8 +263,11 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
     Probe& probe = probes_[host];
     const auto found = listed.find(host);
     if (found == listed.end()) {
-      const bool is_usable =
-          is_first_choice || (probe.avoided_until <= now && now < probe.usable_until && !is_too_slow(probe));
+      const bool is_avoided = now < probe.avoided_until;
+      if (is_avoided && !std::exchange(probe.was_delisted, true)) probe.usable_until = Instant::min();
+      const bool has_answered = now < probe.usable_until && !is_too_slow(probe);
+      const bool is_usable = is_first_choice || (has_answered && !is_avoided);
+      if (has_answered && !is_usable && !probe.has_failed_again) avoided_hosts.push_back(host);
       if (is_usable) choose_host(host);
       has_unlisted_choice |= is_usable;
       listing_count += is_usable ? 1 : 0;
@@ -273,11 +277,18 @@ std::vector<HostNumber> HolderPlanner::ChooseHolders(const HolderStates& listed,
       choose_host(host);
     } else {
       unproven.push_back(host);
+      const bool was_delisted = std::exchange(probe.was_delisted, false);
+      probe.has_failed_again = (was_delisted || probe.has_failed_again) && now - kAvoidanceTime < probe.avoided_until;
       if (std::exchange(probe.avoided_until, now + kAvoidanceTime) > now) continue;
       probe.unanswered_ping_count = 0;
       ping_count_ = 0;
       next_ping_ = ping_limiter_.GetReadyTime(now);
     }
+  }
+  // The end of a partition can delist a holder that works. Without another candidate, it is listed anew at once.
+  for (const HostNumber host : avoided_hosts | std::views::take(kHolderCount - chosen.size())) {
+    chosen.push_back(host);
+    has_unlisted_choice = true;
   }
   if (unproven.empty()) {
     ping_count_ = kQuickPingCount;
@@ -384,6 +395,17 @@ void HolderPlanner::PingSilentHosts() {
   }
 }
 
+// A pong tells the failure of a port's holders in other zones from the isolation of this zone.
+void HolderPlanner::PingOtherZones() {
+  if (context_.now < next_zone_ping_ ||
+      std::ranges::none_of(ports_ | std::views::values, &ReplicatedPort::AwaitsOtherZone))
+    return;
+  next_zone_ping_ = context_.now + kShortagePingInterval;
+  for (const HostNumber host : candidates_) {
+    if (context_.FindZone(host) != context_.FindZone(context_.host)) SendPing(context_, host);
+  }
+}
+
 Instant HolderPlanner::GetNextDeadline() const {
   if (awaits_plan_end_time_) return context_.now;
   const Instant deadline =
@@ -429,6 +451,7 @@ void HolderPlanner::MakePlan(const policy::HostPlacement& placement) {
   SelectProbingPort();
   FindSilentHosts();
   PingSilentHosts();
+  PingOtherZones();
   if (!context_.IsCommitted(placement.epoch)) return;
 
   const HolderStates listed = SummarizeHolders(placement);

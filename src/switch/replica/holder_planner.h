@@ -60,11 +60,14 @@ class HolderPlanner {
     Instant slow_until = Instant::min();
     Duration round_trip{};  // Of the last pong.
     int unanswered_ping_count = 0;
+    bool was_delisted = false;      // Since its last failure.
+    bool has_failed_again = false;  // Soon after it was listed anew.
   };
 
   // Whether a replica on `host` is not filled, or is lagging.
   bool HasOutdatedReplica(HostNumber host);
   void PingSilentHosts();
+  void PingOtherZones();
   void MakePlan(const policy::HostPlacement& placement);
   bool HasFailed(const Stream& stream) const;
   bool IsOverdue(const Stream& stream) const;
@@ -102,6 +105,7 @@ class HolderPlanner {
   replication::RateLimiter ping_limiter_{80ms, 100};
   Instant next_commit_ping_ = Instant::min();
   size_t commit_ping_count_ = 0;
+  Instant next_zone_ping_ = Instant::min();
   Instant earliest_plan_ = Instant::min();
   // For plans that request nothing new. Each retry to a silent holder asks for one, and so does each waiting packet.
   replication::RateLimiter plan_limiter_{100ms, 50};

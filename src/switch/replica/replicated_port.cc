@@ -91,6 +91,7 @@ bool ReplicatedPort::PollLateHolders(Slot slot, Endpoint peer) {
   ProbeOwnLink(peer);
   const Shortfall shortfall = CountLateHolders(entry.version, peer);
   if (shortfall.count == 0) return true;
+  ProbeOtherZones(entry.version, peer);
   // Unbatched pushes would keep this host's link congested.
   CountStreams(IsLossy) > 0 ? LogEntryAgain(slot) : ExpediteEntry(slot);
   if (shortfall.answering_count >= shortfall.count) return false;
@@ -105,8 +106,8 @@ bool ReplicatedPort::PollLateHolders(Slot slot, Endpoint peer) {
 }
 
 // One failed holder is not awaited, so that no single failure stops new connections. Nor are more, beside two that
-// work or while this host's link does. A lossy link of this host makes each holder silent now and then, which is no
-// failure.
+// work or while this host's link does, unless the cause may be a partition. A lossy link of this host makes each holder
+// silent now and then, which is no failure.
 ReplicatedPort::Shortfall ReplicatedPort::CountLateHolders(uint64_t version, Endpoint peer) const {
   // The port's own run may be overdue too.
   const bool is_flush_late = flush_time_ <= context_.now - Stream::kMaxTimelyDelay;
@@ -117,7 +118,7 @@ ReplicatedPort::Shortfall ReplicatedPort::CountLateHolders(uint64_t version, End
   size_t answering_count = 0;
   size_t failed_count = 0;
   for (const auto& [host, stream] : streams_) {
-    if (!IsAmong(Holders::kUndeferred, stream) || stream.is_suspended || context_.FindTunnel(host) == peer) continue;
+    if (!CountsForOpen(stream, peer)) continue;
     ++holder_count;
     if (stream.HasVersion(version) || (!is_flush_late && !stream.IsLate())) {
       ++timely_count;
@@ -130,9 +131,57 @@ ReplicatedPort::Shortfall ReplicatedPort::CountLateHolders(uint64_t version, End
   }
   const size_t min_count =
       IsOwnLinkWorking() ? 0 : std::min(kHolderCount - 1, holder_count - std::min<size_t>(failed_count, 1));
-  const size_t required_count =
+  size_t required_count =
       std::min(peer == Endpoint{} ? kHolderCount : kHolderCount - 1, std::max(holder_count - failed_count, min_count));
+  if (MayBePartitioned(version, peer)) required_count = std::max(required_count, holder_count - 1);
   return {required_count - std::min(timely_count, required_count), answering_count};
+}
+
+bool ReplicatedPort::CountsForOpen(const Stream& stream, Endpoint peer) const {
+  return IsAmong(Holders::kUndeferred, stream) && !stream.is_suspended &&
+         context_.FindTunnel(stream.listing.host) != peer;
+}
+
+ReplicatedPort::LateHolders ReplicatedPort::ListLateHolders(uint64_t version, Endpoint peer) const {
+  LateHolders late;
+  Duration min_silence = Duration::max();
+  for (const auto& [host, stream] : streams_) {
+    if (!CountsForOpen(stream, peer) || stream.HasVersion(version) || !stream.IsLate()) continue;
+    late.hosts.push_back(host);
+    min_silence = std::min(min_silence, std::max(stream.GetSilence(), stream.GetLinkSilence()));
+  }
+  // The first unanswered request may have left just before the failure.
+  if (!late.hosts.empty()) late.failure_time = context_.now - min_silence + Stream::kMaxTimelyDelay;
+  return late;
+}
+
+// A restore abandons the other hosts once it has read two complete replicas, so it would lose an entry that two running
+// holders lack. A lease from after their failure shows that this host is on the side that can commit a migration.
+bool ReplicatedPort::MayBePartitioned(uint64_t version, Endpoint peer) const {
+  const LateHolders late = ListLateHolders(version, peer);
+  return late.hosts.size() > 1 &&
+         (!context_.CanAdmit(late.failure_time + lease::kLeaseDuration) || MayBeZoneIsolated(late));
+}
+
+// A zone may reach the relays, but no other switch. The failure of one other zone must stop no open.
+bool ReplicatedPort::MayBeZoneIsolated(const LateHolders& late) const {
+  const std::string_view own_zone = context_.FindZone(context_.host);
+  absl::flat_hash_set<std::string_view> late_zones;
+  for (const HostNumber host : late.hosts) late_zones.insert(context_.FindZone(host));
+  late_zones.erase(own_zone);
+  const auto answers_from_other_zone = [&](const Stream& stream) {
+    return !stream.is_suspended && !stream.IsUnreachable() && !stream.IsUnresponsive() &&
+           context_.FindZone(stream.listing.host) != own_zone;
+  };
+  return late_zones.size() > 1 && scheduler_.other_zone_ping_time < late.failure_time &&
+         CountStreams(answers_from_other_zone) == 0;
+}
+
+void ReplicatedPort::ProbeOtherZones(uint64_t version, Endpoint peer) {
+  const LateHolders late = ListLateHolders(version, peer);
+  if (late.hosts.size() <= 1 || late.failure_time > context_.now || !MayBeZoneIsolated(late)) return;
+  other_zone_awaited_until_ = context_.now + 4 * kPollInterval;
+  scheduler_.needs_plan = true;
 }
 
 bool ReplicatedPort::HasAnsweringHolder() const {
@@ -201,8 +250,10 @@ size_t ReplicatedPort::GetRequiredAckCount() const {
 bool ReplicatedPort::PollRestoreQuorum(Slot slot) { return PollQuorum(slot, /*awaits_failed_holders=*/true); }
 
 bool ReplicatedPort::PollWorkingQuorum(Slot slot) {
-  ProbeOwnLink(context_.table.GetEntry(slot).GetPeer());
-  return PollQuorum(slot, /*awaits_failed_holders=*/!IsOwnLinkWorking());
+  const Entry& entry = context_.table.GetEntry(slot);
+  ProbeOwnLink(entry.GetPeer());
+  ProbeOtherZones(entry.version, {});
+  return PollQuorum(slot, /*awaits_failed_holders=*/!IsOwnLinkWorking() || MayBePartitioned(entry.version, {}));
 }
 
 bool ReplicatedPort::PollQuorum(Slot slot, bool awaits_failed_holders) {

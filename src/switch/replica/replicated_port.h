@@ -6,6 +6,7 @@
 
 #include "absl/container/btree_set.h"
 #include "absl/container/flat_hash_set.h"
+#include "absl/container/inlined_vector.h"
 #include "switch/replica/stream.h"
 
 namespace epochwall::replica {
@@ -23,6 +24,7 @@ struct Scheduler {
   absl::flat_hash_set<Endpoint> pinged_peers;  // The other ends of waiting opens, since then.
   Instant timely_pong_time = Instant::min();
   std::map<HostNumber, Instant> holder_pong_times;
+  Instant other_zone_ping_time = Instant::min();  // Of the latest ping that a switch of another zone has answered.
 };
 
 class ReplicatedPort {
@@ -91,6 +93,7 @@ class ReplicatedPort {
   void RecordDelistingRequest() { delisting_request_time_ = context_.now; }
   void SetProbeInterval(Duration interval);
   bool HasWaitingHandshake() const { return !IsRestored() && context_.now < handshake_awaited_until_; }
+  bool AwaitsOtherZone() const { return context_.now < other_zone_awaited_until_; }
   // A holder that answers has not been read completely.
   bool IsReading() const;
   bool HasPendingImport() const { return !imported_records_.empty(); }
@@ -130,6 +133,18 @@ class ReplicatedPort {
     size_t answering_count = 0;  // Of the late holders that lack the change.
   };
   Shortfall CountLateHolders(uint64_t version, Endpoint peer) const;
+  bool CountsForOpen(const Stream& stream, Endpoint peer) const;
+  // The late holders that count for an open, and lack the change with `version`.
+  struct LateHolders {
+    absl::InlinedVector<HostNumber, policy::kMaxHolderCount> hosts;
+    Instant failure_time;  // All had failed by then. It is in the future while one of them is not silent.
+  };
+  LateHolders ListLateHolders(uint64_t version, Endpoint peer) const;
+  // Whether several of those may be running beyond a partition, where the port could be restored from them alone.
+  bool MayBePartitioned(uint64_t version, Endpoint peer) const;
+  bool MayBeZoneIsolated(const LateHolders& late) const;
+  // Has the planner ping other zones, if MayBeZoneIsolated and those holders are silent.
+  void ProbeOtherZones(uint64_t version, Endpoint peer);
   bool PollQuorum(Slot slot, bool awaits_failed_holders);
   bool HasAnsweringHolder() const;
   // Whether another switch answers, and has done so for long enough that each working holder would have too.
@@ -179,6 +194,7 @@ class ReplicatedPort {
   std::optional<Instant> unanswered_since_;  // No holder has answered since.
   Instant contact_since_ = Instant::max();   // Other switches have answered since.
   Instant handshake_awaited_until_ = Instant::min();
+  Instant other_zone_awaited_until_ = Instant::min();
   Instant delisting_request_time_ = Instant::min();
   Duration probe_interval_ = Stream::kProbeInterval;
 };

@@ -373,8 +373,13 @@ void Replicator::RunStreams(size_t shard_index) {
 }
 
 void Replicator::HandlePong(HostNumber host, std::optional<Instant> ping_time) {
+  const bool is_from_other_zone = context_.FindZone(host) != context_.FindZone(context_.host);
   for (Shard& shard : shards_) {
     if (shard.context.is_outdated) continue;
+    if (is_from_other_zone) {
+      shard.scheduler.other_zone_ping_time =
+          std::max(shard.scheduler.other_zone_ping_time, std::min(ping_time.value_or(context_.now), context_.now));
+    }
     if (ping_time.value_or(context_.now) > context_.now - lease::kSlowRoundTrip)
       shard.scheduler.timely_pong_time = context_.now;
     if (shard.scheduler.window.links.contains(host)) shard.scheduler.holder_pong_times[host] = context_.now;

@@ -46,6 +46,11 @@ const Port* Scope::FindPort(PortId id) const {
   return found ? found->second.get() : nullptr;
 }
 
+bool Scope::HasAddressGroup(uint64_t number) const {
+  const auto* const found = address_groups_.groups().Find(number);
+  return found != nullptr && found->second.addresses != nullptr;
+}
+
 std::vector<ScopeId> Scope::ListSharedGroups() const {
   std::vector<ScopeId> groups;
   shared_groups_.groups().VisitAll([&](const auto& group) { groups.push_back(ScopeId{group.first}); });

@@ -13,6 +13,7 @@
 #include "protocol/policy/edit_reach.h"
 #include "protocol/policy/link_table.h"
 #include "protocol/policy/model.h"
+#include "protocol/policy/recent_edits.h"
 #include "protocol/policy/route_table.h"
 
 namespace epochwall::proto {
@@ -96,7 +97,11 @@ class Scope {
   const AssignmentTable& assignment_table() const { return assignment_table_; }
   // If so, a verdict may look up any address, and not only those of the tenant's ports.
   bool HasAssignments() const { return !assignment_table_.assignments().empty(); }
-  bool HasRule(RuleId id) const { return rules_.Find(id) != nullptr; }
+  const Rule* FindRule(RuleId id) const { return rules_.Find(id); }
+  bool HasRule(RuleId id) const { return FindRule(id) != nullptr; }
+  bool HasAddressGroup(uint64_t number) const;
+  // It has items only on a switch, and only while the tenant has assignments.
+  const RecentEdits& recent_edits() const { return recent_edits_; }
   const PersistentMap<PortId, std::shared_ptr<Port>>& ports() const { return ports_; }
   // Of ports, their addresses and security groups, rules, members, routes, assignments and subnets: what loading the
   // scope costs.
@@ -118,6 +123,7 @@ class Scope {
   // discarded.
   EditReach Apply(ScopeEdit& edit, WorkBudget& budget);
   void RecordChange(Epoch epoch, const EditReach& reach, Epoch base_epoch);
+  void RecordEdits(Epoch epoch, const RecentEdits::Items& items) { recent_edits_.AddUpdate(epoch, items); }
   // For a version that was copied from an earlier state of `current`.
   void CopyChangeEpochs(const Scope& current);
   // 0 ends the lag.
@@ -163,6 +169,7 @@ class Scope {
   Epoch previous_change_ = 0;
   Epoch last_change_base_ = 0;
   EditReach bounded_reach_;  // Of all changes after last_unbounded_change_.
+  RecentEdits recent_edits_;
 };
 
 }  // namespace epochwall::policy

@@ -97,6 +97,7 @@ class Store::Committer {
     }
     if (scope) {
       RecordChange(*scope, update.reach, update.version.get());
+      scope->RecordEdits(epoch_, update.edited_items);
       ReportReach(id, update.reach);
       may_have_lag_ |= scope->IsLagging();
     } else {
@@ -152,6 +153,7 @@ class Store::Committer {
          referrer != state_.referrers.end() && referrer->first == group; ++referrer) {
       Scope& tenant = *state_.scopes.at(referrer->second);
       tenant.LinkSharedGroup(group, definition);
+      tenant.RecordEdits(epoch_, std::nullopt);
       if (is_change) RecordChange(tenant, EditReach::MakeUnbounded());
       // The group may have differed at an epoch within this update, which matters between two public addresses.
       if (!is_change && tenant.HasAssignments()) RecordChange(tenant, {});

@@ -66,6 +66,7 @@ void BuildVersion(ScopeUpdate& scope, WorkBudget& budget) {
       if (delta->has_max_epoch()) scope.version->SetMaxEpoch(delta->max_epoch());
     }
   });
+  if (scope.lists_edited_items) scope.edited_items = RecentEdits::ListItems(*scope.version, scope.edit);
   scope.edits_rules |= !scope.edit.rules.empty();
   scope.edits_address_groups |= !scope.edit.address_groups.empty();
   scope.reach.Add(scope.version->Apply(scope.edit, budget));
@@ -200,6 +201,8 @@ PreparedUpdate Store::Prepare(const Deltas& deltas, PrepareOptions options) cons
     if (scope.kind == kEdit && !current) scope.kind = kReplace;
     if (scope.kind != kEdit && current) options.budget.ChargeChanges(current->ports().size());
     if (scope.kind == kRemove) continue;
+    // A prebuilt edit has its version already.
+    scope.lists_edited_items = enforces && scope.kind == kEdit && !scope.version && current->HasAssignments();
     if (!scope.version) scope.version = std::make_shared<Scope>(scope.kind == kEdit ? *current : Scope(id, enforces));
     built_scopes.push_back(&scope);
   }

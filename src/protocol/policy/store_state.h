@@ -20,7 +20,9 @@ struct ScopeUpdate {
   EditReach reach;
   bool edits_rules = false;
   bool edits_address_groups = false;
+  RecentEdits::Items edited_items;
   // Only during Prepare.
+  bool lists_edited_items = false;
   std::vector<const proto::ScopeDelta*> deltas;
   ScopeEdit edit;
 };

@@ -4,7 +4,8 @@
 //   the gateway's verdict    it has judged the receiver's half at the sender's epoch, as for nearly every packet
 //   the receiver's verdict   its tenant has had no update since the sender's epoch
 //   a query                  a gateway judges both halves again, at its current epoch
-//   the sender's verdict     a gateway that lags passes the query on, and each host judges its own half
+//   the sender's verdict     a gateway that lags passes the query on, and each host judges its own half for a range of
+//                            epochs
 //   a later packet           of the same flow and source port has such an epoch
 //
 // The query also serves a packet that has waited until the lease for its epoch has expired.
@@ -90,19 +91,34 @@ class HairpinGate {
   bool HandleSourceAnswer(packet::Reader body);
 
  private:
-  struct EpochRange {
+  // It holds at every epoch from `first_epoch` to `last_epoch`.
+  struct HalfVerdict {
     Epoch first_epoch = 0;
     Epoch last_epoch = 0;
+    Epoch binding = 0;
+    bool is_allowed = false;
+  };
+  // Either host may lag, so the verdicts of each wait here until those of the other have reached them.
+  struct PendingVerdicts {
+    std::vector<HalfVerdict> source;
+    std::vector<HalfVerdict> receiver;
   };
 
   bool HasCommonEpoch(const InboundPacket& packet, Orientations orientations, Epoch verdict_epoch) const;
+  // Whether the sender is a port of the receiver's tenant whose half the applied epoch denies, after an edit that the
+  // packet has crossed. A wait for that edit's enforcement does not cover packets that have left their gateway.
+  bool IsSourceDenied(Instant now, const LocalPort& port, const DeliveryRecord& record) const;
   // As RenewEpoch, but returns 0 without an answer. Queues a query unless a lease covers the result at `needed_time`.
   std::optional<Epoch> PollAnswer(const LocalPort& port, const DeliveryRecord& record, Instant needed_time);
   void AddAnswer(const HairpinQuery& query, const HairpinAnswer& answer);
 
   // `tuple` is as the VM of `port` sends it, from the public address. Returns nothing while the tenant is throttled.
-  std::optional<bool> IsHalfAllowed(const LocalPort& port, PortId assignment_number, packet::Tuple tuple,
-                                    Orientations orientations, Orientations local_orientation) const;
+  std::optional<HalfVerdict> ComputeHalfVerdict(const LocalPort& port, PortId assignment_number, packet::Tuple tuple,
+                                                Orientations orientations, Orientations local_orientation) const;
+  // Answers the query for the newest epoch at which the verdicts of both halves are known.
+  void CombineVerdicts(const HairpinQuery& query, const HalfVerdict& source, const HalfVerdict& receiver);
+  // Forgets all answers and verdicts if they are unused or too many.
+  void TrimAnswers();
 
   Context& context_;
   const PortTable& ports_;
@@ -110,9 +126,7 @@ class HairpinGate {
   HoldQueue& held_;
   std::vector<std::pair<HairpinQuery, Epoch>> unsent_queries_;  // With the lowest epoch of a useful answer.
   absl::flat_hash_map<HairpinQuery, HairpinAnswer> answers_;
-  // Epochs that allow the receiver's half. Each range is kept until the sender's answers reach it, because under
-  // frequent edits they never reach the current one.
-  absl::flat_hash_map<HairpinQuery, EpochRange> allowed_ranges_;
+  absl::flat_hash_map<HairpinQuery, PendingVerdicts> pending_verdicts_;
   Instant answer_time_{};  // Of the last answer.
 };
 

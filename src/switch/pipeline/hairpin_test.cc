@@ -55,6 +55,20 @@ class HairpinTest : public ExternalTest {
   void SetGatewayRelays(bool is_reachable) {
     for (const size_t index : {kGateway, kOtherGateway}) fleet.SetRelay(index, is_reachable);
   }
+  // The receiver then cannot judge the sender's half by itself.
+  void ReplaceSenderByAnotherTenants() {
+    fleet.Commit(1, {policy::testing::DeleteAssignment(kFloatingIp + 2)});
+    sender = {31, sender.host_index, sender.address, 5, 6};
+    fleet.Commit(sender.tenant,
+                 {sender.PutPort(), sender.PutRule(kEgress), AssignSenderAddress(sender, kFloatingIp + 6),
+                  policy::testing::PutRouter(41, {{sender.network, "10.0.0.254/24"}})});
+    fleet.Run(100ms);
+  }
+  // For a host that is cut off from its relay. It gets one update.
+  void ApplyLog(size_t host_index) {
+    fleet.SetRelay(host_index, true);
+    fleet.SetRelay(host_index, false);
+  }
 
   Vm sender{21, 1, "10.0.0.2"};
 };
@@ -163,6 +177,61 @@ TEST_P(HairpinTest, AnswersThatEachCrossAnEditAdmitAPacketBehindACutOffGateway) 
   EXPECT_EQ(delivery_count, 1);
 }
 
+// Each update of either host has several edits, and the two hosts never apply the same epoch.
+TEST_P(HairpinTest, UnrelatedEditsAdmitAPacketAlthoughNoEpochIsAppliedOnBothHosts) {
+  proto::Change rule = policy::testing::PutRule(900, vm.port, kIngress);
+  rule.mutable_put_rule()->set_protocol(IPPROTO_TCP);
+  proto::Change rule_deletion;
+  rule_deletion.set_delete_rule(900);
+  const Vm other{23, 2, "10.0.0.4"};
+  SetGatewayRelays(false);
+  for (const size_t index : {sender.host_index, vm.host_index}) fleet.SetRelay(index, false);
+  size_t delivery_count = 0;
+  for (int round_index = 0; round_index < 6; ++round_index) {
+    for (const size_t index : {sender.host_index, vm.host_index}) {
+      for (const proto::Change& change : {rule, other.PutPort(), rule_deletion}) fleet.Commit(1, {change});
+      ApplyLog(index);
+    }
+    if (round_index == 0) SendDatagram();
+    delivery_count += CountDeliveries(30ms);
+  }
+  EXPECT_EQ(delivery_count, 1);
+}
+
+// Each edit concerns both halves, and the receiver applies it only after the sender has applied the next.
+TEST_P(HairpinTest, ReceiverThatAlwaysLagsAdmitsAPacketBehindACutOffGateway) {
+  const auto commit_edit = [&] {
+    fleet.Commit(1, {sender.PutRule(kEgress), vm.PutRule(kIngress), vm.DeleteRule(kEgress)});
+  };
+  SetGatewayRelays(false);
+  commit_edit();
+  const Bytes delayed = CaptureDatagram();
+  for (const size_t index : {sender.host_index, vm.host_index}) fleet.SetRelay(index, false);
+  fleet.Commit(1, {vm.PutRule(kEgress)});
+  size_t delivery_count = 0;
+  for (int round_index = 0; round_index < 6; ++round_index) {
+    ApplyLog(vm.host_index);
+    commit_edit();
+    ApplyLog(sender.host_index);
+    if (round_index == 0) fleet.SendTunnel(vm.host_index, delayed);
+    delivery_count += CountDeliveries(30ms);
+  }
+  EXPECT_EQ(delivery_count, 1);
+}
+
+TEST_P(HairpinTest, PacketThatHasLeftItsGatewayIsDroppedOnceItsReceiverHasItsSendersDenial) {
+  const DeliveryRecord record = QueueFrame();
+  const std::array delayed{CaptureDatagram(), CaptureDatagram()};
+  fleet.Commit(1, {sender.PutRule(kIngress)});
+  fleet.SendTunnel(vm.host_index, delayed[0]);
+  EXPECT_EQ(CountDeliveries(), 1);
+  fleet.Commit(1, {sender.DeleteRule(kEgress)});
+  fleet.SendTunnel(vm.host_index, delayed[1]);
+  EXPECT_EQ(CountDeliveries(), 0);
+  EXPECT_EQ(fleet.GetDatapath(vm.host_index).RevalidateDelivery(fleet.now(), record).drop_reason,
+            DropReason::kConnectionBlocked);
+}
+
 TEST_P(HairpinTest, EditAndUndoInOneUpdateDoNotCombine) {
   fleet.Commit(1, {sender.DeleteRule(kEgress)});
   SetGatewayRelays(false);
@@ -233,21 +302,23 @@ TEST_P(HairpinTest, BacklogOfAKilledSwitchSurvivesAnEdit) {
 }
 
 TEST_P(HairpinTest, QueuedFrameOutlastsAnEditUntilItsSenderIsDenied) {
+  ReplaceSenderByAnotherTenants();
   const DeliveryRecord record = QueueFrame();
-  fleet.Commit(1, {sender.PutRule(kIngress)});
+  fleet.Commit(sender.tenant, {sender.PutRule(kIngress)});
   fleet.Run(2s);
   EXPECT_TRUE(RevalidateDelivery(record).expiry);
-  fleet.Commit(1, {sender.DeleteRule(kEgress)});
+  fleet.Commit(sender.tenant, {sender.DeleteRule(kEgress)});
   fleet.Run(2s);
   EXPECT_EQ(RevalidateDelivery(record).drop_reason, DropReason::kConnectionBlocked);
 }
 
 TEST_P(HairpinTest, QueuedFrameIsNotJudgedAsTheNextOwnerOfItsSourceAddress) {
+  ReplaceSenderByAnotherTenants();
   const DeliveryRecord record = QueueFrame();
-  const Vm next_owner{22, 1, "10.0.0.3"};
-  fleet.Commit(1,
-               {next_owner.PutPort(), next_owner.PutRule(kEgress), policy::testing::DeleteAssignment(kFloatingIp + 2),
-                AssignSenderAddress(next_owner, kFloatingIp + 4)});
+  const Vm next_owner{32, 1, "10.0.0.3", sender.tenant, sender.network};
+  fleet.Commit(sender.tenant,
+               {next_owner.PutPort(), next_owner.PutRule(kEgress), policy::testing::DeleteAssignment(kFloatingIp + 6),
+                AssignSenderAddress(next_owner, kFloatingIp + 8)});
   fleet.Run(2s);
   EXPECT_EQ(RevalidateDelivery(record).drop_reason, DropReason::kConnectionBlocked);
 }

@@ -9,23 +9,31 @@ constexpr Duration kMaxDeferredBurst = 3s;
 constexpr Duration kMaxPriorityBurst = 5s;
 // The second half of the queue is for the projects that are within this of their rate.
 constexpr Duration kMaxBurstInBacklog = 1s;
+// Leaves room for the records that shards have not pushed yet.
+constexpr size_t kMaxSizeForDeferredRecords = FlowLogQueue::kCapacity * 3 / 4;
 constexpr Duration kIdleTimeout = 1s;
 constexpr size_t kMaxGarbageCount = 256;
 
 }  // namespace
 
+FlowLogQueue::~FlowLogQueue() {
+  for (const FlowLogAccount* const account : ListAccounts()) delete account;
+}
+
 FlowLogAccount& FlowLogQueue::GetAccount(const std::string& project_id) {
-  const std::lock_guard lock(account_mutex_);
-  const auto [position, is_new] = accounts_.try_emplace(project_id);
-  if (is_new) position->second.project_id = project_id;
-  return position->second;
+  auto created = std::make_unique<FlowLogAccount>(project_id, newest_account_.load());
+  do {
+    for (FlowLogAccount* account = created->older_account; account != nullptr; account = account->older_account) {
+      if (account->project_id == project_id) return *account;
+    }
+  } while (!newest_account_.compare_exchange_strong(created->older_account, created.get()));
+  return *created.release();
 }
 
 std::vector<FlowLogAccount*> FlowLogQueue::ListAccounts() {
   std::vector<FlowLogAccount*> accounts;
-  const std::lock_guard lock(account_mutex_);
-  accounts.reserve(accounts_.size());
-  for (auto& [project_id, account] : accounts_) accounts.push_back(&account);
+  for (FlowLogAccount* account = newest_account_; account != nullptr; account = account->older_account)
+    accounts.push_back(account);
   return accounts;
 }
 
@@ -47,7 +55,7 @@ bool FlowLogQueue::TryAdmit(Instant now, FlowLogAccount& account, FlowEvent even
 }
 
 bool FlowLogQueue::ShouldDefer(Instant now, const FlowLogAccount& account) const {
-  return Instant(account.full_time) >= now + kMaxDeferredBurst;
+  return Instant(account.full_time) >= now + kMaxDeferredBurst || size_ >= kMaxSizeForDeferredRecords;
 }
 
 void FlowLogQueue::CountOmittedRecords(FlowLogAccount& account, OmissionCause cause, uint64_t count) {

@@ -6,7 +6,6 @@
 
 #include <array>
 #include <atomic>
-#include <map>
 #include <memory>
 #include <mutex>
 #include <string>
@@ -33,6 +32,7 @@ struct FlowLogAccount {
   }
 
   std::string project_id;
+  FlowLogAccount* older_account = nullptr;
   Relaxed<Instant> full_time;  // Of its token bucket. Shards that race for it may each get one token.
   std::atomic<bool> is_active = false;
   std::atomic<int> scan_count = 0;  // The shards that have not yet recorded all cuts and resumptions of its edits.
@@ -73,7 +73,9 @@ class FlowLogQueue {
 
   explicit FlowLogQueue(uint32_t records_per_second = kDefaultRecordsPerSecond)
       : interval_(Duration(1s) / records_per_second) {}
+  ~FlowLogQueue();
 
+  // Neither takes a lock, so a preempted writer stops no shard.
   FlowLogAccount& GetAccount(const std::string& project_id);
   std::vector<FlowLogAccount*> ListAccounts();
   // Takes a token, or else counts the record as omitted. The caller has `unpushed_count` others.
@@ -100,8 +102,7 @@ class FlowLogQueue {
   std::atomic<bool> has_work_ = false;
   std::mutex batch_mutex_;
   FlowLogBatch batch_;
-  std::mutex account_mutex_;
-  std::map<std::string, FlowLogAccount> accounts_;
+  std::atomic<FlowLogAccount*> newest_account_ = nullptr;  // Owns the list.
 };
 
 }  // namespace epochwall::datapath

@@ -49,6 +49,14 @@ void FlowLogger::CountFurtherSegments(const IpPacket& burst, uint16_t gso_size, 
   count.byte_count += segment_count * burst.payload_offset;
 }
 
+void FlowLogger::CountRepeatedSyn(const LocalPort& port, Slot slot, conntrack::Sender sender, const IpPacket& ip) {
+  const Entry& entry = table_.GetEntry(slot);
+  if (entry.IsConnection() || !IsLoggingEnd(entry)) return;
+  const conntrack::HashedKey key = table_.Hash(*port.partition, table_.GetKey(slot));
+  const Slot connection = table_.FindFlow(*port.partition, key, entry.remote_port)[EntryType::kConnection];
+  if (connection != kNoSlot) CountPacket(port, connection, sender, ip);
+}
+
 policy::LogEvents FlowLogger::SelectEvents(const LocalPort& port, PortId remote_port) const {
   if (port.log_events == policy::kAllEvents) return port.log_events;
   const policy::Port* const remote = context_.store.FindPort(remote_port);
@@ -89,6 +97,15 @@ FlowCounters* FlowLogger::FindOrAdoptCounters(const LocalPort& port, Slot slot) 
   counters.is_cut = entry.GetVerdictEpoch() != 0 && !entry.IsAllowed();
   counters.known_epoch =
       entry.GetVerdictEpoch() != 0 ? entry.GetVerdictEpoch() : table_.GetProvenance(slot).admission_epoch;
+  // An idle entry has not seen the edits from before its log.
+  if (const PolicyHistory& history = port.flow_log->history;
+      entry.GetVerdictEpoch() != 0 && entry.GetVerdictEpoch() < std::min(port.last_change, history.oldest_epoch()) &&
+      history.oldest_epoch() <= port.flow_log->unlogged_epoch) {
+    const policy::Verdict verdict = history.ComputeOldestVerdict(DescribeEnds(port, slot));
+    AddScanCost(verdict);
+    counters.is_cut = !verdict.IsAllowed();
+    counters.known_epoch = history.oldest_epoch();
+  }
   return StartCounters(port, slot, counters);
 }
 
@@ -218,8 +235,9 @@ void FlowLogger::ApplyNewestVerdict(const LocalPort& port, Slot slot, FlowCounte
   if (known_epoch >= history.newest_epoch()) return;
   if (counters.is_cut == verdict.IsAllowed()) {
     counters.is_cut = !verdict.IsAllowed();
-    if (FlowLogRecord* const record =
-            AddRecord(port, slot, counters, counters.is_cut ? FlowEvent::kCut : FlowEvent::kResume, {})) {
+    if (counters.events == 0) counters.events = SelectEvents(port, table_.GetEntry(slot).remote_port);
+    const FlowEvent event = counters.is_cut ? FlowEvent::kCut : FlowEvent::kResume;
+    if (FlowLogRecord* const record = counters.events != 0 ? AddRecord(port, slot, counters, event, {}) : nullptr) {
       const PolicyHistory::Change change = history.FindChange(DescribeEnds(port, slot), known_epoch, verdict);
       if (counters.is_cut) record->reason = policy::GetReasonName(change.verdict.reason);
       record->verdict = DescribeVerdict(change.verdict, change.epoch);

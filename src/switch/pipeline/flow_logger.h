@@ -43,6 +43,9 @@ struct ProjectLog {
   absl::btree_set<PortId> pass_ports;  // The first is being scanned.
   Epoch requested_epoch = 0;  // Every port that a version up to it has changed is in one of these, or was scanned.
   Epoch pass_epoch = 0;       // The `requested_epoch` when the pass began.
+  // A connection that has no counters was not selected at this epoch, so the edits up to it are owed no record.
+  Epoch unlogged_epoch = 0;
+  bool has_new_port = false;  // Since the pass began.
   bool is_scanned = false;    // It is in FlowLogger::scanned_projects_.
   uint32_t cursor = 0;
   std::shared_ptr<void> scan_pin;
@@ -58,7 +61,8 @@ class FlowLogger {
   // These follow the PortTable's methods, except that RemovePort precedes Erase.
   void AddPort(LocalPort& port);
   void RemovePort(LocalPort& port);
-  void RefreshTenant(TenantId id);
+  // `previous_epoch` is at most the applied epoch before the update.
+  void RefreshTenant(TenantId id, Epoch previous_epoch = 0);
   bool HasLogs() const { return !projects_.empty(); }
 
   // For a packet that is sent or delivered, after Tracker::RecordPacket. `slot` may be kNoSlot. With a `gso_size`, `ip`
@@ -68,6 +72,7 @@ class FlowLogger {
     if (port.flow_log == nullptr) [[likely]]
       return;
     conntrack::FlowCounters* const counters = table_.FindCounters(slot);
+    if (counters == nullptr && ip.IsSyn() && slot != kNoSlot) return CountRepeatedSyn(port, slot, sender, ip);
     if (counters == nullptr || ip.is_icmp_error) return;
     conntrack::TrafficCount& count = sender == conntrack::Sender::kLocal ? counters->sent : counters->received;
     ++count.packet_count;
@@ -129,6 +134,8 @@ class FlowLogger {
   static void CountFurtherSegments(const IpPacket& burst, uint16_t gso_size, conntrack::TrafficCount& count);
 
   // flow_logger.cc: the records.
+  // For a SYN whose entry has no counters, because the SYN-ACK has moved them to its connection.
+  void CountRepeatedSyn(const LocalPort& port, Slot slot, conntrack::Sender sender, const IpPacket& ip);
   policy::LogEvents SelectEvents(const LocalPort& port, PortId remote_port) const;
   PolicyHistory::Connection DescribeEnds(const LocalPort& port, Slot slot) const;
   // Null if the storage has no room.

@@ -47,7 +47,12 @@ void FlowLogger::SetProject(LocalPort& port, ProjectLog* project) {
 
 void FlowLogger::AddPort(LocalPort& port) {
   SetProject(port, UpdateProject(port));
-  if (port.flow_log != nullptr) RequestScan(port);
+  ProjectLog* const project = port.flow_log;
+  if (project == nullptr) return;
+  if (project->port_count == 1) project->requested_epoch = project->history.newest_epoch();
+  project->unlogged_epoch = 0;
+  project->has_new_port = true;
+  RequestScan(port);
 }
 
 void FlowLogger::RemovePort(LocalPort& port) {
@@ -72,7 +77,7 @@ void FlowLogger::RemovePort(LocalPort& port) {
   SetProject(port, nullptr);
 }
 
-void FlowLogger::RefreshTenant(TenantId id) {
+void FlowLogger::RefreshTenant(TenantId id, Epoch previous_epoch) {
   const Tenant* const tenant = ports_.FindTenant(context_, id);
   if (tenant == nullptr || context_.store.FindScope(id) == nullptr) return;
   const absl::flat_hash_set<LocalPort*>& ports = tenant->shards[context_.shard_index].ports;
@@ -92,10 +97,13 @@ void FlowLogger::RefreshTenant(TenantId id) {
     }
     return;
   }
-  const Epoch previous_epoch = std::exchange(project->requested_epoch, project->history.newest_epoch());
+  // An update that also changes verdicts may have created the log first.
+  if (project->port_count == 0 && !any_port.scope->IsLagging() && any_port.scope->last_change() <= previous_epoch)
+    project->unlogged_epoch = project->history.newest_epoch();
+  const Epoch requested_epoch = std::exchange(project->requested_epoch, project->history.newest_epoch());
   const bool has_new_table = std::exchange(project->table, any_port.scope->flow_logs()) != any_port.scope->flow_logs();
   for (LocalPort* const port : ports) {
-    if (port->flow_log == project && !has_new_table && port->last_change <= previous_epoch) continue;
+    if (port->flow_log == project && !has_new_table && port->last_change <= requested_epoch) continue;
     SetProject(*port, project);
     RequestScan(*port);
   }
@@ -137,6 +145,7 @@ bool FlowLogger::ScanProject(ProjectLog& project) {
   if (project.pass_ports.empty()) {
     project.pass_ports = std::exchange(project.changed_ports, {});
     project.pass_epoch = project.requested_epoch;
+    project.has_new_port = false;
   }
   const auto may_continue = [&] {
     return scan_cost_ < kMaxSliceCost && !queue_->ShouldDefer(context_.now, *project.account);
@@ -159,6 +168,7 @@ bool FlowLogger::ScanProject(ProjectLog& project) {
     project.pass_ports.erase(project.pass_ports.begin());
   }
   project.history.EraseBefore(project.pass_epoch, batch_.garbage);
+  if (!project.has_new_port && project.restoring_ports.empty()) project.unlogged_epoch = project.pass_epoch;
   return !project.changed_ports.empty();
 }
 
@@ -173,7 +183,8 @@ void FlowLogger::ScanEntry(const LocalPort& port, Slot slot) {
   // A deleted port stays selected until its connections are closed.
   if (!entry.IsExternal() && context_.store.FindPort(entry.remote_port) == nullptr) return;
   counters->events = SelectEvents(port, entry.remote_port);
-  if (counters->events == 0) *counters = {};
+  // A cut connection has no traffic to count, and is owed a resumption if a log selects it again by then.
+  if (counters->events == 0 && !counters->is_cut) *counters = {};
 }
 
 }  // namespace epochwall::datapath

@@ -2,6 +2,8 @@
 #include <fmt/format.h>
 #include <gmock/gmock.h>
 
+#include <thread>
+
 #include "tests/fixtures/pipeline/external_fixture.h"
 
 namespace epochwall::datapath::testing {
@@ -299,6 +301,78 @@ TEST_P(FlowLogTest, RemovalFromTheLoggedGroupRecordsTheCutThatItCauses) {
   EXPECT_THAT(TakeEvents(), IsEmpty());
 }
 
+TEST_P(FlowLogTest, ReturnToTheLoggedGroupResumesWithTheCountsOfTheCut) {
+  proto::Change log = PutFlowLog();
+  log.mutable_put_flow_log()->set_security_group(server.port);
+  fleet.Commit(1, {log});
+  ConnectAndDiscardRecord();
+  proto::Change port = server.PutPort();
+  port.mutable_put_port()->clear_security_groups();
+  for (const bool sends_packet : {false, true}) {
+    fleet.Commit(1, {port});
+    if (sends_packet) PassesToServer();
+    ASSERT_THAT(TakeEvents(20s), ElementsAre("cut no_ingress_rule"));
+    fleet.Commit(1, {server.PutPort()});
+    ASSERT_THAT(TakeEvents(), ElementsAre("resume"));
+    EXPECT_EQ(std::pair(records[0].original, records[0].reply), std::pair(MakeCount(2), MakeCount(1)));
+  }
+  fleet.Commit(1, {port});
+  ASSERT_THAT(TakeEvents(), ElementsAre("cut no_ingress_rule"));
+  port.mutable_put_port()->set_port_security_disabled(true);
+  fleet.Commit(1, {port});
+  EXPECT_THAT(TakeEvents(), IsEmpty());
+}
+
+TEST_P(FlowLogTest, NewLogRecordsNoCutForAnEarlierEdit) {
+  proto::Change other_log = PutFlowLog();
+  other_log.mutable_put_flow_log()->set_security_group(99);
+  ConnectAndDiscardRecord();
+  for (const proto::Change& change : {DeleteFlowLog(), other_log}) {
+    ASSERT_TRUE(PassesToServer());
+    fleet.Commit(1, {change});
+    fleet.Run(10ms);
+    Revoke();
+    fleet.Run(10ms);
+    fleet.Commit(1, {PutFlowLog()});
+    EXPECT_THAT(TakeEvents(), IsEmpty());
+    Allow();
+    EXPECT_THAT(TakeEvents(), ElementsAre("resume"));
+  }
+}
+
+TEST_P(FlowLogTest, NewLogRecordsTheCutOfALaterEditInItsUpdate) {
+  ConnectAndDiscardRecord();
+  fleet.Commit(1, {DeleteFlowLog()});
+  fleet.SetRelay(client.host_index, false);
+  fleet.Commit(1, {PutFlowLog()});
+  Revoke();
+  fleet.SetRelay(client.host_index, true);
+  EXPECT_THAT(TakeEvents(), ElementsAre("cut no_ingress_rule"));
+}
+
+TEST_P(FlowLogUdpTest, CutWaitsForRoomInTheQueue) {
+  ConnectAndDiscardRecord();
+  FlowLogBatch backlog{std::vector<FlowLogRecord>(FlowLogQueue::kCapacity)};
+  GetQueue().TryPush(backlog);
+  Revoke();
+  EXPECT_FALSE(PassesToServer());
+  ASSERT_EQ(TakeEvents().size(), FlowLogQueue::kCapacity);
+  EXPECT_THAT(TakeEvents(), ElementsAre("cut no_ingress_rule"));
+  EXPECT_EQ(CountOmissions(OmissionCause::kBacklog), 0);
+}
+
+TEST(FlowLogQueueTest, ThreadsGetOneAccountForEachProject) {
+  constexpr size_t kProjectCount = 200;
+  FlowLogQueue queue;
+  const auto get_accounts = [&] {
+    for (size_t index = 0; index < kProjectCount; ++index) ++queue.GetAccount(std::to_string(index)).scan_count;
+  };
+  std::array threads{std::jthread(get_accounts), std::jthread(get_accounts), std::jthread(get_accounts)};
+  for (std::jthread& thread : threads) thread.join();
+  EXPECT_EQ(queue.ListAccounts().size(), kProjectCount);
+  for (const FlowLogAccount* const account : queue.ListAccounts()) EXPECT_EQ(account->scan_count, 3);
+}
+
 TEST_P(FlowLogTest, NewLogCoversOpenConnectionsAndADeletedOneFreesItsMemory) {
   ConnectAndDiscardRecord();
   EXPECT_EQ(CountCounterPages(), 1);
@@ -402,6 +476,13 @@ TEST_P(FlowLogTest, DeferredCutThatIsUndoneCountsAsOmitted) {
   EXPECT_EQ(record_count + CountOmissions(), 3 * kCount);
 }
 
+TEST_P(FlowLogTcpTest, SynThatIsRepeatedAfterItsSynAckIsCounted) {
+  for (int count = 0; count < 2; ++count) ASSERT_TRUE(PassesToServer(kTcpSyn) && PassesToClient(kTcpSynAck));
+  DeleteConnections({0, 1});
+  ASSERT_THAT(TakeEvents(), ElementsAre("open", "close deleted"));
+  EXPECT_EQ(std::pair(records[1].original, records[1].reply), std::pair(MakeCount(2), MakeCount(2)));
+}
+
 TEST_P(FlowLogTcpTest, LastAcknowledgementCloses) {
   const auto passes = [&](bool is_from_client, uint8_t flags, uint32_t number, uint32_t acknowledgement) {
     return is_from_client ? Passes(client, server,
@@ -482,6 +563,21 @@ TEST_P(ExternalFlowLogTest, RecordsHaveThePublicAddressAndOnePort) {
   ASSERT_THAT(TakeEvents(), ElementsAre("cut port_missing"));
   EXPECT_EQ(records[0].public_end.value().address, floating_address);
   EXPECT_EQ(std::pair(records[0].original, records[0].reply), std::pair(MakeCount(2), MakeCount(1)));
+}
+
+TEST_P(ExternalFlowLogTest, RepeatedOpensAreCountedInBothDirections) {
+  fleet.Commit(1, {PutFlowLog()});
+  AddFloatingIp();
+  ExternalFlow outbound = MakeFlow(1), inbound = MakeFlow(2);
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(PassesOutbound(outbound, kTcpSyn) && PassesInbound(outbound, kTcpSynAck));
+    ASSERT_TRUE(PassesInbound(inbound, kTcpSyn) && PassesOutbound(inbound, kTcpSynAck));
+  }
+  ASSERT_THAT(TakeEvents(), ElementsAre("open", "open"));
+  fleet.Commit(1, {vm.DeleteRule(kIngress), vm.DeleteRule(kEgress)});
+  ASSERT_EQ(TakeEvents().size(), 2);
+  for (const FlowLogRecord& record : records)
+    EXPECT_EQ(std::pair(record.original, record.reply), std::pair(MakeCount(2), MakeCount(2)));
 }
 
 TEST_P(ExternalFlowLogTest, SnatRecordsHaveThePublicL4Port) {

@@ -35,6 +35,8 @@ class PolicyHistory {
 
   // The rest needs a version.
   Epoch newest_epoch() const { return versions_.back().epoch; }
+  Epoch oldest_epoch() const { return versions_.front().epoch; }
+  policy::Verdict ComputeOldestVerdict(const Connection& connection) const { return ComputeVerdict(0, connection); }
   // In the newest version that has it. Null if there is none.
   const policy::Assignment* FindAssignment(PortId number) const;
   policy::Verdict ComputeNewestVerdict(const Connection& connection) const {

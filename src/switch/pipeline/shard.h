@@ -64,6 +64,7 @@ class alignas(64) Shard {
   std::atomic<Instant> deadline_{};
   alignas(64) const size_t index_;
   SharedState& shared_;
+  Epoch refreshed_epoch_ = adopted_epoch;  // The applied epoch at the last RefreshTenants.
   const std::unique_ptr<Edge> edge_ = shared_.edge ? std::make_unique<Edge>(core, *shared_.edge) : nullptr;
   Ingress ingress_{core};
   Egress egress_{core, ingress_};

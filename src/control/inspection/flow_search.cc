@@ -21,8 +21,8 @@ RemovedLogs ListRemovedLogs(const Inspection& inspection, TenantId tenant) {
   return logs;
 }
 
-// Records outlive a project's ports on their host. A host that was added again leaves `removed_logs`.
-HostIds SelectLogHosts(const Inspection& inspection, TenantId tenant, RemovedLogs& removed_logs) {
+// Records outlive a project's ports on their host, and a host that was added again may still have them.
+HostIds SelectLogHosts(const Inspection& inspection, TenantId tenant, const RemovedLogs& removed_logs) {
   // No log exists before the upgrade has finished, and a switch of 0.3.0 would not know the query.
   if (inspection.catalog().GetClusterVersion() < policy::kClusterVersion4) return {};
   const policy::Store& store = inspection.replicator().store();
@@ -35,11 +35,10 @@ HostIds SelectLogHosts(const Inspection& inspection, TenantId tenant, RemovedLog
   for (const auto& [host_id, sequence] : removed_logs) {
     if (store.FindHostById(host_id) != nullptr) hosts.insert(host_id);
   }
-  std::erase_if(removed_logs, [&](const auto& log) { return hosts.contains(log.first); });
   const std::optional<std::string> selected = inspection.call().FindParameter("host_id");
   if (!selected) return inspection.RemoveGateways({hosts.begin(), hosts.end()});
-  if (removed_logs.contains(*selected)) return {};
-  return hosts.contains(*selected) ? HostIds{*selected} : inspection.SelectHosts(tenant);
+  if (hosts.contains(*selected)) return {*selected};
+  return removed_logs.contains(*selected) ? HostIds() : inspection.SelectHosts(tenant);
 }
 
 uint64_t GetSequence(const std::string& line) { return flow_log::ParseSequence(line).value_or(0); }
@@ -142,10 +141,12 @@ FlowSearchResult CombineAnswers(Answers answers, const proto::FlowQuery& query, 
     result.has_more = true;
   }
   for (const auto& [host_id, last_sequence] : removed_logs) {
+    const auto live = answers.by_host.find(host_id);
+    if (live != answers.by_host.end() && live->second.flows().first_kept_sequence() <= last_sequence) continue;
     const auto cursor = query.cursors().find(host_id);
     if (last_sequence >= std::max<uint64_t>(oldest_sequence, std::max<int64_t>(query.since_unix_microseconds(), 0)) &&
         (cursor == query.cursors().end() || cursor->second < last_sequence))
-      answers.failures[host_id] = "it was removed, with its flow records";
+      answers.failures.try_emplace(host_id, "it was removed, with its flow records");
   }
   result.answers = std::move(answers);
   return result;
@@ -155,10 +156,12 @@ FlowSearchResult CombineAnswers(Answers answers, const proto::FlowQuery& query, 
 
 void SearchFlows(Inspection& inspection, proto::SwitchQuery query, std::string body,
                  std::function<void(FlowSearchResult)> handle) {
-  RemovedLogs removed_logs = ListRemovedLogs(inspection, TenantId{query.tenant()});
+  const RemovedLogs removed_logs = ListRemovedLogs(inspection, TenantId{query.tenant()});
   const HostIds hosts = SelectLogHosts(inspection, TenantId{query.tenant()}, removed_logs);
   HostIds cursor_hosts = hosts;
-  for (const auto& [host_id, sequence] : removed_logs) cursor_hosts.push_back(host_id);
+  for (const auto& [host_id, sequence] : removed_logs) {
+    if (std::ranges::count(hosts, host_id) == 0) cursor_hosts.push_back(host_id);
+  }
   proto::FlowQuery& flows = *query.mutable_flows();
   const uint32_t limit = flows.limit();
   flows.set_limit(flows.reads_forward() ? DividePage(limit, hosts.size()) : GetLimitPerHost(limit, hosts.size()));

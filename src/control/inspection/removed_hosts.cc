@@ -96,6 +96,7 @@ class HostRemoval : public std::enable_shared_from_this<HostRemoval> {
   void AddLoss(uint64_t project, ShareKind kind, std::string_view cause = "while it did not answer") {
     proto::SwitchAnswer share;
     share.set_error(fmt::format("it was removed {}, and its counts are lost", cause));
+    share.set_removal_unix_ns(Duration(time_.wall.time_since_epoch()).count());
     AddRow(project, kind, std::move(share));
   }
 
@@ -226,7 +227,8 @@ void AddCounterShares(std::span<const proto::SwitchAnswer> shares, Answers& answ
   for (const proto::SwitchAnswer& share : shares) {
     const auto live = live_starts.find(share.host_id());
     if (share.has_error()) {
-      if (live == live_starts.end()) answers.failures.try_emplace(share.host_id(), share.error());
+      if (live == live_starts.end() || live->second > share.removal_unix_ns())
+        answers.failures.try_emplace(share.host_id(), share.error());
       continue;
     }
     const int64_t start = GetCountingStart(share);

@@ -60,6 +60,9 @@ class Search {
     uint64_t last_sequence = cursor_;
     for (const Segment* const segment : segments) last_sequence = std::max(last_sequence, segment->last_sequence);
     proto::FlowAnswer answer;
+    answer.set_first_kept_sequence(UINT64_MAX);
+    for (const auto& [project_id, project] : directory.projects())
+      answer.set_first_kept_sequence(std::min(answer.first_kept_sequence(), project.segments.front().first_sequence));
     for (const auto& [project_id, sequence] : directory.evicted_sequences()) {
       if (!query_.reads_forward() || cursor_ == 0 || sequence < min_sequence_ || !IsSelected(project_id)) continue;
       answer.set_has_evicted_records(true);

@@ -71,6 +71,26 @@ def test_answers_name_a_host_that_was_removed_while_it_was_down(start_cluster: C
         assert not list_unanswered_hosts(neighbour.api.call("GET", path)), path
 
 
+def test_a_new_switch_with_a_removed_hosts_name_does_not_hide_its_losses(start_cluster: Callable[..., Cluster]) -> None:
+    def add_switch_with_port() -> None:
+        cluster.run_command("node", "add", "switch", "--host-id", "compute-1")
+        cluster.admin.update_resource("port", vm.id, **{"binding:host_id": "compute-1"})
+        cluster.admin.wait_until_enforced()
+        cluster.wait_until_switches_recovered()
+
+    cluster = start_cluster(3)
+    tenant = Tenant(cluster)
+    vm = tenant.create_vm(0, [])
+    add_switch_with_port()
+    tenant.migrate_vm(vm, 0)
+    cluster.kill_nodes("compute-1")
+    cluster.run_command("node", "remove", "compute-1")
+    add_switch_with_port()
+    for path in ("/v1/usage", "/v1/rule-hits", "/v1/flows"):
+        [host] = tenant.api.call("GET", path)["unanswered_hosts"]
+        assert host["host_id"] == "compute-1" and "it was removed" in host["reason"], path
+
+
 def test_a_host_of_0_4_0_that_is_registered_again_counts_its_rule_hits_once(
         start_cluster: Callable[..., Cluster], release_0_4_0_directory: Path) -> None:
     cluster = start_cluster(4, build_directory=release_0_4_0_directory)

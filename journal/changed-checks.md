@@ -408,3 +408,10 @@ The manual's promises, beside those of 5c77c6e3:
 | A guest that may claim an address is not told of its new owner. | **Not accepted.** It describes a regression: such a guest keeps a dead next hop. |
 | A fixed IP receives only at the port's own MAC address; a unicast DHCP request is answered only at the current server address. | **Not accepted.** Both describe regressions as intended. |
 | A DHCP reply omits routes beyond the client's maximum size. | **Justified.** The client would discard the whole reply. |
+
+## Replaced by their author, and not yet reviewed
+
+| Change | Reason |
+| --- | --- |
+| `test_connections_of_one_vm_use_every_worker` takes one sample for each address family. It queues a segment of each of 768 connections while the switch is paused. Each queue must get half of its even share, every segment must arrive, and each worker must read a whole batch. | The former one repeated until it passed. The balancer can move a queue only after its first worker has read a batch, so load cannot change the result. It no longer shows that workers keep their queues under a lasting load. |
+| Two `HairpinTest.QueuedFrame*` tests have their sender in another tenant. | They test the query. Within one tenant the receiver now denies without one, which a new test shows. |

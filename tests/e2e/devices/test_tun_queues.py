@@ -1,9 +1,7 @@
 """TUN devices with a queue for each worker."""
 
-import itertools
 import json
 import operator
-import shutil
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
@@ -11,15 +9,17 @@ from pathlib import Path
 
 import pytest
 
-from support import numbered_datagrams
+from support import numbered_datagrams, parallel_connections
 from support.attachment import kill_holder
 from support.cluster import Cluster
 from support.namespace_vm import AttachVm, NamespaceVm, Stream
+from support.parallel_connections import CONNECTION_COUNT, SEGMENT_SIZE
 from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant
 from support.waiting import wait_until
 
 WORKER_COUNT = 4
+MIN_BATCH_SIZE = 30  # A worker reads 32 messages at a time, and the kernel adds a few of its own.
 
 
 @pytest.fixture
@@ -67,34 +67,44 @@ def run_streams(vms: Sequence[NamespaceVm]) -> Iterator[list[Stream]]:
         stream.finish_and_verify()
 
 
-@pytest.mark.skipif(not shutil.which("iperf3"), reason="iperf3 is not installed")
-def test_connections_of_one_vm_use_every_worker(cluster: Cluster, vms: list[NamespaceVm]) -> None:
-    def list_packet_counts() -> list[float]:
-        metrics = cluster.fetch_metrics("switch-0")
-        return [metrics[f'epochwall_switch_worker_packets_total{{worker="{index + 1}"}}']
-                for index in range(WORKER_COUNT)]
+def list_worker_read_byte_counts(cluster: Cluster) -> list[int]:
+    """Return what each worker of switch-0 has got from read(2), with which it reads devices but no socket."""
+    threads = {(thread / "comm").read_text().strip(): thread
+               for thread in Path(f"/proc/{cluster.get_process_id('switch-0')}/task").iterdir()}
+    return [int((threads[f"worker-{index + 1}"] / "io").read_text().split()[1]) for index in range(WORKER_COUNT)]
 
-    def is_spread_over_workers(address: str) -> bool:
-        """The switch moves a queue off a worker that was preempted, so each sample starts from a new attachment."""
-        reattach_vm(cluster, client)
-        port = next(ports)
-        earlier_counts = list_packet_counts()
-        receiver = server.start_server(port, "iperf3", "--server", "--port", port)
-        sender = client.start("iperf3", "--client", address, "--port", port, "--parallel", 64, "--time", 0,
-                              "--interval", 0)
-        wait_until(lambda: sum(list_packet_counts()) > sum(earlier_counts) + 400_000, f"{address} receives segments")
-        counts = list(map(operator.sub, list_packet_counts(), earlier_counts))
-        sender.kill()
-        receiver.kill()
-        print(address, counts)
-        return min(counts) > sum(counts) / 20
+
+@pytest.mark.parametrize("is_ipv6", [False, True], ids=["ipv4", "ipv6"])
+def test_connections_of_one_vm_use_every_worker(cluster: Cluster, vms: list[NamespaceVm], is_ipv6: bool) -> None:
+    """A new device's queues each have their own worker for a backlog, which reads a batch before any move."""
+    def list_server_sockets() -> list[str]:
+        return server.run("ss", "-Htn", "state", "established").stdout.splitlines()
 
     client, server = vms
-    ports = itertools.count(5201)
     assert read_tun_settings(client)["numqueues"] == WORKER_COUNT
     assert read_tun_settings(client)["user"] == "root"
-    for address in (server.address, server.address6):
-        assert any(is_spread_over_workers(address) for _ in range(8)), "a worker sent under 5% in each of 8 samples"
+    address = server.address6 if is_ipv6 else server.address
+    server.start_server(parallel_connections.PORT, sys.executable, parallel_connections.__file__, "listen", address)
+    sender = client.start(sys.executable, parallel_connections.__file__, "send", address)
+    assert sender.stdout and sender.stdout.readline() == "connected\n"
+    wait_until(lambda: len(list_server_sockets()) == CONNECTION_COUNT, "every handshake has finished")
+    reattach_vm(cluster, client)
+    client.run("tc", "qdisc", "replace", "dev", client.device, "root", "handle", "1:", "mq")
+
+    cluster.pause_nodes("switch-0")
+    earlier_byte_counts = list_worker_read_byte_counts(cluster)
+    print(file=sender.stdin, flush=True)
+    assert sender.stdout.readline() == "sent\n"
+    qdiscs = json.loads(client.run("tc", "-json", "-statistics", "qdisc", "show", "dev", client.device).stdout)
+    cluster.resume_nodes("switch-0")
+    packet_counts = [qdisc["packets"] for qdisc in qdiscs if "parent" in qdisc]
+    assert len(packet_counts) == WORKER_COUNT
+    assert min(packet_counts) > max(sum(packet_counts), CONNECTION_COUNT) / WORKER_COUNT / 2, packet_counts
+
+    wait_until(lambda: [int(line.split()[0]) for line in list_server_sockets()] == [SEGMENT_SIZE] * CONNECTION_COUNT,
+               "every segment has arrived")
+    byte_counts = list(map(operator.sub, list_worker_read_byte_counts(cluster), earlier_byte_counts))
+    assert min(byte_counts) >= MIN_BATCH_SIZE * SEGMENT_SIZE, byte_counts
 
 
 def test_fragments_keep_their_order_among_whole_datagrams(cluster: Cluster, vms: list[NamespaceVm]) -> None:

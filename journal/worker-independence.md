@@ -137,4 +137,4 @@ The same run then lost 14, which is about one batch in progress for each pause.
 
 - A stalled shard delays the replacement of a failed holder, and the announcement of a migrated port, whose packets meanwhile pass its previous host.
 - A switch that has not yet activated its table still needs all shards for an update.
-- Page allocation, the TUN device map, claims and the source sockets have short blocking locks. A worker that is paused inside one stops each thread that needs it.
+- Page allocation, the TUN device map, claims, the recovery of announcements, the ports' rows, a gateway's table of fragments and the source sockets have short blocking locks. A worker that is paused inside one stops each thread that needs it.

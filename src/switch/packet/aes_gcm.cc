@@ -100,7 +100,9 @@ class OpenSslGcm final : public AesGcm {
 AesGcm::Library AesGcm::GetFastestLibrary() {
   const bool has_instructions =
       __builtin_cpu_supports("aes") && __builtin_cpu_supports("pclmul") && __builtin_cpu_supports("sse4.2");
-  return has_instructions ? Library::kIpsecMb : Library::kOpenSsl;
+  // The library's structures have grown between minor versions that share a soname.
+  const bool has_same_layout = imb_get_version() >> 8 == IMB_VERSION_NUM >> 8;
+  return has_instructions && has_same_layout ? Library::kIpsecMb : Library::kOpenSsl;
 }
 
 std::unique_ptr<AesGcm> AesGcm::Create(const Key& key, Library library) {

@@ -39,6 +39,13 @@ bool AwaitsHolders(const HeldPacket& packet, DropReason reason) {
          (reason == DropReason::kRestoreTimeout || reason == DropReason::kHolderTimeout);
 }
 
+// Such a flow may use only half of the limits. Most likely no port has its address, and then it waits in vain.
+bool IsStreamToUnknownAddress(const PacketDisposition& disposition, size_t held_packet_count) {
+  constexpr size_t kMinStreamPacketCount = 16;
+  return disposition.reason == DropReason::kNoRoute && disposition.timeout == kAnswerTimeout &&
+         held_packet_count >= kMinStreamPacketCount;
+}
+
 bool IsWithinLimits(TenantId tenant, size_t port_byte_count, size_t tenant_byte_count) {
   if (port_byte_count > kMaxBytesPerPort) return false;
   return tenant != TenantId{} ? tenant_byte_count <= kMaxBytesPerTenant
@@ -71,7 +78,10 @@ bool HoldQueue::TryHold(PortId port, TenantId tenant, const HeldPacket& packet, 
         (disposition.may_be_denied ? 1 : 0) + (packet.header.Has(PacketHeader::kExternal) ? 2 : 0);
     size_t& port_byte_count = queue.byte_counts[class_index];
     size_t& tenant_byte_count = tenant_byte_counts_[tenant][class_index];
-    if (!IsWithinLimits(tenant, port_byte_count + byte_count, tenant_byte_count + byte_count)) {
+    const auto flow = queue.flows.find({packet.stage, packet.flow_hash});
+    const size_t weight =
+        flow != queue.flows.end() && IsStreamToUnknownAddress(disposition, flow->second.packet_count) ? 2 : 1;
+    if (!IsWithinLimits(tenant, weight * (port_byte_count + byte_count), weight * (tenant_byte_count + byte_count))) {
       if (tenant == TenantId{}) ++queue.unattributed_drop_count;
       // Nearly every packet to an address without an owner would time out.
       if (disposition.reason != DropReason::kNoRoute) disposition.reason = DropReason::kQueueFull;

@@ -150,6 +150,26 @@ TEST_P(TenantEpochTest, FirstPacketWaitsForAPortThatTheRelayHasDeferred) {
   EXPECT_EQ(CountDrops(DropReason::kNoRoute), 0);
 }
 
+TEST_P(TenantEpochTest, StreamToAnUnusedAddressLeavesRoomForAPacketToADeferredPort) {
+  if (GetParam().is_same_host) return;
+  fleet.config.min_deferring_port_count = 2;
+  fleet.takes_update_requests = true;
+  Restart(client.host_index);
+  ASSERT_TRUE(Connect());
+  fleet.Run(kMaxWait);
+  const Vm added{server.port + 10, server.host_index, MakeAddress(77)};
+  const Vm missing{server.port + 11, server.host_index, MakeAddress(78)};
+  fleet.SetRelay(client.host_index, false);
+  fleet.Commit(1, {added.PutPort(), added.PutRule(kIngress)});
+  const Bytes payload(1300);
+  const Bytes datagram = client.BuildTo(missing).BuildUdp(1, 2, payload);
+  for (int count = 0; count < 6000; ++count) Send(client, datagram);
+  Send(client, client.BuildTo(added).BuildUdp(1, 2, payload));
+  fleet.SetRelay(client.host_index, true);
+  fleet.Run(100ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+}
+
 TEST_P(TenantEpochTest, DeletingAPortRevalidatesOnlyItsOwnConnections) {
   const Vm other{server.port + 10, 3, MakeAddress(77)};
   fleet.Commit(1, {other.PutPort()});

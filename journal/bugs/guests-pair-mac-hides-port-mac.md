@@ -7,7 +7,7 @@
 **Cause.** A /32 pair tied with the fixed IP and won, so every frame went to the pair's MAC address, which the guest discarded.
 The same pair made a shared virtual MAC address resolve to the oldest port instead of the master, because the fixed IP was taken for the virtual one.
 
-**Fix.** A fixed IP always has the port's own MAC address, and its pair only permits sending.
+**Fix.** A fixed IP's pair with a virtual MAC address of VRRP only permits sending. Doing that for every pair [cut other guests off](guests-fixed-ip-on-pair-mac-cut-off.md).
 
 **Tests.** `test_a_pair_with_the_fixed_ip_and_another_mac_address_cuts_nothing` and `LinkTest.AVirtualMacAddressBelongsToTheMasterAndHidesNoFixedIp`.
 

@@ -21,7 +21,8 @@ bool RouterUpgrade::ReadNextRouters(const RowStore& store, DeltaBuilder& builder
     proto::ResourceChange creation;
     const Resource& resource = *creation.mutable_after() = store.GetResource(number);
     const proto::RouterResource& router = resource.router();
-    if (!std::ranges::all_of(router.interfaces(), std::bind_front(IsInterfaceUp, std::cref(resource))))
+    if (!router.snat_addresses().empty() ||
+        !std::ranges::all_of(router.interfaces(), std::bind_front(IsInterfaceUp, std::cref(resource))))
       builder.Add(creation);
     const uint64_t project = resource.project().number();
     if (router.has_external_network() &&

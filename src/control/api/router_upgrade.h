@@ -11,8 +11,8 @@ namespace epochwall::api {
 
 class RouterUpgrade {
  public:
-  // Adds the slice's routers that have a disabled interface, which 0.4.0 has not sent to the switches. Returns whether
-  // it has reached the last router.
+  // Adds the slice's routers that have a disabled interface or a SNAT address, which 0.4.0 has not sent to the
+  // switches. Returns whether it has reached the last router.
   bool ReadNextRouters(const RowStore& store, DeltaBuilder& builder);
   // Those with several gateways, or a gateway without its SNAT address: 0.4.0 may have chosen their assignments
   // wrongly.

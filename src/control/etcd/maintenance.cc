@@ -209,7 +209,7 @@ class Maintenance {
     request.set_serializable(true);
     const auto own = CallSelf(kRange, request);
     if (!own || own->kvs().empty()) return;
-    std::map<int64_t, int> member_counts;  // By their revision of this member's latest stamp.
+    std::map<int64_t, int> member_counts;  // Of voters, by their revision of this member's latest stamp.
     for (const int index : member_.ListOtherIndexes()) {
       const auto other = client_.CallAndWait(index, kRange, request, kComparisonTimeout);
       if (!other || other->kvs().empty() || other->kvs(0).value() != own->kvs(0).value()) continue;
@@ -218,7 +218,11 @@ class Maintenance {
       spdlog::error("a write has revision {} here and {} on {}: one of the databases is damaged",
                     own->kvs(0).mod_revision(), revision, config_.etcd().members(index).name());
       const auto list = CallSelf(kMemberList, {});
-      if (list && 2 * ++member_counts[revision] > std::ranges::count(list->members(), false, &rpc::Member::is_learner))
+      const auto is_this_voter = [&](const rpc::Member& each) {
+        return !each.is_learner() && each.name() == config_.etcd().members(index).name();
+      };
+      if (!list || std::ranges::none_of(list->members(), is_this_voter)) continue;
+      if (2 * ++member_counts[revision] > std::ranges::count(list->members(), false, &rpc::Member::is_learner))
         EndMember("its database differs from the majority's");
     }
   }

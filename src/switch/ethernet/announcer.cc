@@ -9,6 +9,17 @@ namespace {
 // Bounds the time of one poll, in a network with many ports that have address pairs.
 constexpr size_t kMaxVisitedPortCount = 2048;
 
+void AddAnnouncement(const Link& link, const IpAddress& address, const Neighbor& neighbor, std::vector<Frame>& frames) {
+  if (address.family == IpFamily::kV4) return frames.push_back(BuildGratuitousArp(address, neighbor.mac_address));
+  if (!link.tenant.HasLongestPrefix(link.port, address))
+    return frames.push_back(BuildUnsolicitedAdvertisement(address, neighbor));
+  // The guest may be adding this address, and an advertisement would fail its duplicate address detection (RFC 4862).
+  if (const std::vector<FixedIp> fixed_ips = link.ListFixedIps(IpFamily::kV6); !fixed_ips.empty()) {
+    const IpAddress& target = fixed_ips.front().address;
+    frames.push_back(BuildSolicitationFrom(address, neighbor, target, GetMacAddress(link.port, target)));
+  }
+}
+
 }  // namespace
 
 std::vector<Frame> Announcer::Poll(Instant now, const Link& link) {
@@ -35,14 +46,11 @@ void Announcer::AnnounceNeighbors(const Link& link, std::vector<Frame>& frames) 
   has_backlog_ = false;
   for (auto entry = neighbors_.begin(); entry != neighbors_.end();) {
     auto& [address, announced] = *entry;
-    // A guest that may claim the address would take the announcement for a conflict (RFC 4862, RFC 5227).
-    const Neighbor neighbor =
-        link.tenant.HasLongestPrefix(link.port, address) ? Neighbor() : link.FindNeighbor(address).value_or(Neighbor());
+    const Neighbor neighbor = link.FindNeighbor(address).value_or(Neighbor());
     if (neighbor != announced && neighbor != Neighbor()) {
       has_backlog_ = frames.size() >= kMaxAddressesPerPoll;
       if (has_backlog_) return;
-      frames.push_back(address.family == IpFamily::kV4 ? BuildGratuitousArp(address, neighbor.mac_address)
-                                                       : BuildUnsolicitedAdvertisement(address, neighbor));
+      AddAnnouncement(link, address, neighbor, frames);
     }
     announced = neighbor;
     // An address whose claims were deleted, with their port, has just been announced for the last time.

@@ -211,6 +211,15 @@ Frame BuildReply(const Link& link, const Request& request, MessageType type, con
 
 }  // namespace
 
+bool IsDhcp4Renewal(const Link& link, const IpPacket& ip) {
+  const std::optional<Request> request = ParseRequest(ip.bytes.subspan(ip.payload_offset));
+  return request && request->type == kRequest && request->mac_address == link.port.mac_address &&
+         std::ranges::any_of(link.ListFixedIps(IpFamily::kV4), [&](const FixedIp& each) {
+           return each.address == request->client_address &&
+                  each.subnet->address_mode != policy::Subnet::AddressMode::kStatic;
+         });
+}
+
 Response RespondToDhcp4(const Link& link, MacAddress /*client*/, const IpPacket& ip) {
   const std::optional<Request> request = ParseRequest(ip.bytes.subspan(ip.payload_offset));
   if (!request) return {Response::Status::kMalformed};

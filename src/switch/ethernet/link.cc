@@ -17,6 +17,12 @@ bool HasFixedIp(const Port& port, const IpAddress& address) {
          0;
 }
 
+// RFC 5798, section 7.3. Only the master receives at it, so its pair with a fixed IP merely permits sending.
+bool IsVrrpMacAddress(MacAddress address) {
+  const uint64_t prefix = static_cast<uint64_t>(address) >> 8;
+  return prefix == 0x00'005e'0001 || prefix == 0x00'005e'0002;
+}
+
 // VRRP routers may share a virtual MAC address. It then belongs to the active owner of their virtual IP. Each also
 // pairs it with its own fixed IP, from which it advertises.
 const Port* FindMacAddressOwner(const Link& link, MacAddress address) {
@@ -48,9 +54,10 @@ MacAddress GetInterfaceMacAddress(const policy::Router::Interface& interface) {
 }  // namespace
 
 MacAddress GetMacAddress(const Port& port, const IpAddress& address) {
-  if (port.link && !port.link->address_pairs.empty() && !HasFixedIp(port, address)) {
+  if (port.link) {
     for (const policy::PortLink::AddressPair& pair : port.link->address_pairs) {
-      if (pair.prefix.Contains(address) && pair.prefix.length == policy::GetMatchLength(port, address))
+      if (pair.prefix.Contains(address) && pair.prefix.length == policy::GetMatchLength(port, address) &&
+          !(IsVrrpMacAddress(pair.mac_address) && HasFixedIp(port, address)))
         return pair.mac_address;
     }
   }

@@ -23,7 +23,7 @@ struct Neighbor {
   bool is_router = false;
 };
 
-// The address under which `port` receives packets for `address`: its own for a fixed IP, or else a pair's.
+// The address under which `port` receives packets for `address`: a pair's, or else its own.
 MacAddress GetMacAddress(const policy::Port& port, const IpAddress& address);
 // The gateway or, without one, the subnet's first address, which no port has.
 IpAddress GetDhcpServerAddress(const policy::Subnet& subnet);

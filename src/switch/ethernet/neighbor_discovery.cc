@@ -62,4 +62,12 @@ Frame BuildUnsolicitedAdvertisement(const IpAddress& address, const Neighbor& ne
   return BuildNeighborAdvertisement(GetGroupMacAddress(kAllNodesAddress), kAllNodesAddress, address, neighbor);
 }
 
+Frame BuildSolicitationFrom(const IpAddress& address, const Neighbor& neighbor, const IpAddress& target,
+                            MacAddress target_mac_address) {
+  MessageWriter body;
+  StartDiscoveryOption(body.WriteAddress(target), ND_OPT_SOURCE_LINKADDR, 8).WriteMacAddress(neighbor.mac_address);
+  return BuildDiscoveryMessage({target_mac_address, neighbor.mac_address, EtherType::kIpv6}, {address, target},
+                               ND_NEIGHBOR_SOLICIT, 0, body);
+}
+
 }  // namespace epochwall::ethernet

@@ -17,5 +17,8 @@ Response RespondToNeighborSolicitation(const Link& link, MacAddress client, cons
 Frame BuildNeighborProbe(const IpAddress& address, uint32_t nonce, bool is_multicast);
 // Updates the guest's cache entry for `address`, if it has one.
 Frame BuildUnsolicitedAdvertisement(const IpAddress& address, const Neighbor& neighbor);
+// A solicitation for the guest's own `target`, which sets its cache entry for `address` (RFC 4861, section 7.2.3).
+Frame BuildSolicitationFrom(const IpAddress& address, const Neighbor& neighbor, const IpAddress& target,
+                            MacAddress target_mac_address);
 
 }  // namespace epochwall::ethernet

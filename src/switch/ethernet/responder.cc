@@ -51,8 +51,9 @@ bool IsDhcpRequest(const IpPacket& ip) {
   return IsDatagramTo(ip, kDhcp4ServerPort, kDhcp6ServerPort) && ip.tuple.ports.src_port != ip.tuple.ports.dst_port;
 }
 
-// A renewal goes to the server of the lease, whose subnet the port may have left since.
-bool IsToDhcpServer(const Link& link, const packet::Tuple& tuple) {
+// A renewal goes to the server of the lease, whose subnet the port may have left, or whose gateway_ip may have changed.
+bool IsToDhcpServer(const Link& link, const IpPacket& ip) {
+  const packet::Tuple& tuple = ip.tuple;
   const IpAddress& address = tuple.destination;
   if (IsUnspecified(tuple.source) || IsGroupAddress(address)) return true;
   if (address.family == IpFamily::kV6) return address == kSwitchLinkLocalAddress;
@@ -60,7 +61,8 @@ bool IsToDhcpServer(const Link& link, const packet::Tuple& tuple) {
     return subnet != nullptr && GetDhcpServerAddress(*subnet) == address;
   };
   return address.low == UINT32_MAX || has_server(link.tenant.link_table().FindSubnet(link.port.network, address)) ||
-         std::ranges::any_of(link.ListFixedIps(IpFamily::kV4), has_server, &FixedIp::subnet);
+         std::ranges::any_of(link.ListFixedIps(IpFamily::kV4), has_server, &FixedIp::subnet) ||
+         (ip.fragment == packet::FragmentKind::kNone && IsDhcp4Renewal(link, ip));
 }
 
 // To the guest's default IPv6 router.
@@ -104,7 +106,7 @@ bool IsLinkRequest(const IpPacket& ip) { return IsNeighborDiscovery(ip) || IsDhc
 bool IsForSwitch(const Link& link, const EthernetHeader& header, const IpPacket& ip) {
   if (IsMulticast(header.GetDestination())) return ip.tuple.protocol != packet::kVrrpProtocol;
   if (ip.tuple.protocol == IPPROTO_TCP) return false;
-  return IsLinkConfiguration(ip) || IsEchoToSwitch(ip) || (IsDhcpRequest(ip) && IsToDhcpServer(link, ip.tuple));
+  return IsLinkConfiguration(ip) || IsEchoToSwitch(ip) || (IsDhcpRequest(ip) && IsToDhcpServer(link, ip));
 }
 
 Response RespondToFrame(const Link& link, const EthernetHeader& header, ByteSpan payload) {

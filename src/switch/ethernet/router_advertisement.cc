@@ -50,6 +50,8 @@ class AdvertisementBuilder {
       body.Write<uint16_t>(0).Write<uint32_t>(lifetime_seconds).WriteBytes(addresses);
     }
     for (const IpPrefix& destination : options.routes) {
+      // That would override the router lifetime (RFC 4191, section 3.1).
+      if (is_withdrawal && destination.length == 0 && settings_.has_gateway) continue;
       MessageWriter& body = StartOption(kRouteOption, 24).Write<uint8_t>(destination.length).Write<uint8_t>(0);
       body.Write<uint32_t>(lifetime_seconds).WriteAddress(destination.address);
     }

@@ -1,7 +1,9 @@
 """etcd members that fail or run out of space."""
 
+import base64
 import json
 import os
+import re
 import shutil
 import ssl
 import subprocess
@@ -174,6 +176,34 @@ def test_a_member_without_disk_space_stays_a_learner(small_disk: Path, start_clu
     cluster.admin.create_resource("network")
     (small_disk / "filler").unlink()
     wait_for_promotion(cluster, "etcd-0")
+
+
+def test_a_damaged_learner_does_not_outvote_the_only_voter(small_disk: Path,
+                                                           start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(0)
+    for name in ("etcd-2", "etcd-1"):
+        cluster.run_command("node", "remove", name)
+    with open(small_disk / "filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(small_disk).free - (180 << 20))
+    (small_disk / "state").mkdir(mode=0o700)
+    get_state_directory(cluster, "etcd-0").with_name("etcd-3").symlink_to(small_disk / "state")
+    cluster.run_command("node", "add", "etcd", "--timeout", 8, check=False)
+    wait_until(lambda: "staying a learner" in cluster.read_log("etcd-3"), "etcd-3 stays a learner")
+    controllers = cluster.get_node_names("controller")
+    cluster.run_command("node", "stop", *controllers)
+    output = subprocess.check_output(make_etcdctl_command(cluster, "etcd-0", "get", "head", "-w", "json"))
+    value = base64.b64decode(json.loads(output)["kvs"][0]["value"])
+    database_file = small_disk / "state/data/member/snap/db"
+    for marker in ("first-marker", "second-marker"):  # A commit during the first round may copy an intact page.
+        subprocess.check_output(make_etcdctl_command(cluster, "etcd-0", "put", "marker", marker))
+        wait_until(lambda: marker.encode() in database_file.read_bytes(), "the learner has stored every write")
+        with database_file.open("r+b") as database:
+            for match in re.finditer(re.escape(value), database.read()):
+                os.pwrite(database.fileno(), bytes([value[-1] ^ 1]), match.end() - 1)
+    cluster.start_nodes(*controllers)
+    wait_until(lambda: "one of the databases is damaged" in cluster.read_log("etcd-0"), "the voter sees the difference")
+    cluster.admin.create_resource("network")
+    assert "ending this member" not in cluster.read_log("etcd-0")
 
 
 def test_each_member_without_disk_space_raises_its_own_alarm(small_disk: Path,

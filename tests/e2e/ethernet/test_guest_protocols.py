@@ -86,6 +86,40 @@ def test_a_dead_owners_claim_does_not_fail_duplicate_address_detection(tenant: T
     wait_for_ping(client, address)
 
 
+@pytest.mark.parametrize(("prefix", "address"), [("10.0.9.0/24", "10.0.9.9"), ("fd00::200/120", "fd00::209")])
+def test_a_guest_that_may_claim_an_address_learns_its_new_owner(tenant: Tenant, attach_guest: AttachGuest,
+                                                                prefix: str, address: str) -> None:
+    group_id = tenant.create_open_security_group()
+    client, *owners = (attach_guest(tenant, index, [group_id], allowed_address_pairs=[{"ip_address": prefix}])
+                       for index in range(3))
+    # A stale entry is probed only when it is used.
+    client.run("ip", "neighbour", "replace", address, "lladdr", "02:00:00:00:00:01", "dev", client.device, "nud",
+               "stale")
+    for owner in owners:
+        tenant.api.call("PUT", f"/v2.0/ports/{owner.id}/claim_addresses", {"addresses": [address]})
+        wait_until(lambda: owner.mac_address in client.run("ip", "neighbour", "show", address).stdout,
+                   "the client's cache has the new owner")
+
+
+def test_a_fixed_ip_receives_at_its_pairs_own_mac_address(tenant: Tenant, attach_guest: AttachGuest) -> None:
+    group_id, mac_address = tenant.create_open_security_group(), "02:00:00:00:09:09"
+    client, server = (attach_guest(tenant, index, [group_id]) for index in range(2))
+    tenant.api.update_resource("port", server.id,
+                               allowed_address_pairs=[{"ip_address": server.address, "mac_address": mac_address}])
+    server.run("ip", "link", "set", server.device, "address", mac_address)
+    wait_for_ping(client, server.address)
+
+
+def test_removing_a_default_host_route_keeps_the_gateways(tenant: Tenant, attach_guest: AttachGuest) -> None:
+    guest = attach_guest(tenant, 0, [], configures=False)
+    guest.run("sysctl", "-q", "net.ipv6.conf.eth0.accept_ra_rt_info_max_plen=128")
+    tenant.api.update_resource("subnet", tenant.subnet6_id, host_routes=[
+        {"destination": each, "nexthop": "fd00::9"} for each in ("::/0", "fd77::/48")])
+    wait_until(lambda: list_advertised_routes(guest) == {"default", "fd77::/48"}, "the guest has both routes")
+    tenant.api.update_resource("subnet", tenant.subnet6_id, host_routes=[])
+    wait_until(lambda: list_advertised_routes(guest) == {"default"}, "only the default route is left")
+
+
 def test_a_deleted_prefix_and_its_routes_are_withdrawn(tenant: Tenant, attach_guest: AttachGuest) -> None:
     guest = attach_guest(tenant, 0, [], configures=False, fixed_ips=[])
     guest.run("sysctl", "-q", "net.ipv6.conf.eth0.accept_ra_rt_info_max_plen=128")
@@ -196,7 +230,9 @@ def test_other_datagrams_may_use_the_ports_of_dhcp(tenant: Tenant, attach_guest:
             assert sockets[receiver].recv(100) == b"data"
 
 
-def test_a_unicast_renewal_is_answered(tenant: Tenant, attach_guest: AttachGuest) -> None:
+@pytest.mark.parametrize("server_address", ["10.0.0.1", "10.0.0.254"], ids=["gateway", "former-gateway"])
+def test_a_unicast_renewal_is_answered(tenant: Tenant, attach_guest: AttachGuest, server_address: str) -> None:
+    attach_guest(tenant, 1, [], configures=False, fixed_ips=[{"ip_address": "10.0.0.254"}])
     guest = attach_guest(tenant, 0, [])
     request = b"".join([bytes.fromhex("01010600 12345678 00000000"), socket.inet_aton(guest.address), bytes(12),
                         bytes.fromhex(guest.mac_address.replace(":", "")), bytes(202),
@@ -204,7 +240,7 @@ def test_a_unicast_renewal_is_answered(tenant: Tenant, attach_guest: AttachGuest
     with enter_namespace(guest.name), socket.socket(socket.AF_INET, socket.SOCK_DGRAM) as client:
         client.bind((guest.address, 68))
         client.settimeout(DEFAULT_TIMEOUT)
-        client.sendto(request, ("10.0.0.1", 67))
+        client.sendto(request, (server_address, 67))
         assert client.recv(1500)[240:243] == bytes.fromhex("350105")
 
 

@@ -352,6 +352,14 @@ TEST_F(AssignmentUpdatesTest, TerraformsNullLeavesTheRoutesAlone) {
   EXPECT_EQ(count_routes("null", {}), 0);
 }
 
+int CountDisabledInterfaces(const proto::LogRecord& record) {
+  int count = 0;
+  for (const proto::ScopeDelta& delta : record.deltas()) {
+    for (const proto::Change& change : delta.changes()) count += change.put_router().disabled_interfaces_size();
+  }
+  return count;
+}
+
 // Its switches would pass the packets of a suspended assignment.
 TEST_F(AssignmentUpdatesTest, DisabledRouterWithdrawsItsAssignmentsWhileRelease040MayRun) {
   Create("floatingip", R"("floating_network_id": "$11", "port_id": "$21")");
@@ -363,7 +371,7 @@ TEST_F(AssignmentUpdatesTest, DisabledRouterWithdrawsItsAssignmentsWhileRelease0
   // Those switches have dropped its disabled interfaces.
   const Epoch epoch = GetHead();
   const proto::LogRecord record = catalog_.GetCatalog().RaiseClusterVersion();
-  EXPECT_EQ(record.deltas().at(1).changes().at(0).put_router().disabled_interfaces_size(), 1);
+  EXPECT_EQ(CountDisabledInterfaces(record), 1);
   catalog_.GetCatalog().RollBack(epoch);
   Call(FormatAdminState("router", "$9", true));
   EXPECT_EQ(CountCarriedAssignments(), 2);
@@ -380,6 +388,17 @@ TEST_F(AssignmentUpdatesTest, TheRaiseMovesBlocksFromARouterThatWasDisabledBefor
   catalog_.ReplaceRows(CopyRows(catalog_.GetCatalog()), GetHead());
   catalog_.RunAssignmentSteps();
   EXPECT_EQ(CountCarriedAssignments(), 1);
+}
+
+TEST_F(AssignmentUpdatesTest, TheRaiseSendsARoutersSnatAddresses) {
+  RowMap rows = CopyRows(catalog_.GetCatalog());
+  rows[MakeKey(RowType::kClusterVersion)] = EncodeClusterVersion(policy::kClusterVersion4);
+  catalog_.ReplaceRows(rows, GetHead());
+  const Epoch epoch = GetHead();
+  const proto::LogRecord record = catalog_.GetCatalog().RaiseClusterVersion();
+  catalog_.GetCatalog().RollBack(epoch);
+  ASSERT_EQ(record.deltas_size(), 2);
+  EXPECT_EQ(record.deltas(1).changes(0).put_router().snat_addresses_size(), 1);
 }
 
 TEST_F(AssignmentUpdatesTest, EveryRouterWithADisabledInterfaceIsSentBeforeTheRaise) {
@@ -402,11 +421,8 @@ TEST_F(AssignmentUpdatesTest, EveryRouterWithADisabledInterfaceIsSentBeforeTheRa
   catalog.RaiseClusterVersion();
   catalog.RollBack(epoch);
   int sent_count = 0;
-  while (catalog.GetClusterVersion() != policy::kClusterVersion) {
-    const proto::LogRecord record = catalog.RaiseClusterVersion();
-    for (const proto::ScopeDelta& delta : record.deltas())
-      sent_count += static_cast<int>(std::ranges::count_if(delta.changes(), &proto::Change::has_put_router));
-  }
+  while (catalog.GetClusterVersion() != policy::kClusterVersion)
+    sent_count += CountDisabledInterfaces(catalog.RaiseClusterVersion());
   EXPECT_EQ(sent_count, kRouterCount);
 }
 

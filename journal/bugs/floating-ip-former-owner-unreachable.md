@@ -26,12 +26,12 @@ never been claimed, all whose prefix is as long.
 **Cost.**
 - A former owner's connection waits one round trip for its first segment, and after each edit of its project. It then takes one more hop, however many owners there are.
 - A stray segment to a shared address costs a message to each owner, which counts toward the project's share of the classifier.
-- If such an awaited owner's switch is down, a connection without numbers waits until its VM sends, or that port is disabled. The two cases look alike: that owner may have the 5-tuple's latest connection.
+- If such an awaited owner's switch is down, a connection without numbers [probes its VM](floating-ip-dead-standby-stalls-active-owner.md) for them.
 - Two messages (104, 105) and one flag of an entry. Until `upgrade finish`, no segment is passed on, as in 0.4.0.
 - An established inbound segment takes three more comparisons on a loaded cache line.
-  `ForwardFloatingIp/50000/24`, alternating with 0.4.0 on a busy machine: 4.55, 4.80 and 4.68 million packets a second there, and 4.53, 4.68 and 4.57 here.
+  `ForwardFloatingIp/50000/24`, alternating with 0.4.0 on a busy machine: 4.55, 4.80 and 4.68 million packets a second there, and 4.53, 4.68 and 4.57 here. With [the leads' fixes](../leads-gateways.md): 4.63, 4.83 and 4.65, against 4.68, 4.68 and 4.64.
 
-**Limit.** A port that is disabled, or has lost the address, is not asked. Its connections pass nothing meanwhile, and an entry of the active owner on the same 5-tuple gets their segments.
+**Limit.** A port that is disabled, or has lost the address, [is not asked](floating-ip-disabled-owner-reset-by-other.md).
 
 **Rejected.**
 - A handshake deletes its 5-tuple at the other owners. The usual failover has a dead former owner, so the handshake cannot wait, and the deletions would have to survive that outage and wipes. A port that regains its pair later is not even known.

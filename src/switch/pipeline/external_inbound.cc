@@ -108,6 +108,20 @@ bool MayBeForOtherOwner(const Context& context, const InboundPacket& packet) {
          port.scope->FindPortByAddress(port.network, address)->id == port.id;
 }
 
+// Whether the destination is the port's fixed IP, and no other port can have connections with it, enabled or not.
+bool IsExclusiveAddress(const InboundPacket& packet) {
+  const LocalPort& port = *packet.port;
+  const IpAddress& address = packet.ip.tuple.destination;
+  return packet.public_l4_port != 0 ||
+         (HasFixedIp(*port.policy, address) && port.scope->IsSoleOwner(*port.policy, address) &&
+          !port.scope->HasOtherOwner(port.network, address, port.id));
+}
+
+bool HasForeignNumbers(const Entry& entry, const IpPacket& ip) {
+  return entry.tcp.local_sequence != 0 && HasSequenceNumbers(ip) && (ip.tcp_flags & packet::kTcpAck) != 0 &&
+         ip.tcp_sequence != entry.tcp.remote_sequence && !IsPlausibleAcknowledgement(entry, ip.tcp_acknowledgement);
+}
+
 // Returns false if `owner` has no host.
 bool TryRedirectToOwner(Core& core, Ingress& ingress, const InboundPacket& packet, PortId owner) {
   Context& context = core.context;
@@ -222,16 +236,21 @@ bool Inbound::TryPassToOwner(const InboundPacket& packet, const InboundPlan& pla
   if (IsAdmittedBySynEntry(plan.step) || (plan.flow[EntryType::kSentSyn] != kNoSlot && conntrack::IsEmptyAck(ip)))
     return false;
   PortId receiver = port.id;
+  bool needs_probe = false;
   PacketDisposition result = MayBeForOtherOwner(core_.context, packet)
-                                 ? core_.owner_locator.FindReceiver(core_, packet, plan.flow, receiver)
+                                 ? core_.owner_locator.FindReceiver(core_, packet, plan.flow, receiver, needs_probe)
                                  : kForward;
+  if (needs_probe) SendKeepaliveProbe(packet, plan);
   if (result.is_forward && slot != kNoSlot) {
     Entry& entry = table_.GetEntry(slot);
+    const bool is_established = !ip.IsSynAck() && !IsUnacknowledgedHandshake(entry);
     if (receiver != port.id) {
       entry.flags &= ~Entry::kOwnerVerified;
-    } else if ((!ip.IsSynAck() && !IsUnacknowledgedHandshake(entry) && ContinuesConnection(entry, ip)) ||
-               !port.scope->HasOtherOwner(port.network, ip.tuple.destination, port.id)) {
+    } else if ((is_established && ContinuesConnection(entry, ip)) || IsExclusiveAddress(packet)) {
       entry.flags |= Entry::kOwnerVerified;
+    } else if (is_established && HasForeignNumbers(entry, ip)) {
+      // Its owner may be disabled or deleted, and so not have been asked. This VM would reset its connection.
+      result = {DropReason::kNoConnection};
     }
   }
   if (result.is_forward && receiver == port.id) return false;
@@ -239,6 +258,21 @@ bool Inbound::TryPassToOwner(const InboundPacket& packet, const InboundPlan& pla
   if (result.is_forward && !TryRedirectToOwner(core_, ingress_, packet, receiver)) result = {DropReason::kNoConnection};
   if (!result.is_forward) HoldOrDropPacket(packet, result);
   return true;
+}
+
+// A socket answers with its numbers. A VM without one sends a RST whose number is the probe's acknowledgement, which is
+// before the peer's window, and before the one earlier number that Linux accepts after a FIN.
+void Inbound::SendKeepaliveProbe(const InboundPacket& packet, const InboundPlan& plan) {
+  lease::Lease lease;
+  if (!plan.disposition.is_forward || !CheckLease(core_, packet, plan.orientations, plan.gate_epoch, lease).is_forward)
+    return;
+  const IpPacket& ip = packet.ip;
+  const packet::Bytes bytes = packet::PacketBuilder(ip.tuple.source, ip.tuple.destination)
+                                  .BuildTcp({ip.tuple.ports.src_port, ip.tuple.ports.dst_port, packet::kTcpAck,
+                                             ip.tcp_sequence - 1, ip.tcp_acknowledgement - 2});
+  InboundPacket probe = packet;
+  if (packet::ParseIpPacket(core_.context.worker->CopyBytes(bytes), probe.ip))
+    ingress_.DeliverPacket(probe, plan.orientations, /*has_entry=*/true, lease, kNoSlot);
 }
 
 PacketDisposition Inbound::AdmitOutsideOpen(const InboundPacket& packet, InboundPlan& plan) {

@@ -1,5 +1,7 @@
 // A host's side of connections through a floating IP or a routed prefix.
-#include "gmock/gmock.h"
+#include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
+
 #include "tests/fixtures/pipeline/external_fixture.h"
 
 namespace epochwall::datapath::testing {
@@ -334,6 +336,65 @@ TEST_P(FloatingIpTcpTest, StandbyOpensAConnectionOnTheActiveOwnersFormerTuple) {
     SendVmSegment(kTcpAck, isn + 1, isn + 1);
     EXPECT_THAT(SendSegment(kTcpAck, isn + 1, isn + 1), ElementsAre(owner.port));
   }
+}
+
+// No claim shows whether the silent standby has been active, so the VM is asked for the numbers that the wipe has lost.
+TEST_P(FloatingIpTcpTest, WipedOwnerProbesItsVmWhileAStandbyIsSilent) {
+  fleet.Commit(1, {backup.PutPort()});
+  AddFloatingIp();
+  AcceptConnection(5000);
+  WipeAndStart(primary.host_index);
+  fleet.Run(5s);
+  CutHost(backup.host_index);
+  EXPECT_THAT(SendSegment(kTcpAck, 5001, 5001), IsEmpty());
+  const ExternalFlow flow = MakeFlow();
+  const PacketBuilder builder(flow.peer.address, flow.vm.address);
+  EXPECT_THAT(TakePackets(PortId{vm.port}, 45ms),
+              ElementsAre(builder.BuildTcp({flow.peer.l4_port, flow.vm.l4_port, kTcpAck, 5000, 4999})));
+  SendFromVm(builder.Reverse().BuildTcp({flow.vm.l4_port, flow.peer.l4_port, kTcpAck, 5001, 5001}));
+  fleet.Run(200ms);
+  const Bytes segment = builder.BuildTcp({flow.peer.l4_port, flow.vm.l4_port, kTcpAck, 5001, 5001});
+  EXPECT_EQ(
+      std::ranges::count(fleet.TakeDeliveries(), packet::BuildVmFrame(PortId{vm.port}, segment), &Delivery::frame), 1);
+}
+
+// After the wipe, the entry has only the number of the VM's retransmission.
+TEST_P(FloatingIpTcpTest, AcknowledgementBeyondARetransmissionNeedsNoOtherOwner) {
+  fleet.Commit(1, {backup.PutPort()});
+  AddFloatingIp();
+  AcceptConnection(5000);
+  WipeAndStart(primary.host_index);
+  fleet.Run(5s);
+  CutHost(backup.host_index);
+  SendVmSegment(kTcpAck, 6001, 5001);
+  EXPECT_THAT(SendSegment(kTcpAck, 5001, 9001), ElementsAre(primary.port));
+}
+
+class DisabledOwnerTest : public FloatingIpTcpTest {
+ protected:
+  // Both owners have had a connection on the tuple, and the primary's ISN was 9,000.
+  std::vector<uint64_t> SendSegmentOfDisabledBackup(uint32_t isn) {
+    AddFloatingIp();
+    AcceptConnection(9000);
+    ClaimAddress(backup);
+    AcceptConnection(isn);
+    proto::Change change = backup.PutPort();
+    change.mutable_put_port()->set_disabled(true);
+    fleet.Commit(1, {change});
+    return SendSegment(kTcpAck, isn + 1, isn + 1);
+  }
+};
+EPOCHWALL_INSTANTIATE_FLEET_SUITE(DisabledOwnerTest, scenario.is_tcp && !scenario.is_ipv6 && !scenario.is_same_host);
+
+TEST_P(DisabledOwnerTest, SegmentReachesNoEarlierConnection) {
+  EXPECT_THAT(SendSegmentOfDisabledBackup(900'000'000), IsEmpty());
+  EXPECT_THAT(SendSegment(kTcpAck, 9100, 8900), ElementsAre(primary.port));
+}
+
+// Expected to fail: journal/bugs/floating-ip-disabled-owner-reset-by-other.md.
+TEST_P(DisabledOwnerTest, KnownIssueSegmentReachesNoEarlierConnectionWithSimilarNumbers) {
+  const std::vector<uint64_t> receivers = SendSegmentOfDisabledBackup(5000);
+  EXPECT_NONFATAL_FAILURE(EXPECT_THAT(receivers, IsEmpty()), "receivers");
 }
 
 TEST_P(FloatingIpTcpTest, ResetEndsTheActiveOwnersTimeWait) {

@@ -135,7 +135,7 @@ void AnswerQuery(Core& core, Endpoint peer, OwnerMessage message) {
 }  // namespace
 
 PacketDisposition OwnerLocator::FindReceiver(Core& core, const InboundPacket& packet, const FlowSlots& flow,
-                                             PortId& receiver) {
+                                             PortId& receiver, bool& needs_probe) {
   const LocalPort& port = *packet.port;
   const IpPacket& ip = packet.ip;
   receiver = port.id;
@@ -169,6 +169,9 @@ PacketDisposition OwnerLocator::FindReceiver(Core& core, const InboundPacket& pa
   const std::vector<PortId> owners = port.scope->ListOtherOwners(port.network, ip.tuple.destination, port.id, SIZE_MAX);
   const std::optional<PortId> latest = SelectLatestOwner(packet, owners, search, local_evidence, arrival_time);
   if (!latest) {
+    needs_probe = is_retry_due && now >= arrival_time + kOwnerWait.retry_interval &&
+                  local_evidence.kind == Kind::kNoNumbers && (ip.tcp_flags & packet::kTcpAck) != 0 &&
+                  HasSequenceNumbers(ip);
     // Each segment's numbers are sent once, because any of them may be exact.
     if (is_retry_due || arrival_time > search.send_time || !core.held.IsReplaying()) {
       search.send_time = now;

@@ -8,6 +8,7 @@
 //   2. the owner of the latest handshake, once every owner that may have a later one has answered.
 //
 // No silence selects a receiver: the segment is then dropped, and TCP's retransmissions arrive at an exact number.
+// An entry that has lost its numbers in a wipe or migration gets them from its VM, by a keepalive probe.
 #pragma once
 
 #include "absl/container/flat_hash_map.h"
@@ -24,13 +25,19 @@ inline bool HasSequenceNumbers(const IpPacket& ip) {
   return !ip.is_icmp_error && ip.fragment != packet::FragmentKind::kLater;
 }
 
+// Until the close, `local_sequence` may be that of a retransmission, if a wipe or migration has lost the highest.
+inline bool IsPlausibleAcknowledgement(const Entry& entry, uint32_t acknowledgement) {
+  return entry.tcp.local_sequence - acknowledgement <= conntrack::kMaxLagBytes ||
+         (acknowledgement - entry.tcp.local_sequence <= conntrack::kMaxLagBytes && !conntrack::IsClosed(entry));
+}
+
 // Whether `ip`, which has no SYN flag, belongs to the established connection of `entry`: it has an exact number, or an
 // earlier segment had one under the current verdict.
 inline bool ContinuesConnection(const Entry& entry, const IpPacket& ip) {
   const conntrack::TcpState& tcp = entry.tcp;
   if (tcp.local_sequence == 0 || !HasSequenceNumbers(ip)) return entry.HasAny(Entry::kOwnerVerified);
   const bool has_acknowledgement = (ip.tcp_flags & packet::kTcpAck) != 0;
-  if (has_acknowledgement && tcp.local_sequence - ip.tcp_acknowledgement > conntrack::kMaxLagBytes) return false;
+  if (has_acknowledgement && !IsPlausibleAcknowledgement(entry, ip.tcp_acknowledgement)) return false;
   return entry.HasAny(Entry::kOwnerVerified) || ip.tcp_sequence == tcp.remote_sequence ||
          (has_acknowledgement && ip.tcp_acknowledgement == tcp.local_sequence);
 }
@@ -51,8 +58,9 @@ class OwnerLocator {
   };
 
   // For a TCP packet from a gateway that is no SYN. Returns kForward after setting `receiver`, which is the packet's
-  // own port unless another owner has the connection.
-  PacketDisposition FindReceiver(Core& core, const InboundPacket& packet, const FlowSlots& flow, PortId& receiver);
+  // own port unless another owner has the connection. Sets `needs_probe` if the local VM's numbers could end the wait.
+  PacketDisposition FindReceiver(Core& core, const InboundPacket& packet, const FlowSlots& flow, PortId& receiver,
+                                 bool& needs_probe);
   // For kOwnerQuery and kOwnerAnswer. Returns false if `body` is malformed.
   bool HandleMessage(Core& core, Endpoint peer, MessageType type, packet::Reader body);
   void EraseExpired(Instant now);

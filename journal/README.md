@@ -148,5 +148,6 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Suspicions about queries, deletions and counters](leads-inspection.md)
 - [Suspected faults in the sharing of a switch](leads-isolation.md)
 - [Suspicions about the relays](leads-relays.md)
+- [Suspicions about the path of an edit](leads-edit-path.md)
 - [Leads about restarts](leads-restarts.md)
 - [Leads in the switch's core](leads-switch-core.md)

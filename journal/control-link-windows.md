@@ -46,4 +46,5 @@ others of up to 256 KiB return in updates as acknowledgements make room, since a
 - A tenant cannot lag across a change of its own ports on the host or of its shared groups, so such an update still [fences the host](../docs/known-issues.md#slow-links-and-disks) on a slow link.
 - The first update after a move to another relay carries a pending tenant's uncommitted edits whatever their size.
 - At round trips near 1 s the window grows by about a fifth in each, so a tenant's own edit of over about 24 KiB can fence that tenant for some seconds.
+- Below 1 Mbit/s the excess delay counts as the link's own round trip, so the window settles at 20 kB. Telling the two apart needs a probe, and 50 kbit/s also needs fragments of 2 KiB and a smaller first window on every link. Not tried.
 - Hosts that share a link without a leaf have a window each, of at least 8 KiB.

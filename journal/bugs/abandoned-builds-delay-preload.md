@@ -7,4 +7,5 @@
 **Cause.** A switch queues a build for each preload that has arrived, and one more task when it is abandoned, and cancels none. The profile makes each take seconds while a group is partial.
 A dozen preloads of shared groups were abandoned by edits and failovers, no build was reported after 3.6 s, and the tenant's preload waited for them. Release 0.4.0 has the same queue. It was not shown on real processes.
 
-**Open.** No fix was tried. The likely one is to keep at most one build outstanding, and to start only the newest when it ends. There is no test, because no seed is stable.
+**Open.** Keeping at most one build outstanding, and starting only the newest when it ends, was tried and undone: four tests of failovers during a build expect the next build to start although the first has not ended.
+Skipping an abandoned build inside its task would leave those calls as they are. There is no test, because no seed is stable.

@@ -1,6 +1,6 @@
-# A restore sends each host its whole policy in one update, which stalls all tenants of a host with a slow link (open)
+# A restore sends each host its whole policy in one update, which stalls all tenants of a host with a slow link
 
-**Found by** an independent tester (a model). Promise codes and line numbers are the tester's. No fix has been tried. The test is `operator-restore-fences-slow-host` in tests/open_bugs.
+**Found by** an independent tester (a model). Promise codes and line numbers are the tester's. **Fixed for the tenants that a restore leaves unchanged, and open for the others.**
 
 **Class** B (allowed traffic stalls). **Needs** a restore, and a host whose link needs over 2 s for its tenants' snapshots. Hosts that share a link without a leaf all need theirs at once.
 
@@ -14,12 +14,14 @@
 
 **Cause** After a new generation src/control/relay/switch_stream.cc:256-277 finds no deltas for any scope, so it appends every snapshot, also of unchanged tenants, to one update. No tenant can lag or be preloaded across the generation.
 
-**Fix** Skip a scope whose snapshot has the digest of the one that the switch holds, and let a large tenant that did change lag.
+**Fix.** A relay that loads a new generation keeps the previous policy, and `GenerationComparer` compares the exports of the scopes of 128 items or more, in slices. An equal scope keeps its last change from the previous generation,
+so a switch that had that epoch lacks nothing of it. The relay keeps the previous fingerprints, to verify a switch that subscribes later.
 
-**Design, not built.** Skipping an equal scope is unsafe by itself. The switch would keep that tenant's `last_change` from the old generation, and so trust a stamp from an abandoned edit that its relay never had.
+Skipping alone is unsafe: the switch would keep the tenant's `last_change`, and so trust a stamp of an abandoned edit. So a new generation is now an unbounded change of every scope, and relays skip only if both generations have cluster version 5.
 
-1. A switch must record an unbounded change of every scope when the generation changes, as it does for a moved host. Relays may rely on that from cluster version 5.
-2. `Replica::Load` must keep the old history's fingerprints and last changes, to verify what a switch holds.
-3. The scopes must be compared in slices, or by the restore. Comparing them inside `Load` would lengthen a stall that all relays have at once.
+**Cost.** Updates to the new generation wait for two exports of the scopes whose item counts are equal, instead of one export, a transfer and a build for each switch. It was not timed at a fleet's size.
 
-A large tenant that the restore does change would still fence the host.
+**What remains.** A large scope that the restore changes still goes into the update, as does everything from a relay that did not have the previous generation. A lag across generations was not tried:
+the tenant's ports would run at an epoch of the old generation beside placements of the new one, and the simulator has no restores to check that.
+
+**Test.** `RestoreTest`, `StoreTest.NewGenerationInvalidatesTheScopesThatItKeeps` and `test_a_restore_puts_no_large_tenant_into_an_update`, whose case `changed` is expected to fail. The tester's script passes.

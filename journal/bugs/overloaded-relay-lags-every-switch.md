@@ -33,6 +33,15 @@ Single runs of 14 s with 1,300 edits/s, on five cores of a machine with a load a
 
 The 80 were on a relay that could not even apply the log, which led to the rule for a relay without a lease. Acknowledgements of edits still wait, for up to 4.5 s here: a relay's work for each record is not reduced.
 
+`bench/region.py --hosts 2000 --relays 3 --threads 3 --seconds 7 --large-tenant-ports 32000 steady starved-burst`, in alternating runs beside the commit before. Its pauses starve the relays unevenly, so the old version collapsed in only one of them.
+
+| | Before | After |
+| --- | --- | --- |
+| hosts fenced in the burst (the longest time) | 1,218 (14.6 s), 1 (0.1 s) | 1 (0.4 s), 120 (1.1 s) |
+| hosts fenced 9 s after it | 525, 0 | 0, 0 |
+| without starvation: a wide edit's last host, p50 in ms | 15.3, 11.1, 12.0 | 14.6, 11.1, 9.5 |
+| and the relays' cores | 0.49, 0.38, 0.38 | 0.42, 0.38, 0.38 |
+
 **Wrong guesses.**
 
 - That one prompt acknowledgement shows a fast link. Between two fragments a link of 1 Mbit/s has those too, and `RandomLinkTest` fenced a neighbour. Hence the busy relay, and 0.4 s without a late one.
@@ -44,4 +53,3 @@ For 1.8 s after two late turns, a relay's leaves do not hedge at it, and need 0.
 **What remains.** Switches without a leaf get no allowance, and neither do leaves with round trips of over 100 ms beyond the relay's own delay. The real run's saturated hosts were not part of this experiment.
 
 **Test.** `SlowRelayTest`. `BurstOnEveryHostFencesNoTenant` and `LeafStaysWithItsUpstreamWhileAllRelaysHaveLongTurns` fail without the fix; the other two guard its limits.
-`bench/region.py --hosts 2000 --relays 3 starved-burst` is the experiment.

@@ -5,6 +5,5 @@ from open_bug_runner import make_test
 test_open_bug = make_test(
     deterministic_names=[],
     timing_dependent_names=[
-        "operator-restore-fences-slow-host",
     ],
 )

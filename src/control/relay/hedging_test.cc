@@ -1,5 +1,6 @@
 // A leaf that takes urgent edits from two relays.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -33,6 +34,17 @@ TEST_F(HedgingTest, PausedUpstreamDelaysNoEdit) {
     RunFor(8ms);  // A scope fans out at most 100 times a second.
   }
   EXPECT_NE(leaves["leaf-0"]->GetUpstreamName(), upstream);
+}
+
+// Expected to fail: journal/leads-edit-path.md.
+TEST_F(HedgingTest, KnownIssuePausedUpstreamDelaysNoEditDuringAPreload) {
+  switches[1]->is_preload_slow = true;
+  Append({AddAddresses(kTenant + 1, 0, 10'000), PutPort(kTenant + 1, 2100, 1)});
+  ASSERT_TRUE(RunUntil(1s, [&] { return switches[1]->finish_preload != nullptr; }));
+  network.GetNode(upstream).is_paused = true;
+  const Epoch epoch = Append({PutRule(kTenant, 3000, 1)});
+  const bool is_applied = RunUntil(8ms, [&] { return switches[1]->position.epoch == epoch; });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_applied), "is_applied");
 }
 
 TEST_F(HedgingTest, SwitchGetsEachEditOnce) {

@@ -124,6 +124,50 @@ TEST_P(LaggingTenantTest, RestartedSwitchKeepsTheLagUntilItHasTheEdit) {
   EXPECT_TRUE(WaitForConvergence(5s));
 }
 
+class LaggingTenantRestartTest : public LaggingTenantTest {
+ protected:
+  LaggingTenantRestartTest() { log_limits.record_count = 2; }
+};
+
+INSTANTIATE_TEST_SUITE_P(LeafCounts, LaggingTenantRestartTest, ::testing::Values(0, 1));
+
+TEST_P(LaggingTenantRestartTest, LagContinuesOnRelaysThatHaveLoadedASnapshot) {
+  Append({AddAddresses(kTenant, 1'000'000, kLargeAddressCount)});
+  ASSERT_TRUE(WaitForConvergence(1s));
+  RunFor(2s);
+  StartLag();
+  StopController();
+  for (const proto::Relay& relay : configured_relays) {
+    StartRelay(relay.name());
+    ASSERT_TRUE(RunUntil(1s, [&] { return relays[relay.name()]->head() == replicator().head(); }));
+  }
+  StartController();
+  const Epoch epoch = Append({PutRule(kNeighbour, kRule + 1, 1)});
+  ASSERT_TRUE(RunUntil(1500ms, [&] { return switches[1]->store.applied_epoch() == epoch; }));
+  EXPECT_NE(GetMaxEpoch(1), policy::kNoMaxEpoch);
+  ExpectExactTenant(1, kTenant);
+  EXPECT_TRUE(WaitForConvergence(10s));
+}
+
+TEST_P(LaggingTenantRestartTest, SnapshotKeepsTheChangesThatEndALag) {
+  for (const proto::ScopeDelta& delta : {PutPort(kTenant, kPort + 4, 1), PutRule(kTenant, kRule, 1)}) {
+    Append({AddAddresses(kTenant, 1'000'000 * etcd_log.size(), kLargeAddressCount)});
+    ASSERT_TRUE(WaitForConvergence(1s));
+    network.GetNode("switch-1").SetEndpoint(nullptr);
+    Append({delta, AddAddresses(kTenant, 1'000'000 * etcd_log.size(), kLargeAddressCount / 2)});
+    RunFor(100ms);
+    for (const proto::Relay& relay : configured_relays) {
+      network.Cut(relay.name(), "controller");
+      StartRelay(relay.name());
+      ASSERT_TRUE(RunUntil(1s, [&] { return relays[relay.name()]->head() == replicator().head(); }));
+    }
+    network.Heal();
+    StartSwitch(1, true);
+    ASSERT_TRUE(RunUntil(3s, [&] { return switches[1]->position == replicator().head(); }));
+    EXPECT_TRUE(HasExpectedPolicy(1));
+  }
+}
+
 class LaggingTenantUpgradeTest : public LaggingTenantTest {
  protected:
   LaggingTenantUpgradeTest() { cluster_version = policy::kPreviousClusterVersion; }

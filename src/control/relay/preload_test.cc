@@ -1,5 +1,6 @@
 // Large tenants that switches load beside their updates.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -77,6 +78,17 @@ TEST_F(PreloadTest, ScopeThatWasDeletedAndCreatedAgainIsPreloaded) {
   Append({PutPort(kLargeTenant, kPort, 1)});
   EXPECT_TRUE(RunUntil(100ms, [&] { return HasExpectedPolicy(1); }));
   EXPECT_EQ(network.GetNode("switch-1").opened_link_count, link_count);
+}
+
+// Expected to fail: journal/leads-edit-path.md.
+TEST_F(PreloadTest, KnownIssueWipedSwitchGetsASmallTenantBeforeALargeOne) {
+  Append({PutPort(kLargeTenant, kPort, 1)});
+  ASSERT_TRUE(WaitForConvergence(1s));
+  network.GetNode("switch-1").is_behind_bottleneck = true;
+  network.bottleneck_time_per_byte = 8us;
+  const FakeSwitch& wiped = StartSwitch(1);
+  const bool has_neighbour = RunUntil(2s, [&] { return wiped.store.HasScope(ScopeId{kNeighbour}); });
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_neighbour), "has_neighbour");
 }
 
 TEST(PreloadBuildTest, RemovalDiscardsTheEarlierDeltas) {

@@ -105,7 +105,7 @@ Instant Relay::Poll(Instant now) {
                                  gap_filler_.Poll(now), switches_.SendUpdates(now)});
   // One slice of each kind, so that none can starve another.
   const std::array has_worked = {switches_.fan_out().ContinueSnapshots(now), switches_.fan_out().ContinuePreloads(now),
-                                 log_server_.ContinueSnapshot(), StageNextPart()};
+                                 log_server_.ContinueSnapshot(), StageNextPart(), ContinueComparison(now)};
   const Instant next_fragment = sender_.Poll(now);
   transport_.Flush();
   next_poll_ = std::min(next_fragment, std::ranges::any_of(has_worked, std::identity()) ? now : next);
@@ -314,6 +314,13 @@ bool Relay::StageNextPart() {
   if (unstaged_parts_.empty()) return false;
   replica_.StagePart(unstaged_parts_.front());
   unstaged_parts_.pop_front();
+  return true;
+}
+
+bool Relay::ContinueComparison(Instant now) {
+  if (!replica_.IsComparingGenerations()) return false;
+  replica_.ContinueComparison();
+  if (!replica_.IsComparingGenerations()) switches_.ReindexHosts(now);
   return true;
 }
 

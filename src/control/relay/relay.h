@@ -73,6 +73,7 @@ class Relay final : public replication::LinkEndpoint {
   void HandleLogAnswer(Instant now, replication::LinkId link, proto::ControlMessage& message);
   // Returns false if there was none.
   bool StageNextPart();
+  bool ContinueComparison(Instant now);
   void AppendRecords(Instant now, google::protobuf::RepeatedPtrField<std::string>& records,
                      const proto::RecordParts& parts = {});
   void UpdatePeers();

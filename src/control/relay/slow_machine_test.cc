@@ -1,5 +1,6 @@
 // Switches and a leaf whose links to every relay are slow. The jitter stands for losses that datagrams repair.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include "tests/fixtures/relay/virtual_cluster.h"
 
@@ -66,6 +67,15 @@ TEST_P(SlowMachineTest, DeadRelayIsStillLeft) {
   network.GetNode(leaves.empty() ? ListServingRelays().front() : ListServingRelays().back()).is_paused = true;
   RunWithEdits(8s, [] { return true; });
   RunWithEdits(3s, [&] { return CanAllAdmit(); });
+}
+
+// Expected to fail: journal/leads-edit-path.md.
+TEST_P(SlowMachineTest, KnownIssueSwitchesLeaveADeafLeafInTime) {
+  if (leaves.empty() || std::get<1>(GetParam()) != 550) return;
+  SlowDownMachine();
+  RunFor(5s);
+  for (const proto::Relay& relay : configured_relays) network.CutOneWay(relay.name(), "leaf-0");
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(RunWithoutLapse(3s)), "RunWithoutLapse");
 }
 
 TEST_P(SlowMachineTest, RestartedSwitchGetsALease) {

@@ -29,6 +29,8 @@ SwitchStream::SwitchStream(const proto::Subscription& subscription, OverlapCache
 }
 
 bool SwitchStream::CanSend(const replication::Replica& replica) const {
+  if (replica.IsComparingGenerations() && GetGeneration(sent_epoch_) < GetGeneration(replica.head().epoch))
+    return false;
   if (has_started_) return !awaited_epoch_;
   return !replica.LacksPosition(start_position_) || !ListTenantsBehind(replica).empty() ||
          (pending_deltas_.scopes_size() > 0 &&

@@ -23,7 +23,7 @@ class SwitchStream {
   SwitchStream(const proto::Subscription& subscription, OverlapCache& overlaps);
 
   // False while the switch is diverged from `replica`, or ahead of it with nothing to load, or has yet to report a
-  // window's worth of updates.
+  // window's worth of updates, or until it is known which of its scopes a restore has changed.
   bool CanSend(const replication::Replica& replica) const;
   // Returns a serialized ControlMessage, empty if there is nothing to say, and counts it as sent. If snapshots must be
   // cached first, returns nothing and lists them in `missing_scopes`. `sends_watermark` sends even a bare watermark.

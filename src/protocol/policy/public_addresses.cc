@@ -54,9 +54,13 @@ const PublicAddresses::Entry* PublicAddresses::FindFloor(const IpAddress& addres
 
 const PublicAddresses::Entry* PublicAddresses::Find(const IpAddress& address, uint16_t l4_port) const {
   const Entry* const entry = FindFloor(address, l4_port);
-  return entry != nullptr && (entry->l4_port_count == 0 || l4_port - entry->first_l4_port < entry->l4_port_count)
-             ? entry
-             : nullptr;
+  if (entry == nullptr) return nullptr;
+  // Blocks are aligned, so the order decides between two of them, but not between a block and the whole address.
+  const bool is_block = entry->l4_port_count != 0;
+  const Entry* const other = FindFloor(address, is_block ? 0 : UINT16_MAX);
+  if (other != nullptr && other->assignment > entry->assignment && is_block == (other->l4_port_count == 0))
+    return is_block ? other : nullptr;
+  return !is_block || l4_port - entry->first_l4_port < entry->l4_port_count ? entry : nullptr;
 }
 
 bool PublicAddresses::Contains(const IpAddress& address) const { return FindFloor(address, UINT16_MAX) != nullptr; }

@@ -103,6 +103,22 @@ TEST_F(PublicAddressesTest, PrefersTheNewerAssignmentAndKeepsSnapshots) {
   EXPECT_EQ(snapshot.public_addresses().Find(GetAddress(1), 80)->tenant, kOtherTenant);
 }
 
+TEST_F(PublicAddressesTest, PrefersTheNewerOfABlockAndAWholeAddress) {
+  const auto put_block = [&](TenantId tenant, uint64_t number, uint32_t address_index) {
+    proto::Assignment& block = PutAssignment(tenant, number, address_index);
+    block.set_first_l4_port(1024);
+    block.set_l4_port_count(1024);
+  };
+  put_block(kOtherTenant, 100, 1);
+  PutAssignment(kOtherTenant, 101, 2);
+  Commit();
+  PutAssignment(kTenant, 102, 1);
+  put_block(kTenant, 103, 2);
+  Commit();
+  EXPECT_THAT((std::array{FindNumber(1, 80), FindNumber(1, 1024), FindNumber(1, 5000)}), ElementsAre(102, 102, 102));
+  EXPECT_THAT((std::array{FindNumber(2, 0), FindNumber(2, 1024), FindNumber(2, 5000)}), ElementsAre(0, 103, 0));
+}
+
 TEST_F(PublicAddressesTest, GatewaysHoldTheTenantsThatHaveAnAssignment) {
   PutHost(1, /*is_gateway=*/false);
   PutHost(2, /*is_gateway=*/true);

@@ -13,8 +13,9 @@ class Store::Committer {
     for (auto& [id, scope] : update.scopes) SwapVersions(id, scope);
     // Apart from the above, because linking changes other scopes, whose next versions must be in place by then.
     LinkScopes(update);
-    if (has_moved_host) {
-      // No verdict differs, but connection entries cache their peer's tunnel address until they are revalidated.
+    if (has_moved_host || (update.cluster && GetGeneration(epoch_) != GetGeneration(store_.applied_epoch_))) {
+      // No verdict differs, but connection entries cache their peer's tunnel address until they are revalidated. And a
+      // scope that a restore leaves as it is may differ from what a stamp of an abandoned epoch stands for.
       for (const auto& [id, scope] : state_.scopes) RecordChange(*scope, EditReach::MakeUnbounded());
     }
     CommitPorts(update);

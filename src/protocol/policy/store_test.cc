@@ -92,6 +92,14 @@ TEST_F(StoreTest, EachSnapshotKeepsTheVerdictOfItsEpoch) {
   }
 }
 
+TEST_F(StoreTest, NewGenerationInvalidatesTheScopesThatItKeeps) {
+  Deltas deltas;
+  *deltas.Add() = store_.ExportScope(ScopeId::kCluster);
+  store_.Apply(Epoch{1} << kGenerationShift, deltas);
+  EXPECT_TRUE(IsInvalidated());
+  EXPECT_TRUE(IsInvalidated(kOtherTenant));
+}
+
 TEST_F(StoreTest, SharedGroupEditInvalidatesOnlyItsReferrers) {
   Apply(kSharedGroup, {UpdateGroup(kSharedGroup, {}, {"10.0.0.0/24"})});
   EXPECT_TRUE(IsInvalidated());

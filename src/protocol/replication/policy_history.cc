@@ -46,7 +46,7 @@ auto FindFirstDeltaAfter(const std::deque<PolicyHistory::Delta>& deltas, Epoch e
 }  // namespace
 
 PolicyHistory::PolicyHistory(Epoch epoch, const policy::Deltas& snapshots)
-    : loaded_epoch_(epoch), first_epoch_(epoch), forgotten_epoch_(epoch) {
+    : loaded_epoch_(epoch), first_epoch_(epoch), lag_base_epoch_(epoch), forgotten_epoch_(epoch) {
   store_.Apply(epoch, snapshots);
   for (const ScopeId scope : store_.ListScopes()) SetLastChange(scope, epoch);
 }
@@ -143,6 +143,17 @@ size_t PolicyHistory::GetMaxOldDeltaSize(ScopeId scope) const {
 void PolicyHistory::ExportHistory(proto::SnapshotHistory& history) const {
   history.set_base_epoch(first_epoch_);
   const Epoch min_epoch = store_.applied_epoch() - std::min(store_.applied_epoch(), kExportedEpochCount);
+  history.set_lag_base_epoch(std::max({min_epoch, lag_base_epoch_, first_epoch_}));
+  std::map<std::pair<HostNumber, TenantId>, Epoch> port_changes;  // For a reproducible order.
+  for (const auto& [key, epoch] : last_port_changes_) {
+    if (epoch > history.lag_base_epoch()) port_changes[key] = epoch;
+  }
+  for (const auto& [key, epoch] : port_changes) {
+    proto::SnapshotHistory::PortChange& change = *history.add_port_changes();
+    change.set_host(ToNumber(key.first));
+    change.set_tenant(ToNumber(key.second));
+    change.set_epoch(epoch);
+  }
   for (const ScopeId scope : store_.ListScopes()) {
     if (!HasChangedAfter(scope, first_epoch_)) continue;
     const ScopeHistory& own = histories_.at(scope);
@@ -152,6 +163,7 @@ void PolicyHistory::ExportHistory(proto::SnapshotHistory& history) const {
     });
     proto::SnapshotHistory::Scope& exported = *history.add_scopes();
     exported.set_scope(ToNumber(scope));
+    exported.set_last_reference_epoch(own.last_reference_epoch);
     exported.set_complete_after(delta == own.deltas.begin() ? own.complete_after : std::prev(delta)->epoch);
     for (; delta != own.deltas.end(); ++delta) {
       exported.add_epochs(delta->epoch);
@@ -163,17 +175,26 @@ void PolicyHistory::ExportHistory(proto::SnapshotHistory& history) const {
 void PolicyHistory::ImportHistory(const proto::SnapshotHistory& history) {
   first_epoch_ = std::min(history.base_epoch(), loaded_epoch_);
   std::fill(last_changes_.begin() + 1, last_changes_.end(), first_epoch_);
+  if (history.has_lag_base_epoch()) lag_base_epoch_ = std::min(history.lag_base_epoch(), loaded_epoch_);
+  for (const proto::SnapshotHistory::PortChange& change : history.port_changes())
+    last_port_changes_[{HostNumber{change.host()}, TenantId{change.tenant()}}] = change.epoch();
   for (const proto::SnapshotHistory::Scope& imported : history.scopes()) {
     const ScopeId scope{imported.scope()};
     if (imported.epochs_size() != imported.deltas_size() || !std::ranges::is_sorted(imported.epochs())) {
       throw policy::InvalidDelta("the history's epochs are not ascending, or not one for each delta");
     }
     GetHistory(scope).complete_after = imported.complete_after();
+    GetHistory(scope).last_reference_epoch = imported.last_reference_epoch();
     SetLastChange(scope, imported.complete_after());
     for (int index = 0; index < imported.deltas_size(); ++index) {
       AddDelta(imported.epochs(index), scope, absl::Cord(imported.deltas(index)));
     }
   }
+}
+
+void PolicyHistory::SetUnchangedSince(ScopeId scope, Epoch epoch) {
+  GetHistory(scope).complete_after = epoch;
+  SetLastChange(scope, epoch);
 }
 
 std::vector<HostNumber> PolicyHistory::ListAffectedHosts(Epoch epoch) const {
@@ -350,12 +371,12 @@ Epoch PolicyHistory::GetLastRemovalEpoch(HostNumber host) const {
 
 Epoch PolicyHistory::GetLastPortChangeEpoch(const policy::Subscription& subscription) const {
   const auto found = last_port_changes_.find({subscription.host, subscription.scope});
-  return found == last_port_changes_.end() ? loaded_epoch_ : found->second;
+  return found == last_port_changes_.end() ? lag_base_epoch_ : found->second;
 }
 
 Epoch PolicyHistory::GetLastReferenceEpoch(TenantId tenant) const {
   const auto found = histories_.find(tenant);
-  return found == histories_.end() ? loaded_epoch_ : std::max(loaded_epoch_, found->second.last_reference_epoch);
+  return found == histories_.end() ? lag_base_epoch_ : std::max(lag_base_epoch_, found->second.last_reference_epoch);
 }
 
 PolicyHistory::ScopeIndex PolicyHistory::FindScopeIndex(ScopeId scope) const {

@@ -54,6 +54,8 @@ class PolicyHistory {
   void ExportHistory(proto::SnapshotHistory& history) const;
   // Call right after the constructor. Throws policy::InvalidDelta.
   void ImportHistory(const proto::SnapshotHistory& history);
+  // `scope`, unchanged since this object was constructed, also had its content from `epoch` of the previous generation.
+  void SetUnchangedSince(ScopeId scope, Epoch epoch);
 
   const policy::Store& store() const { return store_; }
   // Every later delta is in the log.
@@ -76,6 +78,7 @@ class PolicyHistory {
   Epoch GetLastPortChangeEpoch(const policy::Subscription& subscription) const;
   // No later epoch has changed which shared groups the rules of `tenant` name.
   Epoch GetLastReferenceEpoch(TenantId tenant) const;
+  Epoch GetLastChange(ScopeId scope) const;
   bool HasChangedAfter(ScopeId scope, Epoch epoch) const { return GetLastChange(scope) > epoch; }
   // Most of a switch's scopes are unchanged at each update. These two say so from the processor's cache.
   ScopeIndex FindScopeIndex(ScopeId scope) const;
@@ -129,7 +132,6 @@ class PolicyHistory {
 
   const Entry* FindEntry(Epoch epoch) const;
   std::vector<HostNumber> ListHostsOfScope(ScopeId scope) const;
-  Epoch GetLastChange(ScopeId scope) const;
   void SetLastChange(ScopeId scope, Epoch epoch);
   // In bytes: about the size of the scope's snapshot.
   size_t GetMaxOldDeltaSize(ScopeId scope) const;
@@ -140,6 +142,7 @@ class PolicyHistory {
   policy::Store store_{policy::Store::Role::kDistribute};
   Epoch loaded_epoch_;
   Epoch first_epoch_;      // Every later change of an existing scope is known. At most `loaded_epoch_`.
+  Epoch lag_base_epoch_;   // The same for changes of ports and of shared group references.
   Epoch forgotten_epoch_;  // The deltas of a scope that was deleted up to this epoch may be forgotten.
   std::shared_ptr<const void> identity_ = std::make_shared<bool>();
   std::deque<Entry> entries_;

@@ -33,6 +33,8 @@ constexpr Duration kLongRoundTrip = 1300ms;
 constexpr int kMinLongRoundTripCount = 4;
 constexpr size_t kMaxSendTimeCount = 256;
 constexpr Duration kEarlyCopyPeriod = 2s;
+// After losses, TCP's retransmission timeout can keep it behind the datagrams for a minute.
+constexpr int kMinTcpStallCount = 8;
 
 }  // namespace
 
@@ -90,6 +92,7 @@ std::vector<RedundantStream::Datagram> RedundantStream::TakeDatagrams(Instant no
       send_times_.clear();
       long_round_trip_count_ = 0;
       has_long_queue_ = false;
+      tcp_stall_count_ = 0;
     }
     was_peer_silent_ |= !IsPeerAnswering(now);
     if (IsPeerAnswering(now)) AddCopies(now, datagrams);
@@ -116,6 +119,7 @@ RedundantStream::Datagram& RedundantStream::AddDatagram(std::vector<Datagram>& d
   datagram.content.set_received_offset(delivered_offset_ + contiguous_size_);
   datagram.content.set_highest_sequence_number(own_feedback_.highest_sequence_number);
   datagram.content.set_received_datagram_count(own_feedback_.received_count);
+  if (tcp_offset_ < delivered_offset_) datagram.content.set_tcp_offset(tcp_offset_);
   return datagram;
 }
 
@@ -146,7 +150,8 @@ std::vector<RedundantStream::Piece*> RedundantStream::ListDuePieces(Instant now,
   std::vector<Piece*> pieces;
   for (Piece& piece : pieces_) {
     // No later message could be delivered before a large one.
-    if (piece.is_of_large_message && (IsLossless() || !has_lost_datagram_)) break;
+    if (piece.is_of_large_message && (IsLossless() || !has_lost_datagram_) && tcp_stall_count_ < kMinTcpStallCount)
+      break;
     if (max_byte_count <= 0 || !IsOverdue(now, piece) || piece.offset >= pieces_.front().offset + kWindowBytes) break;
     if (piece.copy_count >= (IsLossless() ? kLosslessCopyCount : kCopyCount)) {
       if (piece.last_sequence_number > feedback_.highest_sequence_number) continue;
@@ -206,6 +211,9 @@ void RedundantStream::HandleDatagram(const Datagram& datagram) {
   owes_answer_ |= content.needs_answer();
   unanswered_since_.reset();
   AcknowledgeBytes(content.received_offset());
+  const auto tcp_offset = content.has_tcp_offset() ? std::optional(content.tcp_offset()) : std::nullopt;
+  const bool is_stalled = std::exchange(peer_tcp_offset_, tcp_offset) == tcp_offset && tcp_offset;
+  tcp_stall_count_ = is_stalled ? std::min(tcp_stall_count_ + 1, kMinTcpStallCount) : 0;
   HandleFeedback({content.highest_sequence_number(), content.received_datagram_count()});
   StoreBytes(content.offset(), content.data());
 }

@@ -6,7 +6,7 @@
 // each message once and in order, so the protocols above it do not change. See journal/slow-machines.md.
 //
 // A narrow link delays acknowledgements too, and copies would only lengthen its queue. So large messages are repeated
-// only while datagrams are being lost, and the rate falls if more than a third are.
+// only while datagrams are being lost or TCP is stalled, and the rate falls if more than a third are lost.
 //
 // A queue that many links share delays all their bytes, and may count packets. So an end sends at most one datagram
 // that is not full in 50 ms, fewer under such loss or at a round trip that no lease survives, and without loss one for
@@ -99,8 +99,10 @@ class RedundantStream {
   Feedback feedback_;
   Feedback rate_change_feedback_;
   bool has_lost_datagram_ = false;
-  bool was_peer_silent_ = false;  // Since `rate_change_feedback_`.
-  uint64_t lossless_count_ = 0;   // Datagrams that have arrived since one was lost, or since a pause in them.
+  std::optional<uint64_t> peer_tcp_offset_;  // As in proto::LinkDatagram.
+  int tcp_stall_count_ = 0;                  // Consecutive datagrams that have reported that value.
+  bool was_peer_silent_ = false;             // Since `rate_change_feedback_`.
+  uint64_t lossless_count_ = 0;  // Datagrams that have arrived since one was lost, or since a pause in them.
   int rate_halving_count_ = 0;
   ptrdiff_t byte_budget_ = 0;
 

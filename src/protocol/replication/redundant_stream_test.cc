@@ -114,6 +114,26 @@ TEST_F(RedundantStreamTest, LargeMessageIsRepeatedOnALossyLink) {
   EXPECT_LE(max_latency_, delay_ + 500ms);
 }
 
+// TCP's retransmission timeout has grown during the losses, and it has delivered nothing since.
+TEST_F(RedundantStreamTest, LargeMessageIsRepeatedWhileTcpIsStalled) {
+  RunFor(5s, 100);
+  loss_share_ = 0;
+  RunFor(10s, 100);
+  SendMessage(8192);
+  RunFor(2s, 100);
+  RunFor(2s);
+  EXPECT_TRUE(received_ == sent_);
+
+  DeliverByTcp(sent_.size());
+  SendMessage(8192);
+  DeliverByTcp(1);
+  RunFor(2s);
+  const size_t byte_count = data_byte_count_;
+  SendMessage(8192);
+  RunFor(2s);
+  EXPECT_EQ(data_byte_count_, byte_count);
+}
+
 TEST_F(RedundantStreamTest, EachMessageArrivesOnceAndInOrderByEitherPath) {
   max_jitter_ = 400ms;
   for (int round = 0; round < 1000; ++round) {

@@ -45,6 +45,13 @@ void Replica::Load(Position position, const policy::Deltas& snapshots, const pro
   const bool uses_history = HasFingerprint(history.fingerprints(), position.epoch, position) &&
                             (head().epoch == 0 || HasFingerprint(history.fingerprints(), position.epoch, head()));
   if (uses_history) loaded.ImportHistory(history);
+  comparer_.reset();
+  compared_fingerprints_.clear();
+  // A switch of release 0.4.0 would not revalidate the connections of a tenant that it keeps.
+  if (limits_.keeps_old_deltas && GetGeneration(position.epoch) > GetGeneration(head().epoch) &&
+      std::min(store().GetClusterVersion(), loaded.store().GetClusterVersion()) >= policy::kClusterVersion) {
+    StartComparison(position.epoch);
+  }
   GetPolicy() = std::move(loaded);
   old_fingerprints_.clear();
   if (uses_history) old_fingerprints_.assign(history.fingerprints().begin(), history.fingerprints().end() - 1);
@@ -53,6 +60,18 @@ void Replica::Load(Position position, const policy::Deltas& snapshots, const pro
   log_.clear();
   log_byte_count_ = 0;
   UpdateRelays();
+}
+
+void Replica::StartComparison(Epoch loaded_epoch) {
+  compared_epoch_ = head().epoch;
+  compared_fingerprints_ = std::move(old_fingerprints_);
+  compared_fingerprints_.push_back(GetFingerprint(base_.hash));
+  for (const Entry& entry : log_) compared_fingerprints_.push_back(GetFingerprint(entry.position.hash));
+  comparer_.emplace(std::move(GetPolicy()), loaded_epoch);
+}
+
+void Replica::ContinueComparison() {
+  if (!comparer_->CompareNextSlice(GetPolicy())) comparer_.reset();
 }
 
 policy::CommitResult Replica::Append(const SealedRecord& record) {
@@ -141,7 +160,8 @@ bool Replica::LacksPosition(const Position& position) const {
 
 bool Replica::IncludesPosition(const Position& position) const {
   if (position.epoch >= base_.epoch) return Compare(position) == Comparison::kMatches;
-  return HasFingerprint(old_fingerprints_, base_.epoch - 1, position);
+  return HasFingerprint(old_fingerprints_, base_.epoch - 1, position) ||
+         HasFingerprint(compared_fingerprints_, compared_epoch_, position);
 }
 
 void Replica::ExportHistory(proto::SnapshotHistory& history) const {

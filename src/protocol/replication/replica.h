@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "proto/control.pb.h"
+#include "protocol/replication/generation_comparer.h"
 #include "protocol/replication/policy_history.h"
 #include "protocol/replication/record.h"
 #include "protocol/replication/worker.h"
@@ -39,6 +40,9 @@ class Replica {
   void AppendBatch(std::vector<SealedRecord> records);
   // Does the work for a part of a future record. Call it for each part of a prefix in order, or for none.
   void StagePart(const PartReference& part);
+  // With LogLimits::keeps_old_deltas, a Load that raises the generation starts a GenerationComparer.
+  bool IsComparingGenerations() const { return comparer_.has_value(); }
+  void ContinueComparison();
 
   const Position& head() const { return log_.empty() ? base_ : log_.back().position; }
   // The reference must not be used after the next AppendBatch.
@@ -77,6 +81,7 @@ class Replica {
   policy::CommitResult ApplyDeltas(const SealedRecord& record);
   void AddEntry(const SealedRecord& record, std::string bytes);
   void UpdateRelays();
+  void StartComparison(Epoch loaded_epoch);
 
   std::vector<proto::Relay> configured_relays_;
   LogLimits limits_;
@@ -88,6 +93,9 @@ class Replica {
   std::deque<uint64_t> old_fingerprints_;  // Of the epochs before `base_`.
   std::deque<Entry> log_;
   size_t log_byte_count_ = 0;
+  std::optional<GenerationComparer> comparer_;
+  std::deque<uint64_t> compared_fingerprints_;  // Of the previous generation's epochs, up to `compared_epoch_`.
+  Epoch compared_epoch_ = 0;
 };
 
 }  // namespace epochwall::replication

@@ -3,12 +3,13 @@
 import subprocess
 import time
 from collections.abc import Callable
+from pathlib import Path
 
 import pytest
 
 from support.cluster import Cluster
 from support.connection import Connection, open_replicated_connection
-from support.known_issues import check_promise, intermittent_known_issue
+from support.known_issues import check_promise, intermittent_known_issue, known_issue
 from support.network import PrivateNetwork
 from support.preload import build_addresses, is_loaded_from_lagging_relays, limit_control_link
 from support.vm import Tenant
@@ -98,6 +99,39 @@ def test_a_shared_group_denies_a_connection_before_all_of_it_has_arrived(
             cluster.restart_nodes("switch-0")
         assert allowed.try_send(from_client=True, timeout=3)
         assert not denied.try_send(from_client=True, timeout=0.5)
+
+
+@pytest.mark.parametrize("changes_large_tenant", [
+    pytest.param(False, id="unchanged"), pytest.param(True, id="changed", marks=known_issue)])
+def test_a_restore_puts_no_large_tenant_into_an_update(
+        start_cluster: Callable[..., Cluster], tmp_path: Path, changes_large_tenant: bool) -> None:
+    """All tenants of a host wait for an update, which takes 11 s for this tenant at 1 Mbit/s."""
+    cluster = start_cluster(2)
+    tenant, neighbour = Tenant(cluster), Tenant(cluster)
+    tenant.api.create_resource("address_group", addresses=build_addresses(200_000))
+    group_id, neighbour_group_id = tenant.create_security_group(), neighbour.create_open_security_group()
+    open_group_id = tenant.create_open_security_group()
+    allowed = Connection(tenant.create_vm(0, [open_group_id]), tenant.create_vm(0, [open_group_id])).open()
+    closed_group_id = neighbour.create_security_group()
+    client, server = (neighbour.create_vm(0, [each]) for each in (neighbour_group_id, closed_group_id))
+    cluster.run_command("backup", tmp_path / "backup")
+    neighbour.create_rule(closed_group_id)
+    denied = Connection(client, server).open()
+    if changes_large_tenant:
+        tenant.create_rule(group_id)
+
+    def count_update_bytes() -> float:
+        return sum(cluster.fetch_metrics(name)["epochwall_relay_update_bytes_total"]
+                   for name in cluster.get_node_names("relay"))
+
+    initial_count = count_update_bytes()
+    cluster.run_command("restore", tmp_path / "backup")
+    wait_until(lambda: cluster.fetch_metrics("switch-0")["epochwall_switch_applied_epoch"] >= 1 << 44,
+               "switch-0 has applied the restore")
+    wait_until(lambda: allowed.try_send(from_client=True, timeout=0.5), "the large tenant's connection flows")
+    assert not denied.try_send(from_client=True, timeout=0.5)
+    byte_count = count_update_bytes() - initial_count
+    check_promise(byte_count < 500_000, f"the updates had {byte_count:.0f} bytes")
 
 
 @intermittent_known_issue

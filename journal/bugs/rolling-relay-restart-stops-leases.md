@@ -47,5 +47,6 @@ a relay stayed 12 s at one epoch that way. Log answers now precede the other bac
 **Cost.** A copy that takes over 400 ms is usually made twice: the controller exports in slices of 1 ms between edits, and the later snapshot is received and discarded.
 Behind a link that limits the copy, that can double its time. The edit path is otherwise unchanged.
 
-**Test.** `test_a_relay_restarts_in_time_while_the_other_relays_are_slow` failed in three of three runs before, and passes in three of three. `RelayRestartTest` shows the same for a snapshot and for a replay.
+**Test.** The first test paused the other relays, and allowed 4 s. It failed in three of three runs before, and passed in three of three after. Being timed, it was replaced by `test_a_restarted_relay_does_not_wait_for_a_copy_from_a_slow_relay`,
+whose relays would need 90 s. `RelayRestartTest` bounds the time of a snapshot and of a replay in virtual time.
 They show the slow copy, not the lost packets: the full-load run has not been repeated.

@@ -30,5 +30,7 @@ Only a wait of every open can fix that. If a VM gets an opening packet before fo
 That wait was tried afterwards, by counting every holder that has not acknowledged the entry as late. The test of this case then passed, but 28 other tests of the pipeline failed. Most only assume that an open between hosts is not held.
 `OneDeadHolderDelaysNoOpen`, `TwoDeadHoldersDelayNoOpenBesideTwoThatWork` and `DeadStandbyDelaysNoNewFlow` show the real cost: a dead holder looks like the failing link, so it stops opens until its silence is noticed.
 The congestion tests passed. It was not kept, and the rate of opens was not measured.
+In a second try, `OpenConnections` did not finish in 50 s, against 17 s without the wait. The cause was not traced; its testbed may not release held opens.
+Opens now wait like that only while the lease is stale, which [narrows the case of a partition](history-zone-partition-loses-new-connections.md).
 
 **Tests.** `LateReplicationTest`. `ReplicasKeepUpDespiteRandomLoss` has its 200 ms again, and its later form is a test of its own. `KnownIssueConnectionThatOpensAsALinkFailsHasItsCopiesInTime` is expected to fail.

@@ -142,13 +142,13 @@ class ZonePartitionTest : public ZoneLossTest {
     fleet.Run(100ms);
     return fleet.TakeDeliveries().size();
   }
-  // The first flows make the switches notice it.
   void Partition(const std::function<bool(size_t)>& is_inside, bool keeps_relays) {
     fleet.filter = [=](const TunnelSend& send) { return is_inside(send.source) == is_inside(send.destination); };
     for (size_t index = 0; index < kHostCount; ++index) {
       if (is_inside(index) && !keeps_relays) fleet.SetRelay(index, false);
     }
-    OpenFlows(0, 700ms);
+    if (has_early_opens) OpenFlows(0, 10ms);
+    fleet.Run(has_early_opens ? 150ms : 550ms);
   }
   void Heal() {
     fleet.filter = nullptr;
@@ -173,12 +173,19 @@ class ZonePartitionTest : public ZoneLossTest {
   }
   static bool IsInFirstZone(size_t index) { return index % 3 == 0; }
 
+  bool has_early_opens = true;  // Their pushes show the switches that holders are silent.
   Vm client = MakeVms(0).first;
   Vm server = MakeVms(3).second;
 };
 
 TEST_F(ZonePartitionTest, OpenedFlowsSurviveTheEvacuationOfAPartitionedZone) {
   LabelHosts(3);
+  ExpectOpenedFlowsToSurviveEvacuation(IsInFirstZone, /*keeps_relays=*/false);
+}
+
+TEST_F(ZonePartitionTest, FirstFlowsOfAnIdleHostSurviveTheEvacuationOfAPartitionedZone) {
+  LabelHosts(3);
+  has_early_opens = false;
   ExpectOpenedFlowsToSurviveEvacuation(IsInFirstZone, /*keeps_relays=*/false);
 }
 

@@ -112,7 +112,9 @@ ReplicatedPort::Shortfall ReplicatedPort::CountLateHolders(uint64_t version, End
   // The port's own run may be overdue too.
   const bool is_flush_late = flush_time_ <= context_.now - Stream::kMaxTimelyDelay;
   const size_t late_count = is_flush_late ? streams_.size() : CountStreams(&Stream::IsLate);
-  if (late_count == 0) return {};
+  // A switch that has pushed nothing since a partition began knows of it only from its lease.
+  const bool needs_acks = is_flush_late || !context_.CanAdmit(context_.now + lease::kFreshGrantRemaining);
+  if (late_count == 0 && !needs_acks) return {};
   size_t holder_count = 0;
   size_t timely_count = 0;
   size_t answering_count = 0;
@@ -120,7 +122,7 @@ ReplicatedPort::Shortfall ReplicatedPort::CountLateHolders(uint64_t version, End
   for (const auto& [host, stream] : streams_) {
     if (!CountsForOpen(stream, peer)) continue;
     ++holder_count;
-    if (stream.HasVersion(version) || (!is_flush_late && !stream.IsLate())) {
+    if (stream.HasVersion(version) || (!needs_acks && !stream.IsLate())) {
       ++timely_count;
       continue;
     }

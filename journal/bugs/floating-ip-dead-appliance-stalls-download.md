@@ -8,4 +8,6 @@
 
 **Fix.** An acknowledgement may be as far ahead of the entry's number as behind it. The segment still needs one exact number.
 
-**Test.** `FloatingIpTcpTest.AcknowledgementBeyondARetransmissionNeedsNoOtherOwner`.
+**Twin.** A RST or ICMP error for the SYN-ACK of an unfinished handshake waited for the appliance too. Its exact number now suffices.
+
+**Tests.** `FloatingIpTcpTest.AcknowledgementBeyondARetransmissionNeedsNoOtherOwner` and `ResetOfAnUnfinishedHandshakeNeedsNoOtherOwner`.

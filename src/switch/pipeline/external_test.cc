@@ -397,6 +397,25 @@ TEST_P(DisabledOwnerTest, KnownIssueSegmentReachesNoEarlierConnectionWithSimilar
   EXPECT_NONFATAL_FAILURE(EXPECT_THAT(receivers, IsEmpty()), "receivers");
 }
 
+TEST_P(FloatingIpTcpTest, FormerOwnerThatHasJustMigratedGetsItsSegments) {
+  AddFloatingIp();
+  AcceptConnection(5000);
+  vm.host_index = 3;
+  fleet.Commit(1, {vm.PutPort()});
+  EXPECT_THAT(SendSegment(kTcpAck, 5001, 5001, 300ms), ElementsAre(primary.port));
+  ClaimAddress(backup);
+  EXPECT_THAT(SendSegment(kTcpAck, 5001, 5001), ElementsAre(primary.port));
+}
+
+TEST_P(FloatingIpTcpTest, ResetOfAnUnfinishedHandshakeNeedsNoOtherOwner) {
+  fleet.Commit(1, {backup.PutPort()});
+  AddFloatingIp();
+  EXPECT_THAT(SendSegment(kTcpSyn, 5000, 0), ElementsAre(primary.port));
+  SendVmSegment(kTcpSynAck, 9000, 5001);
+  CutHost(backup.host_index);
+  EXPECT_THAT(SendSegment(packet::kTcpRst, 5001, 0), ElementsAre(primary.port));
+}
+
 TEST_P(FloatingIpTcpTest, ResetEndsTheActiveOwnersTimeWait) {
   ClaimAddress(backup);
   ClaimAddress(primary);

@@ -80,7 +80,10 @@ Evidence GetEvidence(const conntrack::Table& table, const FlowSlots& flow, const
   if (IsUnacknowledgedHandshake(entry)) {
     const bool is_acknowledged =
         (ip.tcp_flags & packet::kTcpAck) != 0 && ip.tcp_acknowledgement == entry.tcp.local_sequence;
-    return {is_acknowledged ? Kind::kExactMatch : Kind::kOtherNumbers};
+    const bool is_refused = ip.is_icmp_error
+                                ? ip.tcp_acknowledgement + 1 == entry.tcp.local_sequence
+                                : (ip.tcp_flags & packet::kTcpRst) != 0 && ip.tcp_sequence == entry.tcp.remote_sequence;
+    return {is_acknowledged || is_refused ? Kind::kExactMatch : Kind::kOtherNumbers};
   }
   if (ContinuesConnection(entry, ip)) return {Kind::kExactMatch, epoch};
   return {entry.tcp.local_sequence != 0 && HasSequenceNumbers(ip) ? Kind::kOtherNumbers : Kind::kNoNumbers, epoch};

@@ -22,8 +22,7 @@ using Outcome = openstack::Validation::Outcome;
 constexpr Duration kNovaTimeout = 30s;
 constexpr size_t kBuiltInTokenLength = 64;
 constexpr size_t kMaxKeystoneTokenLength = 4096;
-// The validator treats a token with this prefix as another one. No token has a space.
-constexpr std::string_view kAllowExpiredPrefix = "allow_expired ";
+constexpr std::string_view kAllowExpiredPrefix = openstack::TokenValidator::kAllowExpiredPrefix;
 
 proto::KeystoneCredentials ReadCredentials(const std::string& path) {
   proto::KeystoneCredentials credentials;
@@ -101,6 +100,9 @@ void OpenStackServices::Authenticate(api::ParsedRequest& request,
   const auto service_token = request.headers.find("x-service-token");
   if (service_token == request.headers.end() || !MayBeKeystoneToken(service_token->second))
     return ValidateUserToken(request, /*allows_expired=*/false, std::move(finish));
+  // The service's token cannot change this result, and Keystone may be down.
+  if (auto info = validator_.FindValidToken(BootClock::now(), request.token_digest()))
+    return finish(ApplyValidation({Outcome::kValid, std::move(info)}, request));
   // As in Neutron, a service may finish a request, such as a migration, after its user's token has expired.
   const auto validate_user = [this, &request, finish = std::move(finish)](const openstack::Validation& validation) {
     if (validation.outcome != Outcome::kValid && validation.outcome != Outcome::kInvalid)

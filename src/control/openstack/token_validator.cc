@@ -14,6 +14,11 @@ constexpr size_t kWaiterOverheadBytes = 64 << 10;
 constexpr size_t kMaxBytesPerSource = 64 << 20;
 constexpr size_t kMaxBytes = 512 << 20;
 
+std::string GetValidCacheKey(std::string_view digest) {
+  constexpr std::string_view kPrefix = TokenValidator::kAllowExpiredPrefix;
+  return std::string(digest.substr(digest.starts_with(kPrefix) ? kPrefix.size() : 0));
+}
+
 }  // namespace
 
 const TokenValidator::Cache::Entry* TokenValidator::Cache::Find(const std::string& digest) const {
@@ -33,7 +38,7 @@ void TokenValidator::Cache::Erase(const std::string& digest) {
 }
 
 void TokenValidator::Validate(Instant now, Request request) {
-  const Cache::Entry* const valid = valid_tokens_.Find(request.digest);
+  const Cache::Entry* const valid = valid_tokens_.Find(GetValidCacheKey(request.digest));
   if (valid != nullptr && now < valid->expiry) return request.callback({Outcome::kValid, valid->token});
   if (const Cache::Entry* invalid = invalid_tokens_.Find(request.digest); invalid != nullptr && now < invalid->expiry)
     return request.callback({Outcome::kInvalid});
@@ -53,6 +58,11 @@ void TokenValidator::Validate(Instant now, Request request) {
   if (!is_new) return;
   if (source.queue.empty()) turns_.push_back(id);
   source.queue.push_back(std::move(request.digest));
+}
+
+std::shared_ptr<const TokenInfo> TokenValidator::FindValidToken(Instant now, const std::string& digest) const {
+  const Cache::Entry* const valid = valid_tokens_.Find(digest);
+  return valid != nullptr && now < valid->expiry ? valid->token : nullptr;
 }
 
 Instant TokenValidator::Poll(Instant now) {
@@ -96,12 +106,13 @@ bool TokenValidator::TryStartLookup(Instant now, SourceId id) {
     Source& sender = sources_.at(id);
     --sender.lookup_count;
     if (validation.outcome == Outcome::kValid) {
-      valid_tokens_.Store({digest, now + std::min(kCacheTime, validation.token->lifetime), validation.token});
+      valid_tokens_.Store(
+          {GetValidCacheKey(digest), now + std::min(kCacheTime, validation.token->lifetime), validation.token});
     } else if (id != kRenewals) {
       sender.suspect_until = end_time + kSuspicionTime;
     }
     if (validation.outcome == Outcome::kInvalid) {
-      valid_tokens_.Erase(digest);
+      valid_tokens_.Erase(GetValidCacheKey(digest));
       invalid_tokens_.Store({digest, now + kCacheTime});
     }
     AnswerWaiters(digest, validation);

@@ -28,6 +28,9 @@ class TokenValidator {
  public:
   static constexpr size_t kMaxLookupCount = 8;
   static constexpr Duration kCacheTime = 60s;
+  // Precedes a token and its digest if the token may have expired. No token has a space. A valid token is cached only
+  // until its expiry, so both forms share that entry.
+  static constexpr std::string_view kAllowExpiredPrefix = "allow_expired ";
 
   using Callback = std::function<void(const Validation&)>;
   // Asks Keystone. Calls `finish` once, never inside this call. Poll is due afterwards.
@@ -47,6 +50,8 @@ class TokenValidator {
   // Calls back once, possibly inside this call. Poll is due afterwards.
   void Validate(Instant now, Request request);
   Instant Poll(Instant now);
+  // Null unless the token is cached as valid.
+  std::shared_ptr<const TokenInfo> FindValidToken(Instant now, const std::string& digest) const;
 
  private:
   // Evicts the entry that was stored first.

@@ -69,6 +69,20 @@ TEST_F(TokenValidatorTest, RevocationAndOutageApplyAfterTheCacheTime) {
   }
 }
 
+TEST_F(TokenValidatorTest, LookupThatAllowsExpiryCachesOnlyAnUnexpiredTokenForBothForms) {
+  const std::string prefix(TokenValidator::kAllowExpiredPrefix);
+  forced_outcome_ = Outcome::kValid;
+  EXPECT_EQ(Validate(prefix + "current"), Outcome::kValid);
+  lifetime_ = -1s;
+  EXPECT_EQ(Validate(prefix + "expired"), Outcome::kValid);
+  forced_outcome_ = Outcome::kInvalid;
+  EXPECT_EQ(Validate("current"), Outcome::kValid);
+  EXPECT_EQ(validator_.FindValidToken(now_, "expired"), nullptr);
+  EXPECT_EQ(Validate("expired"), Outcome::kInvalid);
+  forced_outcome_ = Outcome::kValid;
+  EXPECT_EQ(Validate(prefix + "expired"), Outcome::kValid);
+}
+
 TEST_F(TokenValidatorTest, TokenIsNotCachedPastItsExpiry) {
   lifetime_ = 1s;
   EXPECT_EQ(Validate("good"), Outcome::kValid);

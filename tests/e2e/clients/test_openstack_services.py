@@ -266,6 +266,24 @@ def test_wrong_service_password_is_refused_by_up(cloud: Cloud, tmp_path: Path) -
     assert not (tmp_path / "cluster").exists()
 
 
+def test_a_cached_token_passes_with_or_without_a_service_token_during_an_outage(cloud: Cloud, cluster: Cluster,
+                                                                                member: User) -> None:
+    cached_service, unseen_service = (cloud.create_user(cloud.create_project(), "service").token for _ in range(2))
+    tokens = [cloud.log_in(member.name, {"project": {"id": member.project_id}}) for _ in range(2)]
+
+    def get_status(token: str, service_token: str | None) -> int:
+        headers = {"X-Service-Token": service_token} if service_token else {}
+        return connect(cluster, token).send("GET", "/v2.0/networks", None, headers, cluster.admin.urls[0]).status
+
+    assert (get_status(tokens[0], None), get_status(tokens[1], cached_service)) == (200, 200)
+    cloud.stop_process("keystone")
+    try:
+        assert [get_status(token, service_token) for token in tokens
+                for service_token in (None, cached_service, unseen_service)] == [200] * 6
+    finally:
+        cloud.start_keystone()
+
+
 def test_outage_affects_only_new_keystone_tokens(cloud: Cloud, cluster: Cluster, member: User) -> None:
     tenant = Tenant(cluster)
     group_id = tenant.create_open_security_group()

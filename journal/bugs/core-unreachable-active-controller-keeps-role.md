@@ -10,6 +10,6 @@
 
 **Rejected.** By argument: taking over on hearing a majority. With only one link cut, both of its ends hear a majority, and would replace each other twice a second. Without the relays' probe, a standby that cannot reach them would hand the role back, and leases could lapse meanwhile.
 
-**Limit.** A takeover must name the current head, so by the code it can lose repeatedly to a dense stream of writes from clients that do reach the active controller. A single cut-off standby still only reports that it is not ready.
+**Limit.** A takeover could [lose to a dense stream of writes](isolated-controller-keeps-role-under-edits.md). A single cut-off standby still only reports that it is not ready.
 
 **Tests.** `test_a_controller_that_no_standby_reaches_is_replaced_once` and `test_an_unreachable_controller_stays_unless_a_standby_would_do_better`.

@@ -106,6 +106,13 @@ bool RequestRouter::IsSilentForMajority(const std::string& name) const {
   return IsControllerSilent(name) && 2 * (agreeing_count + 1) > std::ssize(peers_) + 1;
 }
 
+bool RequestRouter::MayBeSilentForMajority(const std::string& own_name) const {
+  const auto unreached_count = std::ranges::count_if(peers_, [&](const auto& peer) {
+    return peer.second.client->IsSilent() || peer.second.client->ReportsSilence(own_name);
+  });
+  return 2 * unreached_count > std::ssize(peers_) + 1;
+}
+
 bool RequestRouter::HasOutdatedController() const {
   return std::ranges::any_of(peers_, [](const auto& peer) {
     return peer.second.client->store_format_version() < sequencer::kStoreFormatVersion;

@@ -24,6 +24,8 @@ class RequestRouter {
   std::vector<std::string> ListSilentControllers() const;
   // Whether this controller and the peers that it hears include a majority that does not hear the controller `name`.
   bool IsSilentForMajority(const std::string& name) const;
+  // Whether a majority of the controllers are silent or report that they do not hear this one, which is `own_name`.
+  bool MayBeSilentForMajority(const std::string& own_name) const;
   // Whether a peer has not announced kStoreFormatVersion. An unreachable one may be outdated.
   bool HasOutdatedController() const;
 

@@ -77,6 +77,7 @@ ReplicatedLog::ReplicatedLog(const LogOptions& options, LogStore& store, replica
       has_outdated_controller_(options.has_outdated_controller) {}
 
 bool ReplicatedLog::CanExecute(Instant now) const {
+  if (now < pause_end_time_) return false;
   if (GetNewestHead().fields.requests_takeover() && relay_monitor_.ShouldPauseWrites(now)) return false;
   return is_active_ && !standby_.is_resigning() && CanWriteRecords() && !HasRecordsFromRelay() &&
          unwritten_byte_count_ < kMaxBatchBytes &&

@@ -57,6 +57,8 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   void NoteControllerExit(Instant now, std::string name) { standby_.NoteControllerExit(now, std::move(name)); }
   // Executes no further request, commits what it has executed, and then remains a standby.
   void Resign() { standby_.Resign(); }
+  // Executes no request before `end_time`. Heartbeats and lease writes continue.
+  void PauseExecution(Instant end_time) { pause_end_time_ = end_time; }
   Instant Poll(Instant now);
 
   bool HasResigned() const { return standby_.is_resigning() && !is_active_ && pipeline_.empty(); }
@@ -123,6 +125,7 @@ class ReplicatedLog final : private replication::Replicator::Owner, private Writ
   PrefixUploader uploader_;
 
   bool is_active_ = false;
+  Instant pause_end_time_ = Instant::min();
   TakeoverCause takeover_cause_ = TakeoverCause::kVacancy;  // Of the last attempt.
 
   Records unwritten_records_;

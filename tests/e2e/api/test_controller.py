@@ -1,8 +1,10 @@
 """The controllers: forwarding, failover, checkpoints and their own endpoints."""
 
 import itertools
+import json
 import signal
 import ssl
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -14,7 +16,7 @@ import pytest
 from support.cluster import Cluster
 from support.control_plane import EditStream, edit_configs, fetch_health, find_active_controller
 from support.network import PrivateNetwork
-from support.waiting import wait_until
+from support.waiting import DEFAULT_TIMEOUT, wait_until
 
 
 def test_every_controller_reads_what_another_wrote(cluster: Cluster) -> None:
@@ -113,6 +115,50 @@ def test_a_controller_that_no_standby_reaches_is_replaced_once(private_network: 
     wait_until(lambda: "cannot reach the active" in fetch_health(cluster, former_active)["problem"], "it is a standby")
     time.sleep(1)
     assert count_takeovers(cluster, "isolation", former_active) == 0
+
+
+def test_a_busy_controller_that_no_standby_reaches_pauses_for_their_takeover(
+        private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1)
+    names, active = cluster.get_node_names("controller"), find_active_controller(cluster)
+    network_id = cluster.admin.create_resource("network")["id"]
+    context = ssl.create_default_context(cafile=cluster.admin.ca_file)
+    headers = {"X-Auth-Token": cluster.admin.token, "Content-Type": "application/json"}
+    commit_times: list[float] = []
+    is_stopped = threading.Event()
+
+    def rename_network(writer_index: int) -> None:
+        address = cluster.admin.urls[names.index(active)].removeprefix("https://")
+        with closing(HTTPSConnection(address, context=context, timeout=DEFAULT_TIMEOUT)) as connection:
+            while not is_stopped.is_set():
+                body = json.dumps({"network": {"name": f"{writer_index}-{len(commit_times)}"}})
+                connection.request("PUT", f"/v2.0/networks/{network_id}", body, headers)
+                with connection.getresponse() as response:
+                    response.read()
+                    if response.status == 200:
+                        commit_times.append(time.monotonic())
+
+    def is_replaced() -> bool:
+        return any(cluster.fetch_metrics(name)["epochwall_controller_active"] for name in names if name != active)
+
+    def has_paused_and_resumed() -> bool:
+        return any(end - start > 0.25 for start, end in itertools.pairwise(commit_times[:]))
+
+    with ThreadPoolExecutor(8) as executor:
+        for writer_index in range(8):
+            executor.submit(rename_network, writer_index)
+        try:
+            wait_until(lambda: commit_times, "a write is committed")
+            # Without the relays, no standby takes over.
+            private_network.cut_links(cluster, sorted(set(names) - {active}), cluster.get_node_names("relay"))
+            standbys = cut_off_active_controller(private_network, cluster, 2)
+            commit_times.clear()
+            wait_until(lambda: has_paused_and_resumed() or is_replaced(), "the writes have paused")
+            private_network.heal()
+            private_network.cut_links(cluster, [active], standbys)
+            wait_until(is_replaced, "a standby is active")
+        finally:
+            is_stopped.set()
 
 
 @pytest.mark.parametrize("reason", ["one_standby_reaches_it", "no_standby_reaches_the_relays"])

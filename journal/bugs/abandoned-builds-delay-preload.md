@@ -7,5 +7,8 @@
 **Cause.** A switch queues a build for each preload that has arrived, and one more task when it is abandoned, and cancels none. The profile makes each take seconds while a group is partial.
 A dozen preloads of shared groups were abandoned by edits and failovers, no build was reported after 3.6 s, and the tenant's preload waited for them. Release 0.4.0 has the same queue. It was not shown on real processes.
 
-**Open.** Keeping at most one build outstanding, and starting only the newest when it ends, was tried and undone: four tests of failovers during a build expect the next build to start although the first has not ended.
-Skipping an abandoned build inside its task would leave those calls as they are. There is no test, because no seed is stable.
+**Fix.** A discarded preload is marked, and its queued build does nothing. A new tenant now waits only for the build that is running. The simulator charges each task's time in advance, so it still shows the delay.
+
+**A failed attempt.** Keeping at most one build outstanding, and starting only the newest when it ends: four tests of failovers during a build expect the next build to start although the first has not ended.
+
+**Test.** `QueuedBuildsOfAbandonedPreloadsAreSkipped`.

@@ -67,6 +67,27 @@ TEST_F(PreloadTest, OnlyTheLoadingTenantsEditsWait) {
   EXPECT_EQ(switches[1]->snapshot_count, snapshot_count);
 }
 
+TEST_F(PreloadTest, QueuedBuildsOfAbandonedPreloadsAreSkipped) {
+  FakeSwitch& node = *switches[1];
+  const auto& queue = node.queued_preload_work.emplace();
+  for (int count = 0; count < 2; ++count) {
+    BindAndPausePreload();
+    node.finish_preload = nullptr;
+    Append({DeletePort(kLargeTenant, kPort)});
+    RunFor(100ms);
+  }
+  BindAndPausePreload();
+  std::vector<bool> build_results;
+  for (const std::function<void()>& work : queue) {
+    work();
+    if (const auto* task = work.target<replication::PreloadBuildTask>())
+      build_results.push_back(task->preload->scope != nullptr);
+  }
+  EXPECT_THAT(build_results, ::testing::ElementsAre(false, false, true));
+  node.finish_preload(now());
+  EXPECT_TRUE(WaitForConvergence(1s));
+}
+
 TEST_F(PreloadTest, ScopeThatWasDeletedAndCreatedAgainIsPreloaded) {
   Append({PutPort(kLargeTenant, kPort, 1)});  // Its relay caches the snapshot.
   ASSERT_TRUE(WaitForConvergence(1s));

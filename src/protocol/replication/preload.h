@@ -9,6 +9,7 @@
 // A held tenant's large edits are loaded in the same way, while it lags (control/relay/lagging_tenants.h).
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <string>
 #include <vector>
@@ -36,6 +37,17 @@ struct Preload {
   std::shared_ptr<const policy::Scope> scope;
   std::shared_ptr<const policy::PrebuiltEdit> edit;  // Null if the update has to apply `deltas`.
   std::string error;
+  std::atomic<bool> is_discarded = false;
+};
+
+// A task for a background queue. It skips a preload that was discarded while it waited, so that the next one waits for
+// at most one such build.
+struct PreloadBuildTask {
+  void operator()() const {
+    if (!preload->is_discarded) preload->BuildScope();
+  }
+
+  std::shared_ptr<Preload> preload;
 };
 
 // An update, and the scopes that it installs before its deltas apply.

@@ -44,8 +44,7 @@ bool Subscriber::HandlePreloadPiece(Instant now, proto::PreloadPiece& piece) {
   }
   // A lagging tenant also waits for the smaller scopes that the relay sends before it.
   (owner_.*(HasLaggingTenant() ? &Owner::RunLagWork : &Owner::RunPreloadWork))(
-      now, [preload = preload_] { preload->BuildScope(); },
-      [this, built = std::weak_ptr(preload_)](Instant finish_time) {
+      now, PreloadBuildTask{preload_}, [this, built = std::weak_ptr(preload_)](Instant finish_time) {
         if (preload_ && preload_ == built.lock()) FinishPreload(finish_time);
       });
   return true;
@@ -71,8 +70,8 @@ void Subscriber::SaveResumablePreload() {
 }
 
 bool Subscriber::StartPreload(const proto::PreloadPiece& piece) {
-  preload_ = std::make_shared<Preload>(
-      Preload{subscribed_link_, piece.preload_id(), ScopeId{piece.scope()}, piece.base_epoch()});
+  preload_ =
+      std::make_shared<Preload>(subscribed_link_, piece.preload_id(), ScopeId{piece.scope()}, piece.base_epoch());
   if (piece.kept_byte_count() == 0) return true;
   const std::shared_ptr<Preload> saved = std::exchange(resumable_preload_, nullptr);
   if (!saved || saved->scope_id != preload_->scope_id ||
@@ -89,7 +88,9 @@ bool Subscriber::StartPreload(const proto::PreloadPiece& piece) {
 
 // Freeing a large tenant takes as long as many packet batches.
 void Subscriber::DiscardPreload(Instant now) {
-  if (preload_) owner_.RunPreloadWork(now, [preload = std::exchange(preload_, nullptr)] {}, {});
+  if (!preload_) return;
+  preload_->is_discarded = true;
+  owner_.RunPreloadWork(now, [preload = std::exchange(preload_, nullptr)] {}, {});
 }
 
 void Subscriber::DiscardSuspendedPreloads(Instant now, std::span<const uint64_t> kept_ids) {

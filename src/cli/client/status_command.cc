@@ -136,7 +136,8 @@ class StatusReport {
         if (!is_reachable) AddProblem(name, "control_plane", fmt::format("{} is unreachable", role));
       }
     }
-    for (const std::string& name : learners_) AddProblem(name, "control_plane", "is catching up and does not vote yet");
+    for (const std::string& name : learners_)
+      AddProblem(name, "control_plane", "does not vote yet: it is catching up or lacks disk space; see its log");
     for (const std::string& name : leaderless_members_) AddProblem(name, "control_plane", "etcd member has no leader");
   }
 

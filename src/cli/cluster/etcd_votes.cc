@@ -37,7 +37,7 @@ std::string DescribeVotingProblem(const Node& member) {
   };
   const std::string peer_url = "https://" + member.peer_address();
   const uint64_t own_id = FindVoterId(fetch_members(member.peer_address()), peer_url);
-  if (own_id == 0) return "is catching up and does not vote yet";
+  if (own_id == 0) return "does not vote yet: it is catching up or lacks disk space; see its log";
   // While a member replays its log, it lists its predecessor at the same address.
   for (const proto::EtcdMember& other : config.etcd().members()) {
     if (other.name() == member.name()) continue;

@@ -173,6 +173,9 @@ def test_a_member_without_disk_space_stays_a_learner(small_disk: Path, start_clu
     get_state_directory(cluster, "etcd-0").symlink_to(small_disk / "state")
     cluster.start_nodes("etcd-0")
     wait_until(lambda: "staying a learner" in cluster.read_log("etcd-0"), "etcd-0 stays a learner")
+    for command in (["status"], ["node", "list"]):
+        wait_until(lambda: "lacks disk space" in cluster.run_command(*command, check=False).stdout,
+                   f"{command} names the cause")
     cluster.admin.create_resource("network")
     (small_disk / "filler").unlink()
     wait_for_promotion(cluster, "etcd-0")

@@ -20,6 +20,7 @@ It voids each deferred entry that was opened from that address and port, and tho
 **Cost.** A returning holder can bring back an entry whose 5-tuple a closed connection has reused in the same direction. It has the right orientation, and lasts until its timeout.
 A connection whose only copy is deferred is lost if its *source* address and port have since accepted connections.
 
-**What remains.** Pins stay for SNAT connections, for deleted ones, and until cluster version 5. They are bounded by the quota. The simulator's and the model's runs are too short to create a listener override.
+**What remains.** Pins stay for deleted connections, and until cluster version 5. They are bounded by the quota. They would stay for SNAT connections too, but none opens during a deferral:
+`AllocateSnatPort` waits for the whole restore (`KnownIssueSnatConnectionOpensAfterAWipeBesideTwoDeadHolders`). The simulator's and the model's runs are too short to create a listener override.
 
 **Tests.** `ClosedConnectionsLeaveRoomForNewOnes`, and `ReturningHoldersReviveNoEntryThatAClosedConnectionHasReversed`, which fails if a later table ignores the override.

@@ -12,3 +12,5 @@ Traffic stops in the update's epoch. The remaining floating IPs' `status`, and t
 **Limit.** If the subnet also has an enabled router that does not lead to that external network, switches cannot tell, so the update still writes all of them, and can get 413.
 
 **Test.** `AssignmentUpdatesTest.RouterWithLargeFloatingIpsIsDisabledAtOnceAndWritesThemInSteps`.
+
+`KnownIssueRouterWithLargeFloatingIpsIsDisabledBesideAnInternalRouter` shows the limit. A fix needs the external network in the compiled router and assignment, which was not attempted.

@@ -1,5 +1,6 @@
 // A tenant that edits nothing is never fenced, whatever its neighbours send over their common link.
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 
 #include <random>
 
@@ -122,6 +123,26 @@ TEST_F(LinkWindowTest, BurstOnALongLinkIsNearTcpsInitialWindow) {
   RunFor(550ms);
   EXPECT_LT(network.bottleneck_byte_count, 28'000);  // Two windows of ten segments.
   EXPECT_TRUE(WaitForConvergence(5s));
+}
+
+// Expected to fail, as is the next: journal/control-link-windows.md and journal/slow-machines.md.
+TEST_F(LinkWindowTest, KnownIssueLargeEditDoesNotFenceItsTenantAtARoundTripOfOneSecond) {
+  StartHosts(1, 0, 1);
+  LimitLink({}, 1s);
+  const auto is_fenced_by_edit = [&](size_t byte_count) {
+    AddBytes(kTenant, byte_count);
+    return RunUntil(10s, [&] { return IsFenced(kTenant); });
+  };
+  ASSERT_FALSE(is_fenced_by_edit(1000));
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_fenced_by_edit(100'000)), "is_fenced_by_edit");
+}
+
+TEST_F(LinkWindowTest, KnownIssueRelayFailureLetsNoLeaseLapseAtARoundTripOfOneSecond) {
+  StartHosts(1, 0, 0);
+  LimitLink({}, 1s);
+  ASSERT_TRUE(RunWithoutFence(3s));
+  network.GetNode(switches[1]->subscriber.GetRelayName()).is_paused = true;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(RunWithoutFence(8s)), "RunWithoutFence");
 }
 
 TEST_F(LinkWindowTest, EditsOfATenantThatIsBeingPreloadedFenceNoNeighbour) {

@@ -1,5 +1,6 @@
 #include "switch/io/overload_control.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <deque>
@@ -95,6 +96,12 @@ TEST_F(OverloadControlTest, SustainedOverloadKeepsTheCapacityAndBoundsTheDelay) 
     EXPECT_FALSE(control_.is_overloaded());
     EXPECT_FALSE(control_.needs_timestamps());
   }
+}
+
+// Expected to fail: journal/overload-control.md.
+TEST_F(OverloadControlTest, KnownIssueDelayIsBoundedFromTheStartOfAnOverload) {
+  RunFor(4s, {2 * kCapacity});
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(counts_[0].max_delay / 1ms, 100), "max_delay");
 }
 
 TEST_F(OverloadControlTest, ReaderThatRunsInSlicesKeepsItsCapacity) {

@@ -1,6 +1,7 @@
 #include "switch/io/socket_group.h"
 
 #include <gmock/gmock.h>
+#include <gtest/gtest-spi.h>
 #include <unistd.h>
 
 #include "switch/io/flow_class.h"
@@ -456,6 +457,17 @@ TEST_F(SharedAddressTest, FlooderWhosePortsDoNotFitTheProgramLeavesTheOtherQueue
   SendFlood(10);
   EXPECT_EQ(FindAccount(10), kSharedAccount);
   EXPECT_NE(FindQueue(client_).index, kDefaultQueueIndex);
+}
+
+// Expected to fail: journal/bugs/flood-among-interleaved-ports.md.
+TEST_F(SharedAddressTest, KnownIssueFlooderAmongThousandsOfAlternatingPortsGetsItsOwnQueue) {
+  SendFlood(10);
+  ASSERT_EQ(FindAccount(10), kFlooder);
+  for (uint64_t port = 100; port < 10'000; ++port) AddPort(port, port % 2 == 0 ? kFlooder : kNeighbour);
+  now_ += 1s;
+  UpdateSteering();
+  SendFlood(100);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(FindAccount(100), kFlooder), "kFlooder");
 }
 
 TEST_F(VmLinkGroupTest, SecondGroupCannotShareTheAddress) {

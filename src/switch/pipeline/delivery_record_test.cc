@@ -1,6 +1,8 @@
 // The second verdict for a frame that has waited for a slow VM.
+#include <gtest/gtest-spi.h>
+
 #include "switch/pipeline/deletion_log.h"
-#include "tests/fixtures/pipeline/test_fixture.h"
+#include "tests/fixtures/pipeline/external_fixture.h"
 
 namespace epochwall::datapath::testing {
 namespace {
@@ -61,6 +63,23 @@ TEST_P(DeliveryRecordTest, OnlyADeletedConnectionsFrameIsRefusedAlthoughItsTuple
   EXPECT_EQ(RevalidateDelivery(record).drop_reason, DropReason::kNoConnection);
   EXPECT_TRUE(RevalidateDelivery(kept).expiry);
   EXPECT_TRUE(RevalidateDelivery(reopened).expiry);
+}
+
+// Expected to fail, as is the next: journal/bugs/paused-worker-loses-batch.md.
+TEST_P(DeliveryRecordTest, KnownIssueAllowedFrameOutlastsAPauseOfElevenSeconds) {
+  fleet.Run(11s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(RevalidateDelivery(record).drop_reason), "drop_reason");
+}
+
+EPOCHWALL_EXTERNAL_SUITE(GatewayDeliveryRecordTest, scenario.worker_count == 1);
+
+// VmOutput drops a frame without a record if its lease has expired and an edit has followed.
+TEST_P(GatewayDeliveryRecordTest, KnownIssueOutboundFrameHasARecordForASecondVerdict) {
+  AddFloatingIp();
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(ConnectOutbound(flow));
+  ASSERT_NE(fleet.GetHost(vm.host_index).last_record.epoch, 0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_NE(fleet.GetHost(last_delivery_host).last_record.epoch, 0), "last_record");
 }
 
 TEST(DeletionLogTest, EachOfManyDeletionsIsKeptUntilItsFramesAreTooOld) {

@@ -1,4 +1,6 @@
 // What edits of a router mean for connections with the outside.
+#include <gtest/gtest-spi.h>
+
 #include "tests/fixtures/pipeline/external_fixture.h"
 
 namespace epochwall::datapath::testing {
@@ -102,6 +104,15 @@ TEST_P(ExternalRoutesTest, PortOfAnUnconnectedNetworkDoesNotAffectTheOutsideAddr
   fleet.Commit(1, {unconnected.PutPort(), unconnected.PutRule(kIngress)});
   ExpectUnchanged(flow);
   EXPECT_TRUE(ConnectOutbound(later_flow));
+}
+
+// Expected to fail: journal/bugs/edge-disabled-interface-leaks-private-traffic.md. It contradicts the preceding test.
+TEST_P(ExternalRoutesTest, KnownIssuePacketForAPortOfAnUnconnectedNetworkStaysInTheCluster) {
+  AddFloatingIp();
+  const Vm unconnected{.port = 12, .host_index = 1, .address = "10.1.0.2", .network = kOtherNetwork};
+  fleet.Commit(1, {unconnected.PutPort()});
+  ExternalFlow flow = MakeFlow(1, "10.1.0.2");
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(PassesOutbound(flow, kTcpSyn)), "PassesOutbound");
 }
 
 TEST_P(ExternalRoutesTest, ConnectionToADetachedSubnetNeverContinuesOutside) {

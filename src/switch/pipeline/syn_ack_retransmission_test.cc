@@ -1,4 +1,6 @@
 // A retransmitted SYN-ACK on a tuple that has another owner, an earlier connection or a lost entry.
+#include <gtest/gtest-spi.h>
+
 #include "tests/fixtures/pipeline/test_fixture.h"
 
 namespace epochwall::datapath::testing {
@@ -194,6 +196,20 @@ TEST_P(SynAckRetransmissionTest, PassesAfterAWipeInASimultaneousOpen) {
   ExpectEstablished(server);
   fleet.Commit(1, {client.DeleteRule(kIngress)});
   EXPECT_FALSE(PassesSynAck(client));
+}
+
+// Expected to fail: journal/bugs/earlier-syn-ack-within-fast-open-range.md.
+TEST_P(SynAckRetransmissionTest, KnownIssueSynAckWithAHigherNumberAnswersNoSynAfterAWipe) {
+  const auto passes_stray_syn_ack = [&](uint16_t port) {
+    EXPECT_TRUE(Passes(client, server, Build(client, server, {port, kServerPort, kTcpSyn, kClientIsn, 0})));
+    return Passes(server, client,
+                  Build(server, client, {kServerPort, port, kTcpSynAck, kServerIsn, kClientIsn + 5000}));
+  };
+  fleet.Run(5min);
+  ASSERT_FALSE(passes_stray_syn_ack(1));
+  WipeAndStart({client.host_index, server.host_index});
+  fleet.Run(1s);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(passes_stray_syn_ack(2)), "passes_stray_syn_ack");
 }
 
 }  // namespace

@@ -1,4 +1,6 @@
 // Holders in a fleet with failure domains, and the loss of a whole domain.
+#include <gtest/gtest-spi.h>
+
 #include "tests/fixtures/pipeline/test_fixture.h"
 
 namespace epochwall::datapath::testing {
@@ -78,6 +80,18 @@ TEST_F(ZoneLossTest, HoldersFollowChangedLabels) {
     racks.insert(index % 4);
     EXPECT_EQ(racks, (std::multiset<size_t>{0, 1, 2, 3}));
   }
+}
+
+// Expected to fail: journal/bugs/limits-lone-label-gets-all-replicas.md.
+TEST_F(ZoneLossTest, KnownIssueOnlyHostOfAZoneHoldsReplicasOfAtMostNineHosts) {
+  std::vector<proto::Change> changes;
+  for (size_t index = 0; index < kHostCount; ++index)
+    changes.emplace_back(PutHost(index)).mutable_put_host()->set_zone(std::to_string(std::min<size_t>(index, 2)));
+  fleet.Commit(0, changes);
+  fleet.Run(1s);
+  size_t owner_count = 0;
+  for (size_t index = 0; index < kHostCount; ++index) owner_count += ListHolderDomains(index, kHostCount).count(0);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LE(owner_count, 9), "owner_count");
 }
 
 TEST_F(ZoneLossTest, FlowsSurviveAWipeOfEachZone) {

@@ -1,14 +1,19 @@
 """After any sequence of port, host and device operations, a device is filtered, and at its own port or none."""
 
+import ctypes
+import glob
 import os
+import platform
 import random
+import re
 import select
 import signal
 import socket
+import struct
 import subprocess
 import uuid
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 from typing import Any
 
@@ -22,13 +27,15 @@ from support.ethernet import (HAS_TCX, AttachGuest, EthernetGuest, create_bound_
 from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork, enter_namespace
 from support.vm import Tenant
-from support.waiting import wait_until
+from support.waiting import DEFAULT_TIMEOUT, wait_until
 
 pytestmark = pytest.mark.usefixtures("module_network")
 
 HOST_ADDRESS, HOST_PORT = "192.0.2.1", 5140
 HOST_COUNT = 2
 NOBODY_USER_ID = 65534
+SYS_BPF = 321 if platform.machine() == "x86_64" else 280
+BPF_LINK_GET_FD_BY_ID, BPF_LINK_DETACH = 30, 34
 
 
 def make_colliding_id(port_id: str) -> str:
@@ -45,6 +52,37 @@ def limit_bandwidth(device: str) -> None:
                     "qdisc add dev {} root handle 1: htb default 1",
                     "class add dev {} parent 1: classid 1:1 htb rate 1kbit burst 1", "qdisc add dev {} ingress"):
         run_tc(command.format(device))
+
+
+@contextmanager
+def pause_and_kill_holder(guest: EthernetGuest) -> Iterator[None]:
+    """Prolongs the time before the holder of the guest's device reacts to a change."""
+    def signal_holder(signal_number: int) -> None:
+        for process_id in list_device_holders(f"attach\0{guest.id}"):
+            with suppress(ProcessLookupError):
+                os.kill(process_id, signal_number)
+
+    signal_holder(signal.SIGSTOP)
+    try:
+        yield
+    finally:
+        signal_holder(signal.SIGKILL)
+
+
+def detach_tcx_program(guest: EthernetGuest) -> None:
+    """Leaves the holder's filters as they are before Linux 6.6."""
+    def call_bpf(command: int, argument: int) -> int:
+        result = int(ctypes.CDLL(None, use_errno=True).syscall(SYS_BPF, command, struct.pack("I", argument), 4))
+        assert result >= 0, os.strerror(ctypes.get_errno())
+        return result
+
+    for process_id in list_device_holders(f"attach\0{guest.id}"):
+        for path in glob.glob(f"/proc/{process_id}/fdinfo/*"):
+            with suppress(FileNotFoundError, ProcessLookupError):
+                if match := re.search(r"link_type:\ttcx\nlink_id:\t(\d+)", Path(path).read_text()):
+                    descriptor = call_bpf(BPF_LINK_GET_FD_BY_ID, int(match[1]))
+                    call_bpf(BPF_LINK_DETACH, descriptor)
+                    os.close(descriptor)
 
 
 def wait_for_tap_filter() -> None:
@@ -242,20 +280,47 @@ def test_each_filter_replaces_the_other(tenant: Tenant, host_socket: HostSocket,
 def test_a_guest_is_filtered_while_neither_nft_nor_tc_does(tenant: Tenant, host_socket: HostSocket,
                                                            attach_guest: AttachGuest) -> None:
     guest = attach_guest(tenant, 0, [])
-
-    def signal_holder(signal_number: int) -> None:
-        for process_id in list_device_holders(f"attach\0{guest.id}"):
-            with suppress(ProcessLookupError):
-                os.kill(process_id, signal_number)
-
-    signal_holder(signal.SIGSTOP)
-    try:
+    with pause_and_kill_holder(guest):
         subprocess.run(["nft", "flush", "ruleset"], check=True)
         limit_bandwidth(guest.host_device)
         assert not host_socket.is_reachable_from(guest, timeout=0.5)
-    finally:
-        signal_holder(signal.SIGKILL)
     wait_until(lambda: host_socket.is_reachable_from(guest), "nothing filters the device without its holder")
+
+
+@known_issue
+def test_a_guest_is_filtered_without_nft_tc_and_tcx(tenant: Tenant, host_socket: HostSocket,
+                                                    attach_guest: AttachGuest) -> None:
+    guest = attach_guest(tenant, 0, [])
+    with pause_and_kill_holder(guest):
+        detach_tcx_program(guest)
+        assert not host_socket.is_reachable_from(guest)
+        subprocess.run(["nft", "flush", "ruleset"], check=True)
+        limit_bandwidth(guest.host_device)
+        check_promise(not host_socket.is_reachable_from(guest, timeout=10), "the guest has reached its machine")
+
+
+@known_issue
+def test_no_frame_leaves_a_new_bandwidth_limit_after_its_rule_is_deleted(tenant: Tenant,
+                                                                         attach_guest: AttachGuest) -> None:
+    group_id = tenant.create_open_security_group()
+    guest, peer = attach_guest(tenant, 0, [group_id]), attach_guest(tenant, 1, [group_id])
+    wait_for_ping(peer, guest.address)
+    with ExitStack() as stack:
+        with enter_namespace(guest.name):
+            receiver = stack.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
+        with enter_namespace(peer.name):
+            sender = stack.enter_context(socket.socket(socket.AF_INET, socket.SOCK_DGRAM))
+        receiver.bind(("", HOST_PORT))
+        stack.enter_context(pause_and_kill_holder(guest))
+        limit_bandwidth(guest.host_device)
+        for _ in range(100):  # They take 34 s at that limit.
+            sender.sendto(b"x", (guest.address, HOST_PORT))
+        assert select.select([receiver], [], [], DEFAULT_TIMEOUT)[0]
+        tenant.api.update_resource("port", guest.id, security_groups=[])
+        tenant.api.wait_until_enforced()
+        while select.select([receiver], [], [], 0)[0]:
+            receiver.recv(1)
+        check_promise(not select.select([receiver], [], [], 10)[0], "a frame has arrived after the edit's enforcement")
 
 
 def test_another_users_socket_does_not_keep_a_device_from_its_port(tenant: Tenant,

@@ -158,6 +158,24 @@ def test_a_guest_that_missed_a_withdrawal_gets_it_when_it_uses_the_prefix(tenant
     wait_for_ping(guest, peer.address6)
 
 
+@known_issue
+def test_a_route_that_is_removed_during_a_wipe_is_withdrawn(tenant: Tenant, attach_guest: AttachGuest) -> None:
+    def set_host_route(destination: str) -> None:
+        tenant.api.update_resource("subnet", tenant.subnet6_id,
+                                   host_routes=[{"destination": destination, "nexthop": "fd00::9"}])
+
+    guest = attach_guest(tenant, 0, [], configures=False)
+    guest.run("sysctl", "-q", "net.ipv6.conf.eth0.accept_ra_rt_info_max_plen=128")
+    set_host_route("fd77::/48")
+    wait_until(lambda: "fd77::/48" in list_advertised_routes(guest), "the guest has the first route")
+    tenant.cluster.kill_nodes("switch-0")
+    set_host_route("fd78::/48")
+    tenant.cluster.wipe_nodes("switch-0")
+    tenant.cluster.start_nodes("switch-0")
+    wait_until(lambda: "fd78::/48" in list_advertised_routes(guest), "the guest has the second route")
+    check_promise("fd77::/48" not in list_advertised_routes(guest), "the guest keeps the removed route")
+
+
 def test_turning_dhcp_off_withdraws_nothing(tenant: Tenant, attach_guest: AttachGuest) -> None:
     guest = attach_guest(tenant, 0, [], configures=False)
     wait_until(lambda: guest.run("ip", "-6", "route", "show", "fd00::/64").stdout, "the prefix is on-link")

@@ -7,7 +7,9 @@ from contextlib import closing
 
 import pytest
 from support.cluster import Cluster
+from support.known_issues import check_promise, known_issue
 from support.namespace_vm import Namespace
+from support.network import PrivateNetwork
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -64,6 +66,20 @@ def test_the_external_device_returns_to_a_restarted_gateway(start_cluster: Calla
         subprocess.run(["ip", "netns", "delete", own_namespace_name])
         namespace.close()
     wait_until(lambda: not has_device(), "the gateway has lost the deleted device")
+
+
+@known_issue
+def test_a_namespace_with_a_route_to_the_underlay_is_refused(private_network: PrivateNetwork,
+                                                             start_cluster: Callable[..., Cluster]) -> None:
+    cluster = start_cluster(1, "--gateways", 1)
+    with closing(Namespace()) as namespace:
+        subprocess.run(["ip", "link", "add", "outside", "up", "type", "veth", "peer", "name", "underlay", "netns",
+                        namespace.name], check=True)
+        namespace.run("ip", "link", "set", "underlay", "up")
+        namespace.run("ip", "route", "add", cluster.get_node("switch-0")["address"], "dev", "underlay")
+        result = cluster.run_command("gateway", "attach", "gateway-0", "--netns", namespace.name, check=False)
+        assert result.returncode == 0 or "underlay" in result.stderr
+        check_promise(result.returncode != 0, "the namespace is accepted")
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="attaching a gateway needs root")

@@ -20,6 +20,7 @@ from support.control_plane import EditStream, find_active_controller, find_etcd_
 from support.deployment import Deployment
 from support.etcd import (MEMBERS, fetch_members, get_state_directory, make_etcdctl_command, read_stamp_counter,
                           try_create_network, wait_for_log, wait_for_promotion)
+from support.known_issues import check_promise, known_issue
 from support.network import PrivateNetwork
 from support.programs import BUILD_DIRECTORY
 from support.vm import Tenant
@@ -248,6 +249,27 @@ def test_a_member_that_never_joined_does_not_enlarge_the_majority(
     for index in restarted_indexes:
         machines[index].start_nodes(MEMBERS[index])
     wait_until(lambda: try_create_network(deployment.operator).status == 201, "edits resume")
+
+
+@known_issue
+def test_a_single_member_restarts_without_a_second_that_never_joined(
+        private_network: PrivateNetwork, tmp_path: Path, adopt_cluster: Callable[[Path], Cluster]) -> None:
+    deployment = Deployment(tmp_path, 0, adopt_cluster, control_machine_count=1)
+    deployment.start()
+    deployment.operator.run_command("node", "add", "etcd", "--machine", "127.5.0.4")
+    deployment.copy_directories()
+    machine = deployment.machines["127.5.0.1"]
+    machine.start()
+    deployment.operator.admin.create_resource("network")
+    machine.kill_nodes("etcd-0")
+    log_size = len(machine.read_log("etcd-0"))
+    machine.start_nodes("etcd-0")
+
+    def is_waiting() -> bool:
+        return "waiting until a majority" in machine.read_log("etcd-0")[log_size:]
+
+    wait_until(lambda: is_waiting() or try_create_network(deployment.operator).status == 201, "etcd-0 has decided")
+    check_promise(not is_waiting(), "etcd-0 waits for etcd-1")
 
 
 def test_a_machine_loses_the_secrets_of_its_removed_controller(private_network: PrivateNetwork, tmp_path: Path,

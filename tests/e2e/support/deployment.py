@@ -10,7 +10,7 @@ from .programs import run_epochwall
 # Local clusters never use 127.5.0.0/16, and only test_deployment.py does outside a private network.
 TOPOLOGY = """
 machines:
-  - addresses: 127.5.{subnet}.{{1..3}}
+  - addresses: 127.5.{subnet}.{{1..{control_machine_count}}}
     roles: [etcd, controller, relay]
   - addresses: [127.5.{subnet}.10, 127.5.{subnet}.11]
     hosts: 2
@@ -19,12 +19,13 @@ machines:
 
 class Deployment:
     def __init__(self, root: Path, subnet: int, adopt_cluster: Callable[[Path], Cluster],
-                 extra_topology: str = "") -> None:
+                 extra_topology: str = "", control_machine_count: int = 3) -> None:
         self.root = root
         self.adopt_cluster = adopt_cluster
         self.machines: dict[str, Cluster] = {}
         self.operator = Cluster(root / "operator")
-        (root / "topology.yaml").write_text(TOPOLOGY.format(subnet=subnet) + extra_topology)
+        topology = TOPOLOGY.format(subnet=subnet, control_machine_count=control_machine_count)
+        (root / "topology.yaml").write_text(topology + extra_topology)
         run_epochwall("deploy", root / "topology.yaml", "--state-dir", self.operator.directory)
 
     def copy_directories(self) -> None:

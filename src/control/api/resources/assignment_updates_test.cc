@@ -1,3 +1,5 @@
+#include <gtest/gtest-spi.h>
+
 #include "control/api/store/cluster_version_row.h"
 #include "tests/fixtures/api/assignment_fixture.h"
 
@@ -51,8 +53,25 @@ class AssignmentUpdatesTest : public AssignmentTest {
     for (size_t count = 0; count < kLargePortCount; count += 100)
       Call("POST /v2.0/ports?fields=id " + json::serialize(body));
   }
+  // Router $8 serves them, in subnet $42.
+  void CreateLargeFloatingIps() {
+    Call(admin_, FormatCreate("subnet", R"("network_id": "$11", "cidr": "198.18.0.0/16")"));
+    for (const char* quota : {"floatingip", "public_address"}) SetQuota(quota, -1);
+    Create("network", R"("id": "$41")");
+    Create("subnet", R"("id": "$42", "network_id": "$41", "cidr": "10.1.0.0/16")");
+    Call(FormatGateway("$8", R"("enable_snat": false)"));
+    Call(FormatInterfaceAction("add", "$8", "$42"));
+    json::array tags;  // They make the floating IPs too large for one record.
+    for (int index = 0; index < 50; ++index) tags.emplace_back(std::to_string(index) + std::string(250, 't'));
+    for (size_t index = 0; index < kFloatingIpCount; ++index) {
+      const json::value port_id = Call(FormatCreate("port", R"("network_id": "$41")")).at("port").at("id");
+      Create("floatingip", fmt::format(R"("floating_network_id": "$11", "port_id": {}, "tags": {})",
+                                       json::serialize(port_id), json::serialize(tags)));
+    }
+  }
 
   static constexpr size_t kLargePortCount = 300;
+  static constexpr size_t kFloatingIpCount = 400;
 };
 
 TEST_F(AssignmentUpdatesTest, DisabledRouterOrInterfaceKeepsEveryNumberAndWritesNoOtherPort) {
@@ -154,20 +173,7 @@ TEST_F(AssignmentUpdatesTest, LargeRouterChangesItsPortsInSteps) {
 }
 
 TEST_F(AssignmentUpdatesTest, RouterWithLargeFloatingIpsIsDisabledAtOnceAndWritesThemInSteps) {
-  constexpr size_t kFloatingIpCount = 400;
-  Call(admin_, FormatCreate("subnet", R"("network_id": "$11", "cidr": "198.18.0.0/16")"));
-  for (const char* quota : {"floatingip", "public_address"}) SetQuota(quota, -1);
-  Create("network", R"("id": "$41")");
-  Create("subnet", R"("id": "$42", "network_id": "$41", "cidr": "10.1.0.0/16")");
-  Call(FormatGateway("$8", R"("enable_snat": false)"));
-  Call(FormatInterfaceAction("add", "$8", "$42"));
-  json::array tags;  // They make the floating IPs too large for one record.
-  for (int index = 0; index < 50; ++index) tags.emplace_back(std::to_string(index) + std::string(250, 't'));
-  for (size_t index = 0; index < kFloatingIpCount; ++index) {
-    const json::value port_id = Call(FormatCreate("port", R"("network_id": "$41")")).at("port").at("id");
-    Create("floatingip", fmt::format(R"("floating_network_id": "$11", "port_id": {}, "tags": {})",
-                                     json::serialize(port_id), json::serialize(tags)));
-  }
+  CreateLargeFloatingIps();
   const auto count_active = [&] {
     return Call("GET /v2.0/floatingips?status=ACTIVE&fields=id").at("floatingips").as_array().size();
   };
@@ -186,6 +192,16 @@ TEST_F(AssignmentUpdatesTest, RouterWithLargeFloatingIpsIsDisabledAtOnceAndWrite
   catalog_.RunAssignmentSteps();
   EXPECT_EQ(CountCarriedAssignments(), other_count + kFloatingIpCount);
   EXPECT_EQ(count_active(), kFloatingIpCount);
+}
+
+// Expected to fail: journal/bugs/router-with-many-floating-ips-cannot-be-disabled.md.
+TEST_F(AssignmentUpdatesTest, KnownIssueRouterWithLargeFloatingIpsIsDisabledBesideAnInternalRouter) {
+  CreateLargeFloatingIps();
+  Create("router", R"("id": "$43")");
+  Create("port", R"("id": "$44", "network_id": "$41")");
+  Call(R"(PUT /v2.0/routers/$43/add_router_interface {"port_id": "$44"})");
+  const int status = Send(FormatAdminState("router", "$8", false)).status;
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(status, 200), "413");
 }
 
 TEST_F(AssignmentUpdatesTest, LargeRouterIsDeletedInSteps) {

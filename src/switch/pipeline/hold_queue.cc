@@ -123,11 +123,12 @@ std::optional<PacketDisposition> HoldQueue::PollEarlierInbound(PortId port, uint
   if (flow.overtaking_pass == 0) flow.overtaking_pass = queue.pass + 1;
   if (replayed_ != nullptr && replayed_->packet.stage == Stage::kInbound && queue.pass >= flow.overtaking_pass) {
     // Without an entry that adopts this packet's stamp, an older allowed one waits for its sender's verdict.
-    if (earlier->reason != DropReason::kLeaseExpired || earlier->may_be_denied) return std::nullopt;
+    if (!earlier->keeps_order && (earlier->reason != DropReason::kLeaseExpired || earlier->may_be_denied))
+      return std::nullopt;
   } else {
     RequestReplay(port);
   }
-  return PacketDisposition{.reason = earlier->reason, .timeout = kMaxWait};
+  return PacketDisposition{.reason = earlier->reason, .timeout = kMaxWait, .keeps_order = earlier->keeps_order};
 }
 
 bool HoldQueue::HasInboundFlow(PortId port, uint64_t flow_hash) const {

@@ -1,4 +1,6 @@
 // A denied datagram that has waited does not pass as the reply of a later flow.
+#include <gtest/gtest-spi.h>
+
 #include "tests/fixtures/pipeline/external_fixture.h"
 
 namespace epochwall::datapath::testing {
@@ -148,6 +150,58 @@ TEST_P(RemoteReplyOrderTest, RepliesWithoutAnEntryPassInOrderDespiteALostQuery) 
   EXPECT_EQ(query_count, 2);
 }
 
+TEST_P(RemoteReplyOrderTest, ReplyThatAwaitsItsAnswerSurvivesOtherFlowsConfirmations) {
+  ConnectAndLoseRespondersEntry();
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kReplyAnswer; });
+  Send(server, server.BuildTo(client).BuildUdp(kServerPort, kClientPort));
+  fleet.Run(1ms);
+  for (uint16_t l4_port = 1; l4_port <= 1'000; ++l4_port)
+    Send(client, client.BuildTo(server).BuildUdp(l4_port, kServerPort));
+  fleet.Run(100ms);
+  ASSERT_EQ(fleet.TakeDeliveries().size(), 1'000);
+  fleet.filter = nullptr;
+  fleet.Run(100ms);
+  EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
+}
+
+TEST_P(RemoteReplyOrderTest, SenderThatHasMissedTheRaiseAnswers) {
+  ConnectAndLoseRespondersEntry();
+  fleet.Kill(server.host_index);
+  policy::Store& store = fleet.GetHost(server.host_index).store;
+  policy::Deltas deltas;
+  for (const ScopeId id : store.ListScopes()) *deltas.Add() = store.ExportScope(id);
+  for (proto::ScopeDelta& delta : deltas) {
+    for (proto::Change& change : *delta.mutable_changes()) {
+      if (change.has_put_cluster_version()) change.set_put_cluster_version(policy::kClusterVersion4);
+    }
+  }
+  const Epoch epoch = std::exchange(store, policy::Store()).applied_epoch();
+  store.Apply(epoch, deltas);
+  fleet.Start(server.host_index);
+  fleet.Run(100ms);
+  EXPECT_TRUE(PassesToClient());
+}
+
+TEST_P(RemoteReplyOrderTest, NoReplyOvertakesAFragmentThatAwaitsItsAnswer) {
+  ConnectAndLoseRespondersEntry();
+  ASSERT_TRUE(PassesToClient());
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kReplyAnswer; });
+  std::vector<Bytes> replies =
+      packet::SplitIntoFragments(server.BuildTo(client).BuildUdp(kServerPort, kClientPort, Bytes(2000, 7)), 1280, 1);
+  replies.push_back(server.BuildTo(client).BuildUdp(kServerPort, kClientPort));
+  std::vector<Bytes> expected;
+  for (const Bytes& reply : replies) {
+    expected.push_back(packet::BuildVmFrame(PortId{client.port}, reply));
+    Send(server, reply);
+  }
+  fleet.Run(100ms);
+  fleet.filter = nullptr;
+  fleet.Run(100ms);
+  std::vector<Bytes> frames;
+  for (const Delivery& delivery : fleet.TakeDeliveries()) frames.push_back(delivery.frame);
+  EXPECT_EQ(frames, expected);
+}
+
 TEST_P(RemoteReplyOrderTest, DatagramThatWaitedAtThePreviousHostDoesNotPass) {
   const Bytes unread = CaptureDeniedDatagram();
   const size_t previous_index = client.host_index;
@@ -205,6 +259,21 @@ TEST_P(ExternalReplyOrderTest, FragmentsThatWaitedAtAGatewayDoNotPass) {
   fleet.GetHost(kGateway).has_unread_frames = true;
   for (const Bytes& fragment : BuildFragments(flow.peer, flow.translation, 1)) SendFromOutside(fragment);
   EXPECT_TRUE(TakePackets(PortId{vm.port}).empty());
+}
+
+// Expected to fail: journal/bugs/wipe-drops-replies-that-waited-at-gateway.md.
+TEST_P(ExternalReplyOrderTest, KnownIssueReplyThatWaitedAtAGatewayDuringAWipePasses) {
+  AddFloatingIp();
+  fleet.Commit(1, {vm.DeleteRule(kIngress)});
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(PassesOutbound(flow));
+  fleet.Run(5s);
+  WipeAndStart(vm.host_index);
+  fleet.Run(500ms);
+  ASSERT_TRUE(PassesInbound(flow));
+  fleet.GetHost(kGateway).last_pause = {fleet.now() - 800ms, fleet.now()};
+  fleet.GetHost(kGateway).has_unread_frames = true;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(PassesInbound(flow)), "PassesInbound");
 }
 
 // Its open time may be on another host's clock, so a restored entry counts as opened when its table began.

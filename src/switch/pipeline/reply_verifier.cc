@@ -12,17 +12,37 @@ static_assert(2 * kPeriodSeconds < conntrack::kMinTimeoutSeconds);
 constexpr uint32_t kStampsPerPeriod = 2;
 constexpr size_t kMaxQueryCount = 65536;
 constexpr Duration kQueryLifetime = 3s * kPeriodSeconds;
-constexpr PacketDisposition kAnswerWait{
-    .reason = DropReason::kNoConnection, .timeout = kMaxWait, .may_be_denied = true, .retry_interval = 20ms};
+constexpr PacketDisposition kAnswerWait{.reason = DropReason::kNoConnection,
+                                        .timeout = kMaxWait,
+                                        .may_be_denied = true,
+                                        .retry_interval = 20ms,
+                                        .keeps_order = true};
 
 bool IsEnabled(const Context& context) { return context.store.GetClusterVersion() >= policy::kClusterVersion; }
+
+uint32_t ComputeTableStamp(const Context& context, const LocalPort& port) {
+  const uint32_t period = context.pages.progress().clock / kPeriodSeconds;
+  return (static_cast<uint32_t>(port.partition->header->writer) + period) * kStampsPerPeriod + 1;
+}
+
+uint32_t ReadTableStamp(const InboundPacket& packet) {
+  return packet.ip.HasInferredPorts() ? 0 : packet.header.entry_id;
+}
 
 }  // namespace
 
 uint32_t ReplyVerifier::GetTableStamp(const LocalPort& port) const {
-  if (!IsEnabled(context_)) return 0;
-  const uint32_t period = context_.pages.progress().clock / kPeriodSeconds;
-  return (static_cast<uint32_t>(port.partition->header->writer) + period) * kStampsPerPeriod + 1;
+  return IsEnabled(context_) ? ComputeTableStamp(context_, port) : 0;
+}
+
+ReplyVerifier::QueryKey ReplyVerifier::MakeQueryKey(const InboundPacket& packet, uint32_t stamp) {
+  return {packet.port->id, packet.header.source_port, packet.header.sender, packet.key.key, stamp};
+}
+
+bool ReplyVerifier::FollowsConfirmation(const InboundPacket& packet, const Entry& entry) const {
+  const auto found = queries_.find(MakeQueryKey(packet, ReadTableStamp(packet)));
+  return found != queries_.end() && found->second.flow_id == entry.GetFlowId() && entry.HasAny(Entry::kConfirmed) &&
+         found->second.first_arrival_time <= held_.GetArrivalTime();
 }
 
 PacketDisposition ReplyVerifier::PollReply(const InboundPacket& packet, const Entry& entry, bool is_from_former_host) {
@@ -30,18 +50,17 @@ PacketDisposition ReplyVerifier::PollReply(const InboundPacket& packet, const En
   // Within a host, nothing overtakes the datagram.
   if (!IsEnabled(context_) || (header.sender == context_.address && !header.Has(PacketHeader::kRedirected)))
     return kForward;
-  const uint32_t stamp = packet.ip.HasInferredPorts() ? 0 : header.entry_id;
-  const auto make_key = [&](uint32_t each) {
-    return QueryKey{packet.port->id, header.source_port, header.sender, packet.key.key, each};
-  };
+  const uint32_t stamp = ReadTableStamp(packet);
   const uint32_t flow_id = entry.GetFlowId();
-  if (IsVerified(make_key(stamp), flow_id)) return kForward;
+  if (IsVerified(MakeQueryKey(packet, stamp), flow_id)) return kForward;
 
   EraseOldQueries();
-  const bool follows_verified_period = stamp != 0 && IsVerified(make_key(stamp - kStampsPerPeriod), flow_id);
-  const auto [position, is_new] = queries_.try_emplace(make_key(stamp));
+  const bool follows_verified_period =
+      stamp != 0 && IsVerified(MakeQueryKey(packet, stamp - kStampsPerPeriod), flow_id);
+  const auto [position, is_new] = queries_.try_emplace(MakeQueryKey(packet, stamp));
   Query& query = position->second;
-  if (is_new || query.flow_id != flow_id) query = {.flow_id = flow_id, .creation_time = context_.now};
+  if (is_new || query.flow_id != flow_id)
+    query = {.flow_id = flow_id, .creation_time = context_.now, .first_arrival_time = held_.GetArrivalTime()};
   query.is_verified = follows_verified_period;
   if (query.is_verified) return kForward;
   // A former host cannot know whether its successor has accepted the flow.
@@ -73,12 +92,12 @@ bool ReplyVerifier::HandleMessage(Endpoint peer, const FlowMessage& message) {
 
 void ReplyVerifier::AnswerQuery(Endpoint peer, const FlowMessage& message, FlowMessage::ReplyQuery query) {
   const LocalPort* const port = ports_.Find(message.receiving_port);
-  // The query is repeated. A switch that has just started may lack the cluster version too.
-  if (port == nullptr || !IsEnabled(context_) || !port->replicas->PollRestore(message.key)) return;
+  // The query is repeated. It proves the cluster version, which this switch may lack.
+  if (port == nullptr || !port->replicas->PollRestore(message.key)) return;
   const conntrack::Table& table = context_.table;
   const Slot slot = table.FindFlow(*port->partition, table.Hash(*port->partition, message.key),
                                    message.sending_port)[EntryType::kConnection];
-  const uint32_t stamp = GetTableStamp(*port);
+  const uint32_t stamp = ComputeTableStamp(context_, *port);
   const bool is_recent =
       query.table_stamp == 0 || query.table_stamp == stamp || query.table_stamp == stamp - kStampsPerPeriod;
   const bool is_reply = is_recent && (slot == kNoSlot || table.GetEntry(slot).IsInitiator());

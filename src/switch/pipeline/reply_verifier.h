@@ -18,6 +18,8 @@ class ReplyVerifier {
 
   // The PacketHeader::entry_id of a datagram that `port` sends without an entry. 0 before cluster version 5.
   uint32_t GetTableStamp(const LocalPort& port) const;
+  // Whether `packet` arrived no earlier than one that has reached PollReply, and so after its flow's confirmation.
+  bool FollowsConfirmation(const InboundPacket& packet, const Entry& entry) const;
   // For a packet that only the confirmed opener's `entry` admits. Returns kForward, a wait, or a drop.
   PacketDisposition PollReply(const InboundPacket& packet, const Entry& entry, bool is_from_former_host);
   // Returns false if `message` is neither a ReplyQuery nor a ReplyAnswer.
@@ -30,10 +32,12 @@ class ReplyVerifier {
     uint32_t flow_id = 0;
     bool is_verified = false;
     Instant creation_time{};  // An answer to an earlier query is about another flow.
+    Instant first_arrival_time{};
     Instant send_time = Instant::min();
     Instant rejected_until = Instant::min();  // The datagrams that arrived by then are stale.
   };
 
+  static QueryKey MakeQueryKey(const InboundPacket& packet, uint32_t stamp);
   bool IsVerified(const QueryKey& key, uint32_t flow_id) const;
   void AnswerQuery(Endpoint peer, const FlowMessage& message, FlowMessage::ReplyQuery query);
   void RecordAnswer(Endpoint peer, const FlowMessage& message, FlowMessage::ReplyAnswer answer);

@@ -9,7 +9,7 @@
 **Fix.** A ping says whether the host has excluded this gateway while another answers. Such a ping proves nothing, so the gateway lowers its preference after about 0.6 s.
 
 **A gateway that still reaches some hosts** keeps its preference: if any host's report lowered it, one host's lossy link would make all routes flap. It lost its inbound packets for the other hosts.
-With each ping, such a host now asks a gateway that it hears for a detour, and that one offers it to the first. For 350 ms after each offer, the host's packets take that extra hop, with the first gateway's stamp.
+With each ping, such a host now asks a gateway that it hears for a detour, and that one offers it to the first. While [the offers continue](resumed-gateway-uses-stale-detour.md), the host's packets take that extra hop, with the first gateway's stamp.
 This also covers a path that fails in both directions.
 
 **Cost.** Two small messages for each host and silent gateway every 100 ms, and one comparison for each inbound packet. While any detour exists, inbound packets take a lock. Packets can be reordered when a detour ends.

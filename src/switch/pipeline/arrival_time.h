@@ -22,4 +22,16 @@ inline Instant FindMinArrivalTime(const Core& core, PortId port, const PortQueue
       core, [&](Instant time) { return core.context.worker->output.HasReadVmFrames(port, keys, time); });
 }
 
+// For an external datagram that is passed on. Its receiver may have opened the flow while it waited here. See
+// reply_order.h.
+inline void AddLocalDelay(const Core& core, PacketHeader& header) {
+  const auto has_read = [&](Instant time) {
+    return core.context.worker->output.HasReadTunnelPackets(header.tenant, time);
+  };
+  const Duration delay = core.context.now - FindMinArrivalTime(core, has_read);
+  if (delay <= kMaxInputSkew) return;
+  header.flags |= PacketHeader::kDelayed;
+  if (header.hairpin_epoch == 0) header.entry_id += static_cast<uint32_t>(delay / 1ms);
+}
+
 }  // namespace epochwall::datapath

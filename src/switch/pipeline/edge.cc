@@ -173,6 +173,7 @@ void Edge::ForwardDetouredPacket(PacketHeader header, const IpPacket& ip) {
     context_.worker->host_inbox.needs_update = true;
     return RecordDrop({DropReason::kNoRoute}, header, &ip);
   }
+  if (ip.tuple.protocol != IPPROTO_TCP) AddLocalDelay(core_, header);
   header.sender = context_.address;
   header.send_time = EncodeSendTime(context_.now);
   context_.worker->QueueTunnelPacket(header.tenant, host, header, ip.bytes, header.flow_hash);

@@ -15,6 +15,7 @@ constexpr size_t kFreeCountDivisor = 8;
 
 // A host repeats its request with each ping, so this outlasts two that are lost.
 constexpr Duration kDetourLifetime = 350ms;
+constexpr Duration kMinOfferDuration = 250ms;
 
 constexpr size_t kMaxSenderCountPerPart = 8192;
 constexpr Duration kSenderLifetime = 5s;  // Longer than a lease.
@@ -24,14 +25,23 @@ constexpr Duration kSenderLifetime = 5s;  // Longer than a lease.
 void Detours::AddDetour(Instant now, Endpoint host, Endpoint gateway) {
   const std::lock_guard lock(mutex_);
   if (now >= Instant(max_expiry_)) detours_.clear();
-  detours_[host] = {gateway, now + kDetourLifetime};
+  Detour& detour = detours_[host];
+  detour = {gateway, now < detour.offer_time + kDetourLifetime ? detour.start_time : now, now};
   max_expiry_ = std::max<Instant>(max_expiry_, now + kDetourLifetime);
+}
+
+void Detours::RemoveDetour(Instant now, Endpoint host) {
+  if (now >= Instant(max_expiry_)) return;
+  const std::lock_guard lock(mutex_);
+  detours_.erase(host);
 }
 
 Endpoint Detours::FindNextHop(Instant now, Endpoint host) {
   const std::lock_guard lock(mutex_);
   const auto found = detours_.find(host);
-  return found != detours_.end() && now < found->second.second ? found->second.first : host;
+  if (found == detours_.end()) return host;
+  const auto& [gateway, start_time, offer_time] = found->second;
+  return offer_time >= start_time + kMinOfferDuration && now < offer_time + kDetourLifetime ? gateway : host;
 }
 
 bool OutboundSenders::RecordSender(Instant now, bool has_migrated, const packet::PacketHeader& header,

@@ -39,16 +39,25 @@ class CutOffHosts {
 // The hosts that do not hear this gateway, each with a gateway that it hears and that passes its packets on.
 class Detours {
  public:
+  // For each offer. The detour is used only once they have continued for longer than a host needs to hear this gateway
+  // again, because those that waited through a pause are outdated.
   void AddDetour(Instant now, Endpoint host, Endpoint gateway);
+  void RemoveDetour(Instant now, Endpoint host);
   // Returns `host` if it has no detour.
   Endpoint GetNextHop(Instant now, Endpoint host) { return now < Instant(max_expiry_) ? FindNextHop(now, host) : host; }
 
  private:
+  struct Detour {
+    Endpoint gateway;
+    Instant start_time = Instant::min();  // Of the first offer without a gap since.
+    Instant offer_time = Instant::min();  // Of the last.
+  };
+
   Endpoint FindNextHop(Instant now, Endpoint host);
 
   Relaxed<Instant> max_expiry_;
   std::mutex mutex_;
-  absl::flat_hash_map<Endpoint, std::pair<Endpoint, Instant>> detours_;  // With their expiries.
+  absl::flat_hash_map<Endpoint, Detour> detours_;
 };
 
 // As SenderOrder, for the packets that leave from ports which have just migrated.

@@ -467,6 +467,23 @@ TEST_P(EdgeTest, FragmentsHaveTheFlowHashOfWholeDatagrams) {
   }
 }
 
+TEST_P(EdgeTest, DetourNeedsOffersThatContinue) {
+  const Endpoint host = GetTunnelAddress(1);
+  vm.host_index = 1;
+  Commit(vm.tenant, {vm.PutPort()});
+  // SendMessage sends from host 0, which plays the other gateway.
+  const auto get_next_hop_after_offer = [&] {
+    SendMessage(MessageWriter(MessageType::kDetourOffer, {host.address, host.port}));
+    SendFromOutside(BuildSegment(kOutside, kPublicAddress));
+    return TakeHostPackets().at(0).peer;
+  };
+  for (int count = 0; count < 7; ++count) EXPECT_EQ(get_next_hop_after_offer(), host) << "they waited through a pause";
+  now += 300ms;
+  EXPECT_EQ(get_next_hop_after_offer(), GetTunnelAddress(0));
+  now += 1s;
+  EXPECT_EQ(get_next_hop_after_offer(), host);
+}
+
 TEST_P(EdgeTest, APongShowsWhetherTheGatewayShouldBePreferred) {
   const auto ping = [&]() -> std::optional<uint8_t> {
     SendMessage(MessageWriter(MessageType::kGatewayPing, {7}));

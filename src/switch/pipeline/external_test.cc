@@ -574,12 +574,27 @@ TEST_P(FloatingIpTest, GatewayThatCannotReachAHostSendsThroughAnother) {
       return !(send.source == kGateway && send.destination == vm.host_index) &&
              (is_one_way || !(send.source == vm.host_index && send.destination == kGateway));
     };
-    fleet.Run(500ms);
+    fleet.Run(1s);
     ExpectUnchanged(flow);
   }
   fleet.filter = nullptr;
-  fleet.Run(1s);
+  fleet.Run(220ms);  // Two pings.
   fleet.Kill(kOtherGateway);
+  EXPECT_TRUE(PassesInbound(flow));
+}
+
+TEST_P(FloatingIpUdpTest, DatagramThatWaitedOnADetourIsNoReply) {
+  AddFloatingIp();
+  fleet.Commit(1, {vm.DeleteRule(kIngress)});
+  fleet.filter = [&](const TunnelSend& send) { return send.source != kGateway || send.destination != vm.host_index; };
+  fleet.Run(2s);
+  ExternalFlow flow = MakeFlow();
+  ASSERT_TRUE(PassesOutbound(flow, 0, 300ms));
+  Fleet::Host& gateway = fleet.GetHost(kOtherGateway);
+  gateway.last_pause = {fleet.now() - 1s, fleet.now()};
+  gateway.has_unread_packets = true;
+  EXPECT_FALSE(PassesInbound(flow));
+  gateway.has_unread_packets = false;
   EXPECT_TRUE(PassesInbound(flow));
 }
 

@@ -54,9 +54,11 @@ bool GatewayServices::HandlePing(Endpoint peer, packet::Reader body) {
   // it.
   const bool are_pongs_lost = body.Read<uint8_t>() != 0;
   if (!are_pongs_lost) ping_time_ = context_.now;
-  if (!CanForward() || !has_uplink_.has_value() ||
-      context_.worker->output.GetDeviceState(kExternalPort, {}) != DeviceState::kPresent)
-    return true;
+  const bool answers = CanForward() && has_uplink_.has_value() &&
+                       context_.worker->output.GetDeviceState(kExternalPort, {}) == DeviceState::kPresent;
+  // Only a pong that is sent and lost shows a failed path.
+  if (!are_pongs_lost || !answers) shared_.edge->detours.RemoveDetour(context_.now, peer);
+  if (!answers) return true;
   MessageWriter pong(MessageType::kGatewayPong, {nonce, ToNumber(context_.host)});
   const bool is_stalled = context_.now < stall_time_ + kRecoveryDelay;
   const bool admits = !is_stalled && !(is_catching_up_ && has_pending_tenants_) && context_.CanAdmit(context_.now);

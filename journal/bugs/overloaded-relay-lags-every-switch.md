@@ -18,7 +18,7 @@ With `scale-bench`'s 2,000 hosts and three real relays that had an eighth of a c
 
 1. A lag that has waited 0.4 s on a busy relay, with prompt acknowledgements on both hops, gets a `BacklogAllowance` of 1 MB for each second of waiting, up to 4 MiB. The backlog then goes in one update, and later ones in shared updates,
    whose cost for each switch does not depend on their size. One late acknowledgement revokes it. Updates that are built for one switch count towards a turn's length.
-2. Two turns that are 50 ms late within 1.8 s also send the notice. A leaf then leaves its relay only if that is silent, or has had no fresh lease for 0.7 s while another has.
+2. Not fixed. Sending the notice for two late turns was built, and [undone](relays-overload-notice-holds-switches-in-partition.md); the table's last two rows had it. A leaf does leave an overloaded relay that has had no fresh lease for 0.7 s while another has.
 3. Log answers precede other transfers.
 4. A relay that lacks the records of its quorum leases sends an eighth as many updates in a turn.
 
@@ -48,8 +48,7 @@ The 80 were on a relay that could not even apply the log, which led to the rule 
 - That a leaf should leave any overloaded relay without a fresh lease. With all relays overloaded it moved for nothing (`RackTest`), so the other must have had one for 0.7 s.
 
 **Cost.** While a relay's turns take over about 12 ms, a slow link behind a leaf can be taken for a fast one, and one update of its lagging tenant can then fence the host.
-For 1.8 s after two late turns, a relay's leaves do not hedge at it, and need 0.8 s instead of 0.1 to notice its failure.
 
 **What remains.** Switches without a leaf get no allowance, and neither do leaves with round trips of over 100 ms beyond the relay's own delay. The real run's saturated hosts were not part of this experiment.
 
-**Test.** `SlowRelayTest`. `BurstOnEveryHostFencesNoTenant` and `LeafStaysWithItsUpstreamWhileAllRelaysHaveLongTurns` fail without the fix; the other two guard its limits.
+**Test.** `SlowRelayTest`. `BurstOnEveryHostFencesNoTenant` fails without the fix, and `KnownIssueLeafStaysWithItsUpstreamWhileAllRelaysHaveLongTurns` shows the second mechanism.

@@ -1,4 +1,5 @@
 // Relays whose event loops have long turns, as when they are short of CPU time.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/fixtures/relay/virtual_cluster.h"
@@ -80,17 +81,47 @@ TEST_F(SlowRelayTest, SlowLinkBehindTheLeafKeepsItsLag) {
   }
 }
 
-TEST_F(SlowRelayTest, LeafStaysWithItsUpstreamWhileAllRelaysHaveLongTurns) {
+// Expected to fail: journal/bugs/overloaded-relay-lags-every-switch.md.
+TEST_F(SlowRelayTest, KnownIssueLeafStaysWithItsUpstreamWhileAllRelaysHaveLongTurns) {
   StartCluster(3, 4, 1);
   RunFor(2 * lease::kRebalanceInterval);
   const std::string upstream = leaves["leaf-0"]->GetUpstreamName();
   for (int turn = 0; turn < 2; ++turn) RunSlowTurn(75ms, {"relay-0", "relay-1", "relay-2"});
+  bool has_moved = false;
   for (int turn = 0; turn < 10; ++turn) {
     for (const proto::Relay& relay : configured_relays) {
       RunSlowTurn(250ms, {relay.name()});
-      ASSERT_EQ(leaves["leaf-0"]->GetUpstreamName(), upstream) << "turn " << turn;
+      has_moved |= leaves["leaf-0"]->GetUpstreamName() != upstream;
     }
   }
+  EXPECT_TRUE(CanAllAdmit());
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_moved), "has_moved");
+}
+
+TEST_F(SlowRelayTest, SwitchesLeaveALeafThatReachesOnlyASlowRelayWithoutALease) {
+  StartCluster(3, 4, 1);
+  RunFor(2 * lease::kRebalanceInterval);
+  const std::string upstream = leaves["leaf-0"]->GetUpstreamName();
+  for (const std::string name : {"relay-0", "relay-1", "relay-2", "controller"}) {
+    if (name == upstream) continue;
+    network.Cut(upstream, name);
+    network.Cut("leaf-0", name);
+  }
+  for (int turn = 0; turn < 60; ++turn) RunSlowTurn(80ms, {upstream});
+  EXPECT_TRUE(CanAllAdmit());
+}
+
+TEST_F(SlowRelayTest, LeafLeavesASlowRelayThatDoesNotHearIt) {
+  StartCluster(3, 4, 1);
+  RunFor(2 * lease::kRebalanceInterval);
+  const std::string upstream = leaves["leaf-0"]->GetUpstreamName();
+  for (int turn = 0; turn < 4; ++turn) RunSlowTurn(80ms, {upstream});
+  network.CutOneWay("leaf-0", upstream);
+  for (int turn = 0; turn < 4; ++turn) {
+    RunSlowTurn(80ms, {upstream});
+    RunFor(300ms);
+  }
+  EXPECT_NE(leaves["leaf-0"]->GetUpstreamName(), upstream);
   EXPECT_TRUE(CanAllAdmit());
 }
 

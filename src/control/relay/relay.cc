@@ -91,7 +91,7 @@ void Relay::HandleClose(Instant now, LinkId link) {
 }
 
 Instant Relay::Poll(Instant now) {
-  switches_.HandleTurn(now, std::max(now - next_poll_.value_or(now), Duration::zero()));
+  switches_.AddTurnDelay(std::max(now - next_poll_.value_or(now), Duration::zero()));
   RefuseOutdatedLinks();
   const Instant next_link_deadline = peers_.Poll(now);
   if (now >= next_round_) StartRound(now);

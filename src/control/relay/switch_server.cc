@@ -90,24 +90,14 @@ void SwitchServer::ReindexHosts(Instant now) {
   deferrer_ = {};
 }
 
-// Input that waits in the sockets is in no queue here. One late turn may be a pause, after which nothing is late.
-void SwitchServer::HandleTurn(Instant now, Duration delay) {
-  fan_out_.AddTurnDelay(delay);
-  if (delay >= lease::kOverloadQueueDelay && now < std::exchange(late_turn_time_, now) + lease::kLeaseDuration)
-    SendOverloadNotice(now);
-}
-
-void SwitchServer::SendOverloadNotice(Instant now) {
-  if (now < next_overload_notice_) return;
-  next_overload_notice_ = now + lease::kOverloadNoticeInterval;
-  ++overload_notice_count_;
-  proto::ControlMessage notice;
-  notice.set_is_overloaded(true);
-  transport_.SendToLeaves(notice);
-}
-
 Instant SwitchServer::SendUpdates(Instant now) {
-  if (fan_out_.GetQueueDelay(now) >= lease::kOverloadQueueDelay) SendOverloadNotice(now);
+  if (fan_out_.GetQueueDelay(now) >= lease::kOverloadQueueDelay && now >= next_overload_notice_) {
+    next_overload_notice_ = now + lease::kOverloadNoticeInterval;
+    ++overload_notice_count_;
+    proto::ControlMessage notice;
+    notice.set_is_overloaded(true);
+    transport_.SendToLeaves(notice);
+  }
   fan_out_.SetCommittedEpoch(quorum_leases_.committed_epoch());
   const uint64_t update_count = fan_out_.update_count();
   // No grant is fresh until the relay has read the records that its quorum leases name.

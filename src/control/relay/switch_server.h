@@ -31,7 +31,7 @@ class SwitchServer {
   // The replica has loaded a snapshot.
   void ReindexHosts(Instant now);
   // Call at the start of each Poll, which was due `delay` ago.
-  void HandleTurn(Instant now, Duration delay);
+  void AddTurnDelay(Duration delay) { fan_out_.AddTurnDelay(delay); }
   // Sends a bounded number of updates and grants, and returns when to call again.
   Instant SendUpdates(Instant now);
   // Sends the start epochs and committed epochs that switches wait for.
@@ -77,7 +77,6 @@ class SwitchServer {
   std::string StartStream(Instant now, replication::LinkId link, Session& session);
   void NoteUnmatchedSwitch(const Session& session);
   void ForgetMatchedSwitch();
-  void SendOverloadNotice(Instant now);
   void HandleReport(Instant now, replication::LinkId link, Session& session, const proto::SwitchReport& report);
   // Returns GrantMessage::shared_bytes.
   std::string SerializeGrant(Instant now) const;
@@ -94,7 +93,6 @@ class SwitchServer {
   FanOut hedges_;
   PortEditDeferrer deferrer_;
   Instant next_overload_notice_ = Instant::min();
-  Instant late_turn_time_ = Instant::min();
   absl::node_hash_map<replication::LinkId, Session> sessions_;
   std::vector<replication::LinkId> links_with_new_reports_;
   proto::ControlMessage controller_message_;

@@ -396,22 +396,45 @@ By a reader (a model) who wrote none of them, from the whole difference of the t
 | db714f7a: three tests repeat their set-up or force an election instead of skipping. | **Stricter.** Only a missed trigger is repeated, and the assertions follow the last round, whose drop count covers all. |
 | dee903aa: two tests expect another owner's challenge ACK to pass. | **Changed with the switch,** rightly: [the drop was the bug](bugs/known-new-owner-syn-times-out.md). It needs the client's SYN to that owner, and both still check the RST's receiver. |
 | dee903aa: `known_new_owner_syn_times_out.py` lost its inbound case. | **As strict.** That case is fixed and has a unit test, and the other still fails the script. |
-| Six expected failures lost their marks: three of a floating IP's owners, a datagram in the underlay, a former owner's epoch, and a relay's restart. | **Stricter,** with the same triggers. The last now bounds a duration on real processes, so a loaded machine can fail it. |
+| Six expected failures lost their marks: three of a floating IP's owners, a datagram in the underlay, a former owner's epoch, and a relay's restart. | **Stricter,** with the same triggers. The last bounded a duration on real processes, and was replaced (993749fa). |
 | 19 scripts left `tests/open_bugs`, with three harness files. | **Each has a regular test,** which its journal file names. Those of UDP fragmentation offload skip before Linux 6.6, and what remains of that bug is expected to fail. |
 
 The manual's promises, beside those of 5c77c6e3:
 
 | Sentence | Verdict |
 | --- | --- |
-| A router answers pings to "an interface or a SNAT address" instead of "any address". | **As strong.** It has no others, except floating IPs, which are their VMs'. |
+| A router answers pings to "an interface or a SNAT address" instead of "any address". | **As strong.** It has no others, except floating IPs, which are their VMs'. The sentence says "any address" again. |
 | A cluster must be restored once in 2^38 resources instead of 2^39. | **Narrower,** and true: the next bit marks assignments. |
-| A guest that may claim an address is not told of its new owner. | **Not accepted.** It describes a regression: such a guest keeps a dead next hop. |
-| A fixed IP receives only at the port's own MAC address; a unicast DHCP request is answered only at the current server address. | **Not accepted.** Both describe regressions as intended. |
+| A guest that may claim an address is not told of its new owner. | **Not accepted.** It described a regression: such a guest kept a dead next hop. 97bcb305 fixed that, and removed the sentence. |
+| A fixed IP receives only at the port's own MAC address; a unicast DHCP request is answered only at the current server address. | **Not accepted.** Both described regressions as intended, and 97bcb305 rewrote them with their fixes. |
 | A DHCP reply omits routes beyond the client's maximum size. | **Justified.** The client would discard the whole reply. |
 
-## Replaced by their author, and not yet reviewed
+## Replaced by their author
 
 | Change | Reason |
 | --- | --- |
 | `test_connections_of_one_vm_use_every_worker` takes one sample for each address family. It queues a segment of each of 768 connections while the switch is paused. Each queue must get half of its even share, every segment must arrive, and each worker must read a whole batch. | The former one repeated until it passed. The balancer can move a queue only after its first worker has read a batch, so load cannot change the result. It no longer shows that workers keep their queues under a lasting load. |
 | Two `HairpinTest.QueuedFrame*` tests have their sender in another tenant. | They test the query. Within one tenant the receiver now denies without one, which a new test shows. |
+
+## The fixes of those fixes
+
+By the reader of [the last fixes](#the-last-fixes-for-050), up to 9a1450f2. These rows also settle the two above.
+
+| Change | Verdict |
+| --- | --- |
+| dd50e1e5: `test_connections_of_one_vm_use_every_worker` takes one sample. | **Stricter,** and accepted in place of 2548037a: it repeats nothing, each queue needs half of its share, and every segment must arrive. No test now shows the spread under a lasting load. |
+| 9b02d3d2: two `HairpinTest.QueuedFrame*` tests have their sender in another tenant. | **As strict** about the query. A new test has the denial within one tenant, but none has the address's next owner there: **less coverage**. |
+| 993749fa: a relay's restart is tested behind slow links, without its own time limit. | **As strict** about the cause: a relay's copy takes over 90 s, and the wait ends after 30. It also checks the epoch. The 4 s are no longer checked, which belong in a benchmark. |
+| 97bcb305: two tests of the upgrade count disabled interfaces instead of routers. | **As strict.** The raise now sends other routers too. The exact counts remain. |
+| 788acaaa: `operator-restore-fences-slow-host` left `tests/open_bugs`. | **Replaced** by a count of update bytes, whose case `changed` is expected to fail. It has no slow link, so it shows the cause and not the stall. |
+| 9a1450f2: `LeafStaysWithItsUpstreamWhileAllRelaysHaveLongTurns` is an expected failure. | **Looser,** rightly: its fix caused worse bugs and was undone. The trigger and the check of the leases remain, and it is a known issue. |
+| 30af78cd: `GatewayThatCannotReachAHostSendsThroughAnother` allows 1 s instead of 500 ms, and 220 ms instead of 1 s for the detour's end. | **Looser** at the start, as [that fix's cost](bugs/resumed-gateway-uses-stale-detour.md), and **stricter** at the end. Nothing checks the manual's 0.6 s. No release had detours. |
+| d74ccf20, 83f54432, 97bcb305: fixtures gain options, two set-ups became helpers, and a DHCP renewal has a second case. | **As strict.** The defaults and the assertions are the same. |
+
+| Sentence | Verdict |
+| --- | --- |
+| Opens wait for silent holders in two other zones until they are delisted. | **Narrower** than 0.4.0, as the cost of a fix for lost connections. It is [a known issue](bugs/two-dead-zones-stop-opens.md), and the guarantees cover the loss of one zone. |
+| A busy controller that most others do not reach delays requests for 0.5 s, also if they are down. | **A new cost,** within the 1 s of the failure table. Beside dead standbys it gains nothing. |
+| A detour begins after about 0.6 s instead of three pings. | **Narrower** than an unreleased sentence, as above. |
+
+P1 to P4 and the failure tables are unchanged, and the guarantees have no new exception.

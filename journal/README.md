@@ -151,3 +151,7 @@ the code as it was when they were written; [docs/](../docs/) describes it now. [
 - [Suspicions about the path of an edit](leads-edit-path.md)
 - [Leads about restarts](leads-restarts.md)
 - [Leads in the switch's core](leads-switch-core.md)
+- [Leads on gateways and public addresses](leads-gateways.md)
+- [Suspected faults in flow logs, accounting and hosts with many ports](leads-limits.md)
+- [Leads about the operator's tools](leads-operations.md)
+- [Leads that nobody has run](leads-open.md)

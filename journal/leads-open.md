@@ -11,6 +11,8 @@ Independent testers and developers (models) noted these in 0.5.0, by reading unl
 | hairpins | The ranges may not overlap if both tenants keep editing the two halves. Opens to a host 0.9 s away were occasionally lost (seen). |
 | counters | `usage` had 1 to 3 ingress packets too many in two runs with lapsed leases (seen). |
 | losses | Five recorded histories had 39 losses without an excuse, 35 of them on starved cores (seen, untraced). |
+| waits | `wait=enforced` named a host as fenced 1 s after its pause had ended, while a controller was deaf and the load was over 200 (seen once). |
+| controllers | `node remove` of a controller under load reset 16 requests on the active one (seen once). |
 | guests | The narrower `IsDhcpReply` may pass a reply that udhcpc accepts. Fragmented pings to the link-local router got no answer (seen once). |
 | relays | `GapFiller` does not ask a source again that has dropped its request. A slow replay may make the controller export snapshots that are discarded. |
 | placements | `exempt_ports` has no bound. |

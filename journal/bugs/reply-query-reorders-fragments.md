@@ -6,6 +6,8 @@
 
 **Cause.** A later fragment has no table stamp, and so a query of its own. The hold queue lets a packet pass one that a whole replay has not released.
 
-**Fix.** A wait for an answer keeps its flow's order. **Cost:** a stale datagram whose sender never answers delays its flow for up to 2 s.
+**Fix.** Later datagrams without an entry stay behind one that awaits its answer.
+
+**Wrong guess.** At first every later packet did. A stale datagram whose query got no answer then delayed the real replies for 0.8 s (the simulator's `recovery` 70 and `collisions` 929; `StaleDatagramThatGetsNoAnswerDelaysNoReply`).
 
 **Test.** `NoReplyOvertakesAFragmentThatAwaitsItsAnswer`.

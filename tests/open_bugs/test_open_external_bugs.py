@@ -9,6 +9,7 @@ test_open_bug = make_test(
         "reports-half-range-pairs-cut-off-network",
     ],
     timing_dependent_names=[
+        "restart-loses-gateway-detour",
         "history-hairpin-passes-after-enforcement-wait",
         "history-paused-gateway-reorders",
     ],

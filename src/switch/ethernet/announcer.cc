@@ -14,10 +14,12 @@ void AddAnnouncement(const Link& link, const IpAddress& address, const Neighbor&
   if (!link.tenant.HasLongestPrefix(link.port, address))
     return frames.push_back(BuildUnsolicitedAdvertisement(address, neighbor));
   // The guest may be adding this address, and an advertisement would fail its duplicate address detection (RFC 4862).
-  if (const std::vector<FixedIp> fixed_ips = link.ListFixedIps(IpFamily::kV6); !fixed_ips.empty()) {
-    const IpAddress& target = fixed_ips.front().address;
+  // It ignores a solicitation for an address that it has not configured, so each of its addresses gets one.
+  const auto solicit = [&](const IpAddress& target) {
     frames.push_back(BuildSolicitationFrom(address, neighbor, target, GetMacAddress(link.port, target)));
-  }
+  };
+  solicit(MakeEui64Address(kLinkLocalNetwork, link.port.mac_address));
+  for (const FixedIp& fixed_ip : link.ListFixedIps(IpFamily::kV6)) solicit(fixed_ip.address);
 }
 
 }  // namespace

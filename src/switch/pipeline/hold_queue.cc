@@ -115,7 +115,7 @@ std::optional<PacketDisposition> HoldQueue::FindEarlierWait(PortId port, Stage s
   return is_first ? std::nullopt : std::optional(flow->second.disposition);
 }
 
-std::optional<PacketDisposition> HoldQueue::PollEarlierInbound(PortId port, uint64_t flow_hash) {
+std::optional<PacketDisposition> HoldQueue::PollEarlierInbound(PortId port, uint64_t flow_hash, bool has_entry) {
   const std::optional<PacketDisposition> earlier = FindEarlierWait(port, Stage::kInbound, flow_hash);
   if (!earlier) return std::nullopt;
   Queue& queue = queues_.at(port);
@@ -123,7 +123,8 @@ std::optional<PacketDisposition> HoldQueue::PollEarlierInbound(PortId port, uint
   if (flow.overtaking_pass == 0) flow.overtaking_pass = queue.pass + 1;
   if (replayed_ != nullptr && replayed_->packet.stage == Stage::kInbound && queue.pass >= flow.overtaking_pass) {
     // Without an entry that adopts this packet's stamp, an older allowed one waits for its sender's verdict.
-    if (!earlier->keeps_order && (earlier->reason != DropReason::kLeaseExpired || earlier->may_be_denied))
+    if ((!earlier->keeps_order || has_entry) &&
+        (earlier->reason != DropReason::kLeaseExpired || earlier->may_be_denied))
       return std::nullopt;
   } else {
     RequestReplay(port);

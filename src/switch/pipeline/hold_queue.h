@@ -50,7 +50,8 @@ class HoldQueue {
   std::optional<PacketDisposition> FindEarlierWait(PortId port, HeldPacket::Stage stage, uint64_t flow_hash) const;
   // The same for an inbound packet that could pass now. What lets it pass nearly always releases the earlier ones too.
   // It overtakes one that a whole later replay has not released, such as a late duplicate from another connection.
-  std::optional<PacketDisposition> PollEarlierInbound(PortId port, uint64_t flow_hash);
+  // `has_entry` is its PacketHeader::kHasEntry, for PacketDisposition::keeps_order.
+  std::optional<PacketDisposition> PollEarlierInbound(PortId port, uint64_t flow_hash, bool has_entry = true);
   bool HasInboundFlow(PortId port, uint64_t flow_hash) const;
   // The disposition of the flow's last held packet, if it has one.
   std::optional<PacketDisposition> FindWait(PortId port, HeldPacket::Stage stage, uint64_t flow_hash) const;

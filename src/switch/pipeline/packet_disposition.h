@@ -15,7 +15,7 @@ struct PacketDisposition {
   Duration retry_interval = replica::ReplicatedPort::kPollInterval;  // Unless an event causes a replay sooner.
   bool may_be_overtaken = false;                                     // By its VM's later segments without the SYN flag.
   bool awaits_budget = false;                                        // Its tenant may lack time for verdicts.
-  bool keeps_order = false;                                          // No later inbound packet of its flow passes it.
+  bool keeps_order = false;  // Only a later packet whose sender has an entry passes it.
   bool is_forward = false;
 };
 

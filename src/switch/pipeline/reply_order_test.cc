@@ -164,6 +164,15 @@ TEST_P(RemoteReplyOrderTest, ReplyThatAwaitsItsAnswerSurvivesOtherFlowsConfirmat
   EXPECT_EQ(fleet.TakeDeliveries().size(), 1);
 }
 
+TEST_P(RemoteReplyOrderTest, StaleDatagramThatGetsNoAnswerDelaysNoReply) {
+  const Bytes delayed = CaptureDeniedDatagram();
+  ASSERT_TRUE(Connect());
+  LoseMessages([](MessageType type, const TunnelSend&) { return type == MessageType::kReplyQuery; });
+  fleet.SendTunnel(client.host_index, delayed);
+  fleet.Run(10ms);
+  EXPECT_TRUE(PassesToClient());
+}
+
 TEST_P(RemoteReplyOrderTest, SenderThatHasMissedTheRaiseAnswers) {
   ConnectAndLoseRespondersEntry();
   fleet.Kill(server.host_index);

@@ -92,6 +92,9 @@ def test_a_guest_that_may_claim_an_address_learns_its_new_owner(tenant: Tenant, 
     group_id = tenant.create_open_security_group()
     client, *owners = (attach_guest(tenant, index, [group_id], allowed_address_pairs=[{"ip_address": prefix}])
                        for index in range(3))
+    tenant.api.update_resource("port", client.id,  # The guest does not configure its first IPv6 address.
+                               fixed_ips=[{"ip_address": "fd00::99"}, *client.port["fixed_ips"]])
+    tenant.api.wait_until_enforced()
     # A stale entry is probed only when it is used.
     client.run("ip", "neighbour", "replace", address, "lladdr", "02:00:00:00:00:01", "dev", client.device, "nud",
                "stale")

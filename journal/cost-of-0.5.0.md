@@ -1,7 +1,7 @@
 # What 0.5.0 costs and gains
 
 Each comparison alternates 0.4.0 (db2537ce) and 21fe123d three times, without a warm-up, on an otherwise idle machine with 32 vCPUs (AMD EPYC). Cells list every run, and times are ms.
-The fixes that followed 21fe123d were not timed.
+The last section times the later fixes together, at 9a1450f2.
 
 ## `fleet-2000`
 
@@ -143,3 +143,52 @@ The medians are 2% and 3% lower, and within 0.4.0's ranges. The packet rate was 
 
 **The peak probably fell.** Its median is 12% lower, and an edit takes the sequencer 8% longer at 3,000 a second, although the ranges of both touch. The command's other time, mostly the region's set-up, grew by about 10 s in every run.
 Neither was traced to a commit, so neither is the recorded cost of a fix. One saturated thread still sets the peak.
+
+## The later fixes: 9a1450f2
+
+A later comparison alternated 0.4.0 and 9a1450f2 in the same way. Each run ran `baseline` and then one host's peaks, with the commands above. All six runs passed `baseline` and lost no packet in it.
+**The 63 commits since 21fe123d were timed only together,** and only beside 0.4.0, so no figure here is the cost of one fix. `fleet-2000` and the sequencer were not run again, and no run had a fault.
+
+| `baseline` | 0.4.0 | 9a1450f2 |
+| --- | --- | --- |
+| enforcement on 100+ hosts, p50 | 9.3, 8.1, 8.2 | 6.1, 5.9, 6.0 |
+| p99 | 15.6, 13.9, 15.4 | 8.8, 9.4, 9.0 |
+| maximum | 18.0, 17.2, 16.5 | 9.2, 10.5, 9.1 |
+| on the median host, p50 / p99 | 6.6 / 11.9, 6.0 / 11.2, 5.8 / 11.2 | 3.3 / 5.9, 3.1 / 6.1, 3.0 / 5.9 |
+| the floor of those edits, p99 | 0.7, 1.5, 0.6 | **2.5**, 1.1, **2.0** |
+| enforcement on 10 to 99 hosts, p50 / p99 | 5.4 / 12.8, 4.7 / 12.0, 4.8 / 9.6 | 3.9 / 6.9, 3.8 / 7.3, 4.0 / 6.9 |
+| maximum | 15.8, 13.1, 10.5 | 8.4, 8.0, **65.4** |
+| enforcement on 1 to 9 hosts, p50 / p99 | 4.5 / 11.4, 3.9 / 9.9, 4.0 / 9.8 | 3.0 / 6.0, 2.8 / 6.3, 2.9 / 6.6 |
+| maximum | 19.1, 21.2, 13.8 | 6.9, 8.0, **57.8** |
+| a group of 1M connections, revoked / restored | 9.3 / 13.7, 11.7 / 17.2, 11.3 / 9.7 | 6.7 / 5.3, 7.6 / 4.5, 8.7 / 5.5 |
+| acknowledgement, p50 / p99 | 6.1 / 13.6, 5.6 / 12.5, 5.6 / 12.6 | 4.9 / 8.8, 4.9 / 8.4, 4.9 / 9.5 |
+| maximum | 21.4, 25.9, 17.5 | 16.1, 14.6, **71.7** |
+| forwarding, p50 | 2.3, 2.3, 2.3 | **4.6, 4.6, 4.6** |
+| p99 | 4.6, 4.6, 4.6 | **8.2, 8.2, 8.2** |
+| maximum | 10.9, 12.6, 11.7 | **14.8, 17.8, 14.4** |
+| the median host's longest stall | 8.4, 7.8, 7.1 | **11.5, 10.9, 11.0** |
+| switches' cores | 9.63, 8.91, 8.97 | 6.52, 6.41, 6.36 |
+| simulated hosts' cores | 4.54, 4.25, 4.26 | 3.96, 3.87, 3.86 |
+| relays' cores | 0.37, 0.35, 0.36 | **0.40, 0.40, 0.39** |
+| etcd's cores | 0.99, 0.93, 0.94 | 0.99, 0.98, 0.98 |
+| controllers' cores | 0.39, 0.37, 0.37 | 0.38, 0.38, 0.37 |
+| switches' resident sizes summed, MiB | 4,781, 4,796, 4,763 | **5,016, 4,980, 5,000** |
+
+| One host's peaks | 0.4.0 | 9a1450f2 |
+| --- | --- | --- |
+| small packets to 3 peers, Mpps | 13.06, 11.28, 11.19 | **11.76, 11.18, 11.14** |
+| their latency at that peak, p50 / p99 | 1.6 / 126, 1.4 / 134, 1.0 / 2.0 | 1.4 / 76, 1.0 / 8.9, 1.0 / 11.5 |
+| 16 TCP streams between 8 pairs, Gbit/s | 32.5, 34.1, 33.5 | 36.1, 31.4, 32.6 |
+| their retransmissions | 0, 0, 0 | 0, 0, 1 |
+
+Whole runs took 1,084, 1,045 and 1,046 s of CPU time with 0.4.0, and 920, 925 and 909 s with 9a1450f2. The vCPUs waited 2.5, 1.0 and 1.3 s for their host, against 0.6, 0.6 and 1.1 s.
+
+**What is slower or costs more than in 0.4.0:**
+
+- Forwarding takes twice as long, as it did with 21fe123d, and the median host's longest stall is 3 ms longer.
+- Small packets were slower in each pair again, by 10%, 0.9% and 0.4%. The median is 1% lower, just below 0.4.0's range.
+- The TCP streams were slower in two of the three pairs. The median is 2.5% lower, within 0.4.0's range.
+- In the third run, the slowest acknowledgement took 72 ms and the slowest enforcement 65 ms, against at most 26 and 21 with 0.4.0. Forwarding did not stall with them. The cause was not traced.
+- The relays take 11% more CPU time, and the switches 5% more memory.
+
+The p99 of enforcement on 100+ hosts is 42% lower, and the switches take 29% less CPU time. Both are about what 21fe123d showed, apart from its slow third run.

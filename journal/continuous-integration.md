@@ -69,3 +69,10 @@ because they flag only intended code: `Enum{}` for "none", unions that a flag se
 - The fixtures took Go's `panic: runtime error:` for a report of UBSan. They now ignore it in one case: after an etcd member has logged [its own removal](control-plane-membership.md).
 
 The scripts of open bugs ran last, and one worker had all 20 of a file. They are now shared out one by one. The gain has not been measured.
+
+Two more tests failed once, in the last run before this entry:
+
+- `test_trace_names_the_owner_that_retains_the_connection` traced just after a pause, and got no answer from the resumed switch's host. It now waits until every host answers a query, and then traces once. Why that answer was missing is an inference: the controller had not yet heard the switch again.
+- `test_a_preload_at_50_kilobits_lets_no_lease_lapse`, an expected failure, read its metrics through the limited link, and timed out during a lapse of 18 s. Those requests now bypass the limit.
+
+An independent reader (a model) judged both tests wrong, and proposed the first one's repair in place of repeating the trace.

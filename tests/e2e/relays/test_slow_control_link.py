@@ -11,7 +11,7 @@ from support.cluster import Cluster
 from support.connection import Connection, open_replicated_connection
 from support.known_issues import check_promise, intermittent_known_issue, known_issue
 from support.network import PrivateNetwork
-from support.preload import build_addresses, is_loaded_from_lagging_relays, limit_control_link
+from support.preload import build_addresses, is_loaded_from_lagging_relays, limit_control_link, run_tc
 from support.vm import Tenant
 from support.waiting import wait_until
 
@@ -139,4 +139,7 @@ def test_a_preload_at_50_kilobits_lets_no_lease_lapse(
         private_network: PrivateNetwork, start_cluster: Callable[..., Cluster]) -> None:
     cluster = start_cluster(2)
     start_slow_preload(cluster, 30_000, "rate 50kbit")
+    # The link's queue can exceed the timeout of a request for the metrics, so those bypass it.
+    monitoring_port = cluster.get_node("switch-1")["monitoring_address"].rpartition(":")[2]
+    run_tc(f"filter add dev lo parent 1: prio 1 protocol ip u32 match ip dport {monitoring_port} 0xffff flowid 1:")
     check_promise(is_lease_kept(cluster), "the lease of switch-1 lapsed")

@@ -181,6 +181,8 @@ def test_trace_names_the_owner_that_retains_the_connection(start_cluster: Callab
     with cluster.keep_paused("switch-2"):  # Only the server's entry is lost, as in a wipe before replication.
         wait_until(lambda: tenant.api.call("DELETE", "/v1/connections?all=true")["responder_count"], "it is deleted")
     cluster.wait_until_switches_recovered()
+    # A query does not wait for a host that the controller has not heard since its pause.
+    wait_until(lambda: not tenant.api.call("GET", "/v1/connections")["unanswered_hosts"], "switch-2 answers queries")
     output = cluster.run_command("trace", server.id, VIRTUAL_ADDRESS, "--protocol", "udp", "--src-port", 80,
                                  "--dst-port", flow.src_port, "--json").stdout
     wait_until(lambda: flow.try_send(from_client=False), "second_owner receives the reply")

@@ -76,3 +76,6 @@ Two more tests failed once, in the last run before this entry:
 - `test_a_preload_at_50_kilobits_lets_no_lease_lapse`, an expected failure, read its metrics through the limited link, and timed out during a lapse of 18 s. Those requests now bypass the limit.
 
 An independent reader (a model) judged both tests wrong, and proposed the first one's repair in place of repeating the trace.
+
+`test_a_dead_machine_is_replaced_and_cannot_return` required a removed controller to log its removal. Since etcd refuses revoked certificates, the controller reads that only from a member that lacks the list yet, and otherwise logs "etcd does not answer".
+The test now accepts etcd's refusal too, and still requires that the controller is unhealthy. Nobody else has read that change.

@@ -142,6 +142,11 @@ def test_a_dead_machine_is_replaced_and_cannot_return(private_network: PrivateNe
         for machine in survivors:
             update_machine(machine)
 
+    def count_controller_refusals() -> int:
+        """Once every member has the revocation list, the controller cannot read its own removal."""
+        return (dead_machine.read_log("controller-2").count("has been removed from the cluster;")
+                + sum(machine.read_log(f"etcd-{index}").count("revoked") for index, machine in enumerate(survivors)))
+
     dead_machine.kill_nodes("etcd-2", "controller-2")
     new_machine = adopt_cluster(tmp_path / "127.5.0.4")
     with EditStream(operator) as edits:
@@ -163,9 +168,10 @@ def test_a_dead_machine_is_replaced_and_cannot_return(private_network: PrivateNe
             if is_wiped:
                 dead_machine.kill_nodes("etcd-2", "controller-2")
                 dead_machine.wipe_nodes("etcd-2")
+            refusal_count = count_controller_refusals()
             dead_machine.start_nodes("etcd-2", "controller-2")
-            for name in ("etcd-2", "controller-2"):
-                wait_for_log(dead_machine, name, "has been removed from the cluster;", count)
+            wait_for_log(dead_machine, "etcd-2", "has been removed from the cluster;", count)
+            wait_until(lambda: count_controller_refusals() > refusal_count, "controller-2 is told or refused")
             assert not dead_machine.is_healthy("controller-2")
             assert list_voters(survivors[0], "etcd-0") == ["etcd-0", "etcd-1", "etcd-3"]
         survivors[0].kill_nodes("etcd-0", "controller-0")
